@@ -1,0 +1,1 @@
+//! The state machines that read from replicas and take a transaction to its outcome.

@@ -1,0 +1,1 @@
+//! The claims exchange, as an application of the public client.

@@ -1,0 +1,344 @@
+//! The consortium's configuration: members, shards, tables and timing.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::REPLICAS;
+use crate::table::{Location, Table};
+use crate::{
+    ConsortiumId, Epoch, Hasher, Key, KeyRange, MemberId, Party, PublicKey, ReplicaId, ShardId,
+    TableId, TableTerms, Timestamp, Violation, limits,
+};
+
+/// A charter as it is written down.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub consortium: ConsortiumId,
+    pub version: u32,
+    /// When epoch 1 begins.
+    pub founded: Timestamp,
+    pub timing: Timing,
+    pub tables: Vec<TableTerms>,
+    pub shards: Vec<ShardTerms>,
+    pub members: Vec<MemberTerms>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberTerms {
+    pub name: String,
+    pub role: String,
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShardTerms {
+    pub region: String,
+    pub replicas: [ReplicaTerms; REPLICAS],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaTerms {
+    /// The name of the member that runs it.
+    pub operator: String,
+    pub key: PublicKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    pub epoch_ms: u32,
+    /// How long after its end an epoch is closed.
+    pub close_after_ms: u32,
+    /// How long after its `ts` only the author can have a transaction aborted.
+    pub grace_ms: u32,
+    /// How far apart honest clocks may be.
+    pub skew_ms: u32,
+    /// For how many epochs a seal, and the headers under it, are kept.
+    pub retention_epochs: u32,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Timing {
+            epoch_ms: 1_000,
+            close_after_ms: 2_000,
+            grace_ms: 200,
+            skew_ms: 250,
+            retention_epochs: 6 * 3_600,
+        }
+    }
+}
+
+impl Timing {
+    pub fn epoch(&self) -> Duration {
+        Duration::from_millis(self.epoch_ms.into())
+    }
+
+    pub fn close_after(&self) -> Duration {
+        Duration::from_millis(self.close_after_ms.into())
+    }
+
+    pub fn grace(&self) -> Duration {
+        Duration::from_millis(self.grace_ms.into())
+    }
+
+    pub fn skew(&self) -> Duration {
+        Duration::from_millis(self.skew_ms.into())
+    }
+
+    /// How far ahead of a replica's clock a `ts` may be: the skew, and as much again for aiming.
+    pub fn horizon(&self) -> Duration {
+        2 * self.skew()
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CharterError {
+    #[error("the charter is not well-formed: {0}")]
+    Syntax(String),
+    #[error("the charter must have 1 to 65535 {0}")]
+    Count(&'static str),
+    #[error("\"{0}\" is not a name: use letters, digits, '-', '_' and '.'")]
+    Name(String),
+    #[error("the charter uses the name \"{0}\" twice")]
+    RepeatedName(String),
+    #[error("the key of {0} is also someone else's")]
+    RepeatedKey(String),
+    #[error("replica {0} is run by \"{1}\", who is not a member")]
+    UnknownOperator(ReplicaId, String),
+    #[error("{1} has two seats in shard {0}, so one dishonest member would be two faults")]
+    TwoSeats(u16, String),
+    #[error("table {0}: {1}")]
+    Table(String, String),
+    #[error("the charter's timing needs every entry above 0, and the grace below close_after_ms")]
+    Timing,
+}
+
+/// [`Terms`] that have been checked and indexed.
+#[derive(Debug)]
+pub struct Charter {
+    terms: Terms,
+    tables: Vec<Table>,
+    shards: Vec<ShardId>,
+    regions: Vec<(String, Vec<ShardId>)>,
+    members: HashMap<String, MemberId>,
+    parties: HashMap<PublicKey, Party>,
+}
+
+pub(crate) fn is_name(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b))
+}
+
+impl Charter {
+    pub fn new(terms: Terms) -> Result<Charter, CharterError> {
+        let counts = [("members", terms.members.len()), ("shards", terms.shards.len())];
+        for (what, count) in counts.into_iter().chain([("tables", terms.tables.len() + 1)]) {
+            if !(1..=usize::from(u16::MAX)).contains(&count) {
+                return Err(CharterError::Count(what));
+            }
+        }
+        let Timing { epoch_ms, close_after_ms, grace_ms, skew_ms, retention_epochs } = terms.timing;
+        if [epoch_ms, grace_ms, skew_ms, retention_epochs].contains(&0)
+            || grace_ms >= close_after_ms
+        {
+            return Err(CharterError::Timing);
+        }
+        let (tables, shards, regions, members, parties) = Default::default();
+        let mut charter =
+            Charter { terms: terms.clone(), tables, shards, regions, members, parties };
+        for (number, member) in terms.members.iter().enumerate() {
+            charter.add_member(MemberId(number as u16), member)?;
+        }
+        for (number, shard) in terms.shards.iter().enumerate() {
+            charter.add_shard(ShardId(number as u16), shard)?;
+        }
+        for table in [TableTerms::idempotency()].iter().chain(&terms.tables) {
+            charter.add_table(table)?;
+        }
+        Ok(charter)
+    }
+
+    pub fn from_toml(text: &str) -> Result<Charter, CharterError> {
+        Charter::new(toml::from_str(text).map_err(|error| CharterError::Syntax(error.to_string()))?)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(&self.terms).expect("terms are plain data")
+    }
+
+    fn add_member(&mut self, id: MemberId, member: &MemberTerms) -> Result<(), CharterError> {
+        if let Some(bad) = [&member.name, &member.role].into_iter().find(|name| !is_name(name)) {
+            return Err(CharterError::Name(bad.clone()));
+        }
+        if self.members.insert(member.name.clone(), id).is_some() {
+            return Err(CharterError::RepeatedName(member.name.clone()));
+        }
+        match self.parties.insert(member.key, Party::Member(id)) {
+            Some(_) => Err(CharterError::RepeatedKey(member.name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    fn add_shard(&mut self, id: ShardId, shard: &ShardTerms) -> Result<(), CharterError> {
+        if !is_name(&shard.region) {
+            return Err(CharterError::Name(shard.region.clone()));
+        }
+        let mut operators = HashSet::new();
+        for (replica, ReplicaTerms { operator, key, .. }) in id.replicas().zip(&shard.replicas) {
+            if !self.members.contains_key(operator) {
+                return Err(CharterError::UnknownOperator(replica, operator.clone()));
+            }
+            if !operators.insert(operator) {
+                return Err(CharterError::TwoSeats(id.0, operator.clone()));
+            }
+            if self.parties.insert(*key, Party::Replica(replica)).is_some() {
+                return Err(CharterError::RepeatedKey(replica.to_string()));
+            }
+        }
+        self.shards.push(id);
+        match self.regions.iter_mut().find(|(name, _)| *name == shard.region) {
+            Some((_, shards)) => shards.push(id),
+            None => self.regions.push((shard.region.clone(), vec![id])),
+        }
+        Ok(())
+    }
+
+    fn add_table(&mut self, terms: &TableTerms) -> Result<(), CharterError> {
+        let table =
+            Table::compile(terms).map_err(|why| CharterError::Table(terms.pattern.clone(), why))?;
+        if self.tables.iter().any(|other| other.name == table.name) {
+            return Err(CharterError::RepeatedName(table.name));
+        }
+        self.tables.push(table);
+        Ok(())
+    }
+
+    pub fn terms(&self) -> &Terms {
+        &self.terms
+    }
+
+    pub fn consortium(&self) -> ConsortiumId {
+        self.terms.consortium
+    }
+
+    pub fn timing(&self) -> &Timing {
+        &self.terms.timing
+    }
+
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
+        self.shards.iter().copied()
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.shards().flat_map(ShardId::replicas)
+    }
+
+    pub fn regions(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.regions.iter().map(|(name, _)| name.as_str())
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        usize::from(shard.0) < self.shards.len()
+    }
+
+    pub fn has_member(&self, member: MemberId) -> bool {
+        usize::from(member.0) < self.terms.members.len()
+    }
+
+    /// Panics unless [`has_shard`](Self::has_shard).
+    pub fn shard(&self, shard: ShardId) -> &ShardTerms {
+        &self.terms.shards[usize::from(shard.0)]
+    }
+
+    /// Panics unless [`has_shard`](Self::has_shard).
+    pub fn replica(&self, replica: ReplicaId) -> &ReplicaTerms {
+        &self.shard(replica.shard).replicas[replica.seat.index()]
+    }
+
+    /// Panics unless [`has_member`](Self::has_member).
+    pub fn member(&self, member: MemberId) -> &MemberTerms {
+        &self.terms.members[usize::from(member.0)]
+    }
+
+    pub fn member_named(&self, name: &str) -> Option<MemberId> {
+        self.members.get(name).copied()
+    }
+
+    pub fn party(&self, key: &PublicKey) -> Option<Party> {
+        self.parties.get(key).copied()
+    }
+
+    pub fn epoch_of(&self, ts: Timestamp) -> Epoch {
+        match ts.0.checked_sub(self.terms.founded.0) {
+            Some(age_us) => Epoch(age_us / self.epoch_us() + 1),
+            None => Epoch(0),
+        }
+    }
+
+    /// The first timestamp after `epoch`.
+    pub fn end_of(&self, epoch: Epoch) -> Timestamp {
+        self.terms.founded + Duration::from_micros(epoch.0.saturating_mul(self.epoch_us()))
+    }
+
+    fn epoch_us(&self) -> u64 {
+        u64::from(self.terms.timing.epoch_ms) * 1_000
+    }
+
+    pub fn locate<'a>(&'a self, key: &'a Key) -> Result<Location<'a>, Violation> {
+        let (location, segments) = self.locate_segments(key.as_str())?;
+        (segments == location.table.segments).then_some(location).ok_or(Violation::BadKey)
+    }
+
+    pub fn locate_range<'a>(&'a self, range: &'a KeyRange) -> Result<Location<'a>, Violation> {
+        let prefix = range.prefix.as_str().strip_suffix('/').ok_or(Violation::BadRange)?;
+        let (location, segments) = self.locate_segments(prefix).map_err(|violation| {
+            if violation == Violation::BadKey { Violation::BadRange } else { violation }
+        })?;
+        let mut bounds = range.after.iter().chain(&range.through);
+        let valid = segments < location.table.segments
+            && !location.kind().is_counter()
+            && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES);
+        valid.then_some(location).ok_or(Violation::BadRange)
+    }
+
+    /// Places the leading segments of a key, and counts them.
+    fn locate_segments<'a>(&'a self, text: &'a str) -> Result<(Location<'a>, usize), Violation> {
+        if text.len() > limits::KEY_BYTES {
+            return Err(Violation::TooLarge);
+        }
+        let mut segments = [""; limits::KEY_SEGMENTS];
+        let mut count = 0;
+        for segment in text.split('/') {
+            let plain = !segment.is_empty() && !segment.bytes().any(|b| b.is_ascii_control());
+            *segments.get_mut(count).filter(|_| plain).ok_or(Violation::BadKey)? = segment;
+            count += 1;
+        }
+        let number = self.tables.iter().position(|table| table.name == segments[0]);
+        let number = number.ok_or(Violation::UnknownTable)?;
+        let table = &self.tables[number];
+        if table.group.iter().chain(&table.region).any(|place| *place >= count) {
+            return Err(Violation::BadKey);
+        }
+
+        let candidates = match table.region {
+            None => &self.shards,
+            Some(place) => {
+                let region = self.regions.iter().find(|(name, _)| name == segments[place]);
+                &region.ok_or(Violation::UnknownRegion)?.1
+            }
+        };
+        let mut group = Hasher::new("group");
+        table.group.iter().for_each(|place| group.add(segments[*place]));
+        let draw = u64::from_le_bytes(group.finish().0.as_chunks().0[0]);
+        let shard = candidates[(draw % candidates.len() as u64) as usize];
+        Ok((Location { shard, table_id: TableId(number as u16), table, segments }, count))
+    }
+}

@@ -1,0 +1,56 @@
+//! Portable evidence that a replica lied.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Invalid, ReplicaId, ShardId, Signed, Statement, Verifier};
+
+/// Two statements that no honest replica would both sign.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Contradiction {
+    pub shard: ShardId,
+    pub first: Signed,
+    pub second: Signed,
+}
+
+impl Contradiction {
+    /// The contradiction between two statements from `shard`, if they make one.
+    pub fn between(shard: ShardId, first: &Signed, second: &Signed) -> Option<Contradiction> {
+        contradict(first, second).then(|| Contradiction {
+            shard,
+            first: first.clone(),
+            second: second.clone(),
+        })
+    }
+
+    pub fn accused(&self) -> ReplicaId {
+        self.shard.replica(self.first.signature.seat)
+    }
+
+    /// Checks the evidence, and names the liar.
+    pub fn verify(&self, verifier: &mut Verifier) -> Result<ReplicaId, Invalid> {
+        if !contradict(&self.first, &self.second) {
+            return Err(Invalid::Mismatch);
+        }
+        for signed in [&self.first, &self.second] {
+            verifier.check(self.shard, signed.statement.digest(), &signed.signature)?;
+        }
+        Ok(self.accused())
+    }
+}
+
+/// Reports are not compared: an honest replica reports again when it learns of more commits.
+fn contradict(first: &Signed, second: &Signed) -> bool {
+    use Statement::{Ack, Outcome, ViewChange, Vote};
+    let same_question = match (first.statement, second.statement) {
+        (Vote { stamp: a, .. }, Vote { stamp: b, .. })
+        | (Outcome { stamp: a, .. }, Outcome { stamp: b, .. }) => a == b,
+        (Ack { stamp: a, view: v, .. }, Ack { stamp: b, view: w, .. })
+        | (ViewChange { stamp: a, view: v, .. }, ViewChange { stamp: b, view: w, .. }) => {
+            (a, v) == (b, w)
+        }
+        _ => false,
+    };
+    same_question
+        && first.signature.seat == second.signature.seat
+        && first.statement != second.statement
+}

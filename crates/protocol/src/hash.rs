@@ -1,0 +1,58 @@
+//! Domain-separated SHA-256 over canonical encodings.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest as _, Sha256};
+
+#[derive(
+    Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Digest(pub [u8; 32]);
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..4]))
+    }
+}
+
+/// Hashes a sequence of values. Every encoding carries its own length, so two different sequences
+/// of the same types never feed it the same bytes.
+pub struct Hasher(Sha256);
+
+impl Hasher {
+    /// Starts a hash that cannot collide with one of any other `domain`.
+    pub fn new(domain: &'static str) -> Self {
+        Hasher(Sha256::new()).with(domain)
+    }
+
+    pub fn with(mut self, value: &(impl BorshSerialize + ?Sized)) -> Self {
+        self.add(value);
+        self
+    }
+
+    pub fn add(&mut self, value: &(impl BorshSerialize + ?Sized)) {
+        value.serialize(self).expect("hashing cannot fail");
+    }
+
+    pub fn finish(self) -> Digest {
+        Digest(self.0.finalize().into())
+    }
+}
+
+impl std::io::Write for Hasher {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! Who is who. Members and shards are numbered by their place in the charter.
+
+use std::fmt;
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::REPLICAS;
+
+/// Drawn at random when a consortium is founded. Every header and signature is bound to it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct ConsortiumId(#[serde(with = "hex")] pub [u8; 16]);
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct MemberId(pub u16);
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    pub fn replica(self, seat: Seat) -> ReplicaId {
+        ReplicaId { shard: self, seat }
+    }
+
+    pub fn replicas(self) -> impl Iterator<Item = ReplicaId> + Clone {
+        Seat::all().map(move |seat| self.replica(seat))
+    }
+}
+
+/// One of a shard's places. It is always in range, even when it was decoded, so it can index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
+pub struct Seat(u8);
+
+impl Seat {
+    /// The seat reached by counting to `number` round and round the shard.
+    pub fn wrapping(number: u64) -> Seat {
+        Seat((number % REPLICAS as u64) as u8)
+    }
+
+    pub fn all() -> impl Iterator<Item = Seat> + Clone {
+        (0..REPLICAS as u8).map(Seat)
+    }
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl BorshDeserialize for Seat {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            seat if usize::from(seat) < REPLICAS => Ok(Seat(seat)),
+            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "no such seat")),
+        }
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct ReplicaId {
+    pub shard: ShardId,
+    pub seat: Seat,
+}
+
+impl ReplicaId {
+    /// The other replicas of this one's shard.
+    pub fn peers(self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.shard.replicas().filter(move |peer| *peer != self)
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "s{}-{}", self.shard.0, self.seat.0)
+    }
+}
+
+/// The holder of one of the charter's keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Party {
+    Member(MemberId),
+    Replica(ReplicaId),
+}
+
+/// Where a message came from, and so where its reply goes. A member may run many clients, so it
+/// takes a connection to tell them apart; a replica is one process, reached over any connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Address {
+    Member { member: MemberId, connection: u64 },
+    Replica(ReplicaId),
+}
+
+impl Address {
+    pub fn party(self) -> Party {
+        match self {
+            Address::Member { member, .. } => Party::Member(member),
+            Address::Replica(replica) => Party::Replica(replica),
+        }
+    }
+}

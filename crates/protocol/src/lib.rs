@@ -1,0 +1,52 @@
+//! The vocabulary that every party shares, and everything that can be checked offline.
+//!
+//! Nothing here touches a socket, a file, a thread or a clock. `docs/protocol.md` explains the
+//! rules; the names here are its names.
+
+mod charter;
+mod contradiction;
+mod draft;
+mod evidence;
+mod hash;
+mod identity;
+mod key;
+pub mod limits;
+pub mod merkle;
+mod message;
+mod peer;
+mod proof;
+pub mod quorum;
+mod read;
+mod rules;
+mod seal;
+mod signing;
+mod statement;
+mod table;
+mod time;
+mod transaction;
+mod verifier;
+
+pub use charter::{Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
+pub use contradiction::Contradiction;
+pub use draft::{Draft, Submission};
+pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
+pub use hash::{Digest, Hasher};
+pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
+pub use key::{Key, KeyRange};
+pub use message::{
+    DecodeError, Health, Message, Phase, Reason, Refusal, Reply, Request, Subject, Tag, decode,
+    encode,
+};
+pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
+pub use proof::{Proof, ShardProof};
+pub use read::{Answer, Entry, Query, Row, Target, scan_version};
+pub use rules::Violation;
+pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
+pub use signing::{PublicKey, SecretKey, Signature, SignedRoot, Signer};
+pub use statement::{Decision, Position, Signed, Statement, View};
+pub use table::{IDEMPOTENCY_TABLE, Kind, Location, TableId, TableTerms};
+pub use time::{Epoch, Timestamp};
+pub use transaction::{
+    Access, Header, Item, Net, Nets, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
+};
+pub use verifier::{Ed25519, Invalid, Scheme, SignedMessage, Verified, Verifier};

@@ -1,0 +1,32 @@
+//! The published limits. Replicas enforce them; `docs/limits.md` lists them for users.
+
+/// The longest key.
+pub const KEY_BYTES: usize = 256;
+
+/// The most `/`-separated segments in a key, the table's name included.
+pub const KEY_SEGMENTS: usize = 12;
+
+/// The largest value.
+pub const VALUE_BYTES: usize = 1 << 20;
+
+/// The most keys that a transaction touches in one shard.
+pub const PART_KEYS: usize = 1_000;
+
+/// The most ranges that a transaction scans in one shard.
+pub const PART_SCANS: usize = 16;
+
+/// The most bytes of keys and values that a transaction sends to one shard.
+pub const PART_BYTES: usize = 8 << 20;
+
+/// The most rows in one scanned range.
+pub const SCAN_ROWS: usize = 1_000;
+
+/// A scan stops after the row that takes it past this many bytes.
+pub const SCAN_BYTES: usize = 2 << 20;
+
+/// The largest amount of one add, either way. Counters are 128 bits wide, so no number of
+/// transactions that could ever run can overflow one.
+pub const AMOUNT: i64 = 1_000_000_000_000_000;
+
+/// The largest message on the wire.
+pub const FRAME_BYTES: usize = PART_BYTES + (2 << 20);

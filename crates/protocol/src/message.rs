@@ -1,0 +1,218 @@
+//! What goes over a connection. Any message may be lost, repeated or overtaken.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Answer, Contradiction, Digest, Epoch, Evidence, Header, Justification, Part, Peer, Query,
+    Receipt, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
+};
+
+/// Chosen by whoever asks, to recognize the reply.
+pub type Tag = u64;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Request(Request),
+    Reply(Reply),
+    Peer(Box<Peer>),
+}
+
+/// To a replica, from a member or from a replica that is finishing a transaction.
+///
+/// `Prepare`, `Inquire` and `Log` are each answered with [`Reply::Sealed`] once the epoch is
+/// sealed, and before that with what is asked for, plus a signed outcome if the replica knows it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    /// Asks for the answer itself if `full`, and otherwise only for its digest.
+    Read {
+        tag: Tag,
+        query: Query,
+        full: bool,
+    },
+    /// Asks for a vote. Only the author may send it.
+    Prepare {
+        header: Header,
+        part: Arc<Part>,
+    },
+    /// Asks for the vote and the ack that a replica has. One that has no part says nothing until
+    /// the grace is over, and votes abort if asked after that.
+    Inquire {
+        header: Header,
+    },
+    /// Asks the log shard for an ack. Asking again is the hint that the acks may be split.
+    Log {
+        header: Header,
+        justification: Justification,
+    },
+    /// Announces the outcome. It has no reply.
+    Decide {
+        header: Header,
+        evidence: Evidence,
+    },
+    /// Asks for the header of a committed transaction, such as a record's writer.
+    FindHeader {
+        tag: Tag,
+        stamp: Stamp,
+    },
+    /// Asks for the newest seal that the replica can serve a snapshot at.
+    NewestSeal {
+        tag: Tag,
+    },
+    Health {
+        tag: Tag,
+    },
+    /// Hands in evidence of lying, to be kept. It has no reply.
+    Accuse(Box<Contradiction>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    /// `contended` says that a prepared write could change the answer.
+    Answer {
+        tag: Tag,
+        digest: Digest,
+        answer: Option<Answer>,
+        contended: bool,
+    },
+    /// A vote, an ack or an outcome. An abort vote comes with its reason.
+    Signed {
+        signed: Signed,
+        reason: Option<Reason>,
+    },
+    /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish.
+    Blocked {
+        id: TransactionId,
+        by: Header,
+    },
+    Sealed {
+        id: TransactionId,
+        receipt: Box<Receipt>,
+    },
+    Header {
+        tag: Tag,
+        header: Header,
+    },
+    /// `None` before the first seal.
+    NewestSeal {
+        tag: Tag,
+        seal: Option<Box<Seal>>,
+    },
+    Health {
+        tag: Tag,
+        health: Box<Health>,
+    },
+    /// An error. It left no state behind, and it is never a vote.
+    Refused {
+        subject: Subject,
+        refusal: Refusal,
+    },
+}
+
+/// What a reply is about.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Subject {
+    Tag(Tag),
+    Transaction(TransactionId),
+}
+
+impl Reply {
+    pub fn subject(&self) -> Option<Subject> {
+        match self {
+            Reply::Answer { tag, .. }
+            | Reply::Header { tag, .. }
+            | Reply::NewestSeal { tag, .. }
+            | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),
+            Reply::Blocked { id, .. } | Reply::Sealed { id, .. } => Some(Subject::Transaction(*id)),
+            Reply::Signed { signed, .. } => {
+                signed.statement.about().map(|(stamp, _)| Subject::Transaction(stamp.id))
+            }
+            Reply::Refused { subject, .. } => Some(*subject),
+        }
+    }
+}
+
+/// Why a replica voted abort.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize,
+)]
+pub enum Reason {
+    #[error("{0}")]
+    Denied(Violation),
+    #[error("it arrived, or was still waiting, when its epoch had closed")]
+    Closed,
+    #[error("something that it read has changed")]
+    StaleRead,
+    #[error("a conflicting transaction with a later timestamp got there first")]
+    Overtaken,
+    #[error("its author did not deliver it in time")]
+    Abandoned,
+}
+
+/// Why a replica did not take a request.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error, BorshSerialize, BorshDeserialize,
+)]
+pub enum Refusal {
+    #[error("{0}")]
+    Denied(Violation),
+    #[error("the request is malformed, not its sender's to make, or for another shard")]
+    Invalid,
+    #[error("the timestamp is too far ahead of the replica's clock")]
+    TooFarAhead,
+    #[error("only the author may abort a transaction this early")]
+    WithinGrace,
+    #[error("the replica is starting, catching up, or cut off from its peers")]
+    NotReady,
+    #[error("this member has used up its budget at the replica")]
+    Throttled,
+    #[error("the replica does not have that, or no longer has")]
+    NotKept,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Phase {
+    /// Asking its peers whether its disk is current.
+    Starting,
+    /// Rebuilding after it found its disk stale.
+    Rejoining,
+    CatchingUp,
+    /// Too few peers have witnessed its position lately.
+    Isolated,
+    Serving,
+}
+
+/// One replica's word on itself. Nothing but monitoring may rely on it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Health {
+    pub phase: Phase,
+    pub clock: Timestamp,
+    pub closed: Epoch,
+    /// The newest sealed epoch that is in its store.
+    pub applied: Epoch,
+    /// Transactions that it holds in memory.
+    pub transactions: u64,
+    /// Of those, the ones that are prepared and undecided.
+    pub undecided: u64,
+    pub verifications: u64,
+    /// How often each notable event has happened since it started.
+    pub events: Vec<(String, u64)>,
+    pub contradictions: Vec<Contradiction>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed encoding: {0}")]
+pub struct DecodeError(#[from] std::io::Error);
+
+/// The canonical encoding, used on the wire, on disk and in proof files.
+pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// Fails on anything that [`encode`] would not have produced, trailing bytes included.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(borsh::from_slice(bytes)?)
+}

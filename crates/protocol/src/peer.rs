@@ -1,0 +1,158 @@
+//! What the replicas of one shard say to each other.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Digest, Epoch, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp, TransactionId,
+    View,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Peer {
+    /// "I am starting. What do you know of me?"
+    Hello {
+        nonce: Tag,
+    },
+    Welcome(Welcome),
+    /// A signed position, to be stored and acknowledged.
+    Position(Signed),
+    Witnessed(Position),
+    Beacon(Beacon),
+
+    /// "Tell me this transaction's outcome, and its part too if `with_part`."
+    Fetch {
+        stamp: Stamp,
+        with_part: bool,
+    },
+    /// The answer to `Fetch`: a signed outcome.
+    Outcome {
+        header: Header,
+        outcome: Signed,
+    },
+    /// The answer to `Fetch`: a part, which the header vouches for.
+    Part {
+        header: Header,
+        part: Arc<Part>,
+    },
+
+    /// The sender's ack or view change, for a transaction that is slow to be decided.
+    Fallback {
+        header: Header,
+        signed: Signed,
+    },
+    /// A leader's proposal: the majority of these view changes.
+    Propose {
+        header: Header,
+        view: View,
+        view_changes: Vec<Signed>,
+    },
+
+    /// A signed report.
+    Report(Signed),
+    Seal(Seal),
+    /// "Your report differs from mine. What has committed in this epoch, after this id?"
+    List {
+        epoch: Epoch,
+        after: Option<TransactionId>,
+    },
+    Listing {
+        epoch: Epoch,
+        committed: Vec<Header>,
+        more: bool,
+    },
+
+    /// Asks for the page itself if `full`, and otherwise only for its digest.
+    WantPage {
+        tag: Tag,
+        query: PageQuery,
+        full: bool,
+    },
+    Page {
+        tag: Tag,
+        digest: Digest,
+        page: Option<Page>,
+    },
+    /// The sender has no snapshot, or no history, for the page that was asked for.
+    NoPage {
+        tag: Tag,
+    },
+
+    /// "What do you hold, unsealed, up to my fence, after this transaction?"
+    WantHandOver {
+        fence: Timestamp,
+        after: Option<Stamp>,
+    },
+    HandOver(HandOver),
+}
+
+/// The answer to [`Peer::Hello`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Welcome {
+    pub nonce: Tag,
+    pub clock: Timestamp,
+    /// The newest position of the asker's that the sender has witnessed.
+    pub position: Option<Signed>,
+    /// A stale sender may have forgotten positions, so its silence about one shows nothing.
+    pub stale: bool,
+    pub seal: Option<Seal>,
+}
+
+/// Sent several times a second, in every phase.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Beacon {
+    pub clock: Timestamp,
+    /// The newest epoch that the sender knows to be sealed.
+    pub sealed: Epoch,
+    /// The newest sealed epoch that is in its store.
+    pub applied: Epoch,
+    /// The oldest epoch that it keeps the history of.
+    pub oldest: Epoch,
+}
+
+/// A question about the store as it was at a seal, which all honest replicas answer alike.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageQuery {
+    pub at: Epoch,
+    pub selection: Selection,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Selection {
+    /// Records and counters, in the order of their keys.
+    Data { after: Option<Key> },
+    /// The records and counters with these keys.
+    Keys(Vec<Key>),
+    /// Seals, headers and lists of changed keys, from this epoch's row with this number on.
+    History { epoch: Epoch, row: u32 },
+}
+
+/// As many of the selected rows as fit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    /// The store's own keys and values. A key that was asked for and is absent has no value.
+    pub rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    pub more: bool,
+}
+
+/// One page of the answer to [`Peer::WantHandOver`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HandOver {
+    pub fence: Timestamp,
+    pub after: Option<Stamp>,
+    /// The sender's newest seal. It lists nothing that this covers.
+    pub seal: Option<Seal>,
+    pub listed: Vec<Listed>,
+    pub more: bool,
+    /// The positions that the sender has witnessed.
+    pub positions: Vec<Signed>,
+}
+
+/// A transaction that the sender holds as prepared or committed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Listed {
+    pub header: Header,
+    pub part: Arc<Part>,
+    pub committed: bool,
+}

@@ -1,0 +1,57 @@
+//! The commit proof: what "saved" means.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::quorum::{OVERLAP, REPLICAS};
+use crate::{
+    Certificate, Decision, Evidence, Header, Invalid, Receipt, Statement, Verified, Verifier,
+};
+
+/// Shows anyone who has the charter that a transaction is committed for good.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    pub header: Header,
+    /// A quorum's signatures from every touched shard, in the header's order.
+    pub shards: Vec<ShardProof>,
+    /// What makes the commit final. It may be left out where `shards` already do: with a receipt,
+    /// or with every replica's vote.
+    pub finality: Option<Evidence>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ShardProof {
+    Votes(Certificate),
+    Receipt(Box<Receipt>),
+}
+
+impl Proof {
+    pub fn verify(self, verifier: &mut Verifier) -> Result<Verified<Proof>, Invalid> {
+        let header = &self.header;
+        header.check(verifier.charter())?;
+        if self.shards.len() != header.shards().len() {
+            return Err(Invalid::Mismatch);
+        }
+        let vote = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
+        let (mut unanimous, mut sealed) = (true, false);
+        for (shard, proof) in header.shards().zip(&self.shards) {
+            match proof {
+                ShardProof::Votes(votes) => {
+                    votes.verify(shard, vote, OVERLAP, verifier)?;
+                    unanimous &= votes.0.len() == REPLICAS;
+                }
+                ShardProof::Receipt(receipt) => {
+                    let decision = receipt.verify(header, verifier)?.decision();
+                    if receipt.seal.report.shard != shard || decision != Decision::Commit {
+                        return Err(Invalid::Mismatch);
+                    }
+                    sealed = true;
+                }
+            }
+        }
+        let is_final = match &self.finality {
+            Some(evidence) => evidence.verify(header, verifier)?.decision() == Decision::Commit,
+            None => unanimous || sealed,
+        };
+        is_final.then_some(Verified(self)).ok_or(Invalid::NotFinal)
+    }
+}

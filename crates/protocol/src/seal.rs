@@ -1,0 +1,137 @@
+//! Seals, and the receipts that they give.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::merkle::{Path, Tree};
+use crate::quorum::OVERLAP;
+use crate::{
+    Certificate, Decision, Digest, Epoch, Final, Hasher, Header, Invalid, ShardId, Statement,
+    TransactionId, Verified, Verifier,
+};
+
+/// The transactions that committed in one epoch of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    /// The [`digest`](Self::digest) of the report sealed before this one; zeros for epoch 1.
+    pub previous: Digest,
+    pub root: Digest,
+    pub count: u32,
+}
+
+impl Report {
+    pub fn digest(&self) -> Digest {
+        Hasher::new("report").with(self).finish()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Seal {
+    pub report: Report,
+    pub signatures: Certificate,
+}
+
+impl Seal {
+    pub fn verify(self, verifier: &mut Verifier) -> Result<Verified<Seal>, Invalid> {
+        self.check(verifier).map(|()| Verified(self))
+    }
+
+    fn check(&self, verifier: &mut Verifier) -> Result<(), Invalid> {
+        self.signatures.verify(self.report.shard, Statement::Report(self.report), OVERLAP, verifier)
+    }
+}
+
+/// An epoch's committed ids, sorted, in a Merkle tree.
+pub struct SealedIds(Tree);
+
+impl SealedIds {
+    pub fn new(ids: impl IntoIterator<Item = TransactionId>) -> SealedIds {
+        let mut leaves: Vec<Digest> = ids.into_iter().map(|id| id.0).collect();
+        leaves.sort_unstable();
+        SealedIds(Tree::new(leaves))
+    }
+
+    pub fn report(&self, shard: ShardId, epoch: Epoch, previous: Digest) -> Report {
+        Report { shard, epoch, previous, root: self.0.root(), count: self.0.count() }
+    }
+
+    /// Whether these are the ids that `report` is about.
+    pub fn matches(&self, report: &Report) -> bool {
+        (self.0.root(), self.0.count()) == (report.root, report.count)
+    }
+
+    /// The id's place among the sorted ids.
+    pub fn position(&self, id: TransactionId) -> Option<usize> {
+        self.0.leaves().binary_search(&id.0).ok()
+    }
+
+    pub fn membership(&self, id: TransactionId) -> Membership {
+        let neighbour = |index: usize| {
+            self.0.leaves().get(index).map(|leaf| (TransactionId(*leaf), self.0.path(index)))
+        };
+        match self.0.leaves().binary_search(&id.0) {
+            Ok(index) => Membership::In(self.0.path(index)),
+            Err(gap) => Membership::Out {
+                below: gap.checked_sub(1).and_then(neighbour),
+                above: neighbour(gap),
+            },
+        }
+    }
+}
+
+/// Shows that an id is, or is not, among a seal's.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Membership {
+    In(Path),
+    /// The adjacent ids between which it would have stood.
+    Out {
+        below: Option<(TransactionId, Path)>,
+        above: Option<(TransactionId, Path)>,
+    },
+}
+
+/// One shard's lasting word on a transaction's outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub seal: Seal,
+    pub membership: Membership,
+}
+
+impl Receipt {
+    pub fn verify(&self, header: &Header, verifier: &mut Verifier) -> Result<Final, Invalid> {
+        let report = &self.seal.report;
+        header.check(verifier.charter())?;
+        if !header.touches(report.shard) || report.epoch != verifier.charter().epoch_of(header.ts())
+        {
+            return Err(Invalid::Mismatch);
+        }
+        let decision = self.membership.read(header.id(), report).ok_or(Invalid::Mismatch)?;
+        self.seal.check(verifier).map(|()| Final(decision))
+    }
+}
+
+impl Membership {
+    fn read(&self, id: TransactionId, report: &Report) -> Option<Decision> {
+        let holds =
+            |leaf: TransactionId, path: &Path| path.leads(leaf.0, report.root, report.count);
+        match self {
+            Membership::In(path) => holds(id, path).then_some(Decision::Commit),
+            Membership::Out { below, above } => {
+                let gap_from_below = match below {
+                    Some((leaf, path)) => {
+                        (*leaf < id && holds(*leaf, path)).then(|| path.index + 1)?
+                    }
+                    None => 0,
+                };
+                let gap_from_above = match above {
+                    Some((leaf, path)) => {
+                        (id < *leaf && holds(*leaf, path)).then_some(path.index)?
+                    }
+                    None => report.count,
+                };
+                (gap_from_below == gap_from_above).then_some(Decision::Abort)
+            }
+        }
+    }
+}

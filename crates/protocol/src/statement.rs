@@ -1,0 +1,64 @@
+//! Everything that a replica ever signs.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Digest, Hasher, Report, Signature, Stamp, Timestamp};
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Decision {
+    Commit,
+    Abort,
+}
+
+/// A round of deciding one transaction. View 0 has no leader; each later one has.
+pub type View = u32;
+
+/// How far a replica's log has come. Later positions compare greater; an empty disk is at zero.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Position {
+    pub started: Timestamp,
+    pub sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Statement {
+    /// "My shard's part of this transaction can (not) commit."
+    Vote { stamp: Stamp, decision: Decision },
+    /// "I adopted this decision in this view."
+    Ack { stamp: Stamp, view: View, decision: Decision },
+    /// "I have entered this view, holding this decision."
+    ViewChange { stamp: Stamp, view: View, decision: Decision },
+    /// "I have seen this decision made final."
+    Outcome { stamp: Stamp, decision: Decision },
+    /// "These are the transactions that I know committed in this epoch."
+    Report(Report),
+    /// "My log is durable this far."
+    Position(Position),
+}
+
+impl Statement {
+    pub fn digest(&self) -> Digest {
+        Hasher::new("said").with(self).finish()
+    }
+
+    /// The transaction that this is about, and what it says of it.
+    pub fn about(&self) -> Option<(Stamp, Decision)> {
+        match *self {
+            Statement::Vote { stamp, decision }
+            | Statement::Ack { stamp, decision, .. }
+            | Statement::ViewChange { stamp, decision, .. }
+            | Statement::Outcome { stamp, decision } => Some((stamp, decision)),
+            Statement::Report(_) | Statement::Position(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Signed {
+    pub statement: Statement,
+    pub signature: Signature,
+}

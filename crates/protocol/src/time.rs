@@ -1,0 +1,100 @@
+//! Timestamps and epochs. Arithmetic saturates, because strangers choose some of the operands.
+
+use std::fmt;
+use std::ops::{Add, Sub};
+use std::time::{Duration, SystemTime};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Microseconds since 1970.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    pub const NEVER: Timestamp = Timestamp(u64::MAX);
+
+    /// The time from `earlier` to this one, or zero if it is not earlier.
+    pub fn since(self, earlier: Timestamp) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+fn micros(duration: Duration) -> u64 {
+    duration.as_micros().try_into().unwrap_or(u64::MAX)
+}
+
+impl From<SystemTime> for Timestamp {
+    fn from(time: SystemTime) -> Self {
+        Timestamp(micros(time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()))
+    }
+}
+
+impl Add<Duration> for Timestamp {
+    type Output = Timestamp;
+
+    fn add(self, duration: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_add(micros(duration)))
+    }
+}
+
+impl Sub<Duration> for Timestamp {
+    type Output = Timestamp;
+
+    fn sub(self, duration: Duration) -> Timestamp {
+        Timestamp(self.0.saturating_sub(micros(duration)))
+    }
+}
+
+/// A span of timestamps that is closed and sealed as one. Epoch 0 is everything before the
+/// consortium was founded: it is empty, and counts as sealed.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Epoch(pub u64);
+
+impl Add<u64> for Epoch {
+    type Output = Epoch;
+
+    fn add(self, epochs: u64) -> Epoch {
+        Epoch(self.0.saturating_add(epochs))
+    }
+}
+
+impl Sub<u64> for Epoch {
+    type Output = Epoch;
+
+    fn sub(self, epochs: u64) -> Epoch {
+        Epoch(self.0.saturating_sub(epochs))
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

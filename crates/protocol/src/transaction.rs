@@ -1,0 +1,320 @@
+//! A transaction: one header for everyone, and one part for each shard.
+
+use std::fmt;
+use std::io::{self, Read};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, Seat, ShardId,
+    TableId, Timestamp, View,
+};
+
+/// The hash of a header.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct TransactionId(pub Digest);
+
+impl TransactionId {
+    /// Independent numbers drawn from the id, to spread duties evenly.
+    fn draw(self, which: usize) -> u64 {
+        u32::from_le_bytes(self.0.0.as_chunks().0[which]).into()
+    }
+
+    /// The log shard's replica that leads `view` for this transaction.
+    pub fn leader(self, view: View) -> Seat {
+        Seat::wrapping(self.draw(1) + u64::from(view))
+    }
+}
+
+impl fmt::Display for TransactionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// A transaction's place in the serial order: by `ts`, and then by id.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Stamp {
+    pub ts: Timestamp,
+    pub id: TransactionId,
+}
+
+/// All that other shards, regions and members learn of a transaction. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header(Arc<(HeaderFields, TransactionId)>);
+
+#[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct HeaderFields {
+    consortium: ConsortiumId,
+    author: MemberId,
+    ts: Timestamp,
+    parts: Vec<(ShardId, Digest)>,
+    nets: Digest,
+}
+
+impl Header {
+    pub fn new(
+        consortium: ConsortiumId,
+        author: MemberId,
+        ts: Timestamp,
+        parts: Vec<(ShardId, Digest)>,
+        nets: Digest,
+    ) -> Header {
+        Header::hashed(HeaderFields { consortium, author, ts, parts, nets })
+    }
+
+    fn hashed(fields: HeaderFields) -> Header {
+        let id = TransactionId(Hasher::new("header").with(&fields).finish());
+        Header(Arc::new((fields, id)))
+    }
+
+    pub fn id(&self) -> TransactionId {
+        self.0.1
+    }
+
+    pub fn author(&self) -> MemberId {
+        self.0.0.author
+    }
+
+    pub fn ts(&self) -> Timestamp {
+        self.0.0.ts
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        Stamp { ts: self.ts(), id: self.id() }
+    }
+
+    pub fn nets(&self) -> Digest {
+        self.0.0.nets
+    }
+
+    pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
+        self.0.0.parts.iter().map(|(shard, _)| *shard)
+    }
+
+    pub fn touches(&self, shard: ShardId) -> bool {
+        self.shards().any(|touched| touched == shard)
+    }
+
+    /// Whether `part` is the one that this header names for `shard`.
+    pub fn names(&self, shard: ShardId, part: &Part) -> bool {
+        self.0.0.parts.contains(&(shard, part.digest()))
+    }
+
+    /// The shard whose acks decide. Only for a header that passed [`check`](Self::check).
+    pub fn log_shard(&self) -> ShardId {
+        let parts = &self.0.0.parts;
+        parts[self.id().draw(0) as usize % parts.len()].0
+    }
+
+    /// Checks that the header is of this consortium, and names each of its shards once.
+    pub fn check(&self, charter: &Charter) -> Result<(), Invalid> {
+        let fields = &self.0.0;
+        let valid = fields.consortium == charter.consortium()
+            && charter.has_member(fields.author)
+            && fields.ts >= charter.terms().founded
+            && fields.parts.is_sorted_by(|a, b| a.0 < b.0)
+            && fields.parts.last().is_some_and(|(shard, _)| charter.has_shard(*shard));
+        valid.then_some(()).ok_or(Invalid::Header)
+    }
+}
+
+impl BorshSerialize for Header {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.0.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        HeaderFields::deserialize_reader(reader).map(Header::hashed)
+    }
+}
+
+/// A record's bytes, hashed once. Cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Value(Arc<(Digest, Vec<u8>)>);
+
+impl Value {
+    pub fn digest(&self) -> Digest {
+        self.0.0
+    }
+}
+
+impl<T: Into<Vec<u8>>> From<T> for Value {
+    fn from(bytes: T) -> Self {
+        let bytes = bytes.into();
+        Value(Arc::new((Hasher::new("value").with(&bytes).finish(), bytes)))
+    }
+}
+
+impl Deref for Value {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0.1
+    }
+}
+
+/// Shows no contents, so that patient data cannot reach a log by accident.
+impl fmt::Debug for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes {:?}", self.len(), self.digest())
+    }
+}
+
+impl BorshSerialize for Value {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.1.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Value {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Vec::<u8>::deserialize_reader(reader).map(Value::from)
+    }
+}
+
+/// What a transaction saw of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Version {
+    /// Never written, deleted, or a counter that nothing was added to.
+    Absent,
+    /// A record, by its writer.
+    Written(Stamp),
+    /// A counter, by a hash chain over its adds in their serial order.
+    Adds(Digest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Write {
+    Put(Value),
+    Delete,
+    Add(i64),
+}
+
+/// How a transaction uses a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Add,
+    Write,
+}
+
+impl Access {
+    pub fn conflicts_with(self, other: Access) -> bool {
+        self != other || self == Access::Write
+    }
+}
+
+/// All that a transaction does with one key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Item {
+    pub key: Key,
+    pub read: Option<Version>,
+    pub write: Option<Write>,
+}
+
+impl Item {
+    pub fn access(&self) -> Access {
+        match (&self.read, &self.write) {
+            (_, None) => Access::Read,
+            (None, Some(Write::Add(_))) => Access::Add,
+            _ => Access::Write,
+        }
+    }
+}
+
+/// A range that was read, and the [`scan_version`](crate::scan_version) of what it held.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Scan {
+    pub range: KeyRange,
+    pub version: Digest,
+}
+
+/// Keeps a hash from confirming a guess at what it covers.
+pub type Salt = [u8; 16];
+
+/// One shard's net amount in one zero-sum table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Net {
+    pub table: TableId,
+    pub shard: ShardId,
+    pub amount: i64,
+}
+
+/// What lets each shard see that the amounts it cannot see balance its own.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Nets {
+    pub salt: Salt,
+    /// Strictly sorted by table and shard, with no zeros.
+    pub entries: Vec<Net>,
+}
+
+impl Nets {
+    pub fn digest(&self) -> Digest {
+        Hasher::new("nets").with(self).finish()
+    }
+}
+
+/// What one shard sees of a transaction.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Part {
+    pub salt: Salt,
+    /// Strictly sorted by key.
+    pub items: Vec<Item>,
+    pub scans: Vec<Scan>,
+    pub nets: Nets,
+}
+
+impl Part {
+    /// Values enter by their digests, so that their bytes are hashed only once.
+    pub fn digest(&self) -> Digest {
+        let mut hasher = Hasher::new("part").with(&self.salt).with(&(self.items.len() as u64));
+        for item in &self.items {
+            hasher.add(&(&item.key, &item.read));
+            match &item.write {
+                None => hasher.add(&0u8),
+                Some(Write::Put(value)) => hasher.add(&(1u8, value.digest())),
+                Some(Write::Delete) => hasher.add(&2u8),
+                Some(Write::Add(amount)) => hasher.add(&(3u8, amount)),
+            }
+        }
+        hasher.with(&self.scans).with(&self.nets).finish()
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> {
+        self.items.iter().filter_map(|item| Some((&item.key, item.write.as_ref()?)))
+    }
+
+    /// Its size on the wire.
+    pub fn bytes(&self) -> usize {
+        borsh::object_length(self).expect("counting cannot fail")
+    }
+}

@@ -1,0 +1,226 @@
+//! Checking signatures: a cache of roots, and batches for the rest.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
+use foldhash::{HashMap, HashSet};
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::SeedableRng;
+
+use crate::{Charter, Digest, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot};
+
+/// Roots in each of the cache's two generations.
+const GENERATION_ROOTS: usize = 4_096;
+
+/// For how many batches a party's signatures are kept apart after it spoiled one.
+const QUARANTINE_BATCHES: u64 = 10_000;
+
+/// Why evidence was not believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error("a signature does not verify")]
+    Signature,
+    #[error("too few distinct replicas have signed")]
+    Quorum,
+    #[error("the header does not fit the charter")]
+    Header,
+    #[error("the evidence is about something else")]
+    Mismatch,
+    #[error("nothing shows that the commit is final")]
+    NotFinal,
+}
+
+/// Something whose signatures have been checked. Only this crate can make one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(pub(crate) T);
+
+impl<T> Verified<T> {
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SignedMessage {
+    pub key: PublicKey,
+    pub message: Digest,
+    pub signature: [u8; 64],
+}
+
+/// The arithmetic behind a [`Verifier`]. The simulator wraps [`Ed25519`] to share its work.
+pub trait Scheme: Send {
+    /// Whether every signature is valid. The answer must not depend on how they are grouped.
+    fn all_valid(&mut self, messages: &[SignedMessage]) -> bool;
+}
+
+/// Ed25519 under the ZIP-215 rules, by which batch and single verification always agree.
+pub struct Ed25519(ChaCha20Rng);
+
+impl Ed25519 {
+    /// Batches are only sound while signers cannot guess the `seed`.
+    pub fn new(seed: [u8; 32]) -> Ed25519 {
+        Ed25519(ChaCha20Rng::from_seed(seed))
+    }
+}
+
+impl Scheme for Ed25519 {
+    fn all_valid(&mut self, messages: &[SignedMessage]) -> bool {
+        let signature = |signed: &SignedMessage| ed25519_zebra::Signature::from(signed.signature);
+        if let [only] = messages {
+            return VerificationKey::try_from(only.key.0)
+                .is_ok_and(|key| key.verify(&signature(only), &only.message.0).is_ok());
+        }
+        let mut batch = batch::Verifier::new();
+        for signed in messages {
+            batch.queue((
+                VerificationKeyBytes::from(signed.key.0),
+                signature(signed),
+                &signed.message.0,
+            ));
+        }
+        batch.verify(&mut self.0).is_ok()
+    }
+}
+
+/// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
+/// proof that then fails elsewhere.
+type Root = (ReplicaId, SignedRoot);
+
+/// One party's view of which signatures are good.
+///
+/// [`expect`](Self::expect) and [`verify_expected`](Self::verify_expected) only warm the cache in
+/// bulk. What is believed is decided by [`check`](Self::check) alone.
+pub struct Verifier {
+    charter: Arc<Charter>,
+    scheme: Box<dyn Scheme>,
+    young: HashSet<Root>,
+    old: HashSet<Root>,
+    expected: HashMap<Root, Party>,
+    /// Who passed on a bad signature, and until which batch they are kept out of batches. It is the
+    /// sender and not the signer, because anyone can put garbage under another's name.
+    quarantined: HashMap<Party, u64>,
+    batches: u64,
+    verifications: u64,
+}
+
+impl Verifier {
+    /// The `seed` must be secret and random.
+    pub fn new(charter: Arc<Charter>, seed: [u8; 32]) -> Verifier {
+        Verifier::with_scheme(charter, Box::new(Ed25519::new(seed)))
+    }
+
+    pub fn with_scheme(charter: Arc<Charter>, scheme: Box<dyn Scheme>) -> Verifier {
+        Verifier {
+            charter,
+            scheme,
+            young: HashSet::default(),
+            old: HashSet::default(),
+            expected: HashMap::default(),
+            quarantined: HashMap::default(),
+            batches: 0,
+            verifications: 0,
+        }
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    /// Ed25519 signatures verified so far, singly or in batches.
+    pub fn verifications(&self) -> u64 {
+        self.verifications
+    }
+
+    /// Whether `sender` has lately passed on a bad signature.
+    pub fn distrusts(&self, sender: Party) -> bool {
+        self.quarantined.get(&sender).is_some_and(|until| self.batches < *until)
+    }
+
+    /// Whether checking this signature would cost no verification.
+    pub fn knows(&self, shard: ShardId, signature: &Signature) -> bool {
+        let root = (shard.replica(signature.seat), signature.batch);
+        self.young.contains(&root) || self.old.contains(&root)
+    }
+
+    /// Queues a signature from `shard`, passed on by `sender`, for the next batch.
+    pub fn expect(&mut self, sender: Party, shard: ShardId, signature: &Signature) {
+        if self.charter.has_shard(shard) && !self.knows(shard, signature) && !self.distrusts(sender)
+        {
+            self.expected.insert((shard.replica(signature.seat), signature.batch), sender);
+        }
+    }
+
+    /// Verifies what is queued as one batch, and failing that, one sender at a time.
+    pub fn verify_expected(&mut self) {
+        if self.expected.is_empty() {
+            return;
+        }
+        self.batches += 1;
+        let mut expected: Vec<(Root, Party)> = self.expected.drain().collect();
+        if self.verify_roots(expected.iter().map(|(root, _)| *root)) {
+            return;
+        }
+        expected.sort_unstable_by_key(|(_, sender)| *sender);
+        for sent in expected.chunk_by(|a, b| a.1 == b.1) {
+            if !self.verify_roots(sent.iter().map(|(root, _)| *root)) {
+                self.quarantined.insert(sent[0].1, self.batches + QUARANTINE_BATCHES);
+            }
+        }
+    }
+
+    /// Checks that a replica of `shard` signed the statement with this digest.
+    pub fn check(
+        &mut self,
+        shard: ShardId,
+        statement: Digest,
+        signature: &Signature,
+    ) -> Result<(), Invalid> {
+        let Signature { seat, batch, path } = signature;
+        let valid = self.charter.has_shard(shard)
+            && path.leads(statement, batch.root, batch.count)
+            && (self.knows(shard, signature)
+                || self.verify_roots([(shard.replica(*seat), *batch)].into_iter()));
+        valid.then_some(()).ok_or(Invalid::Signature)
+    }
+
+    /// Checks that `signer`, and no other, signed this.
+    pub fn verify(
+        &mut self,
+        signer: ReplicaId,
+        signed: Signed,
+    ) -> Result<Verified<Signed>, Invalid> {
+        if signed.signature.seat != signer.seat {
+            return Err(Invalid::Mismatch);
+        }
+        self.check(signer.shard, signed.statement.digest(), &signed.signature)?;
+        Ok(Verified(signed))
+    }
+
+    fn verify_roots(&mut self, roots: impl Iterator<Item = Root> + Clone) -> bool {
+        let message = |(signer, batch): Root| SignedMessage {
+            key: self.charter.replica(signer).key,
+            message: batch.message(self.charter.consortium(), signer),
+            signature: batch.ed25519,
+        };
+        let messages: Vec<SignedMessage> = roots.clone().map(message).collect();
+        self.verifications += messages.len() as u64;
+        if !self.scheme.all_valid(&messages) {
+            return false;
+        }
+        if self.young.len() >= GENERATION_ROOTS {
+            std::mem::swap(&mut self.young, &mut self.old);
+            self.young.clear();
+        }
+        self.young.extend(roots);
+        true
+    }
+}

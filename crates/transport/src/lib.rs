@@ -1,0 +1,1 @@
+//! Mutual TLS against the charter, framing, coalescing and back-pressure.

@@ -1,0 +1,1 @@
+//! Lying replicas and hostile clients.

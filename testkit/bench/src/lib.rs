@@ -1,0 +1,1 @@
+//! The benchmark: workloads, trace replay and the audit.

@@ -1,0 +1,1 @@
+//! Checks what clients saw against the promises.
