@@ -1,1 +1,3 @@
 //! The library that members use.
+
+pub use ledgerline_protocol::{Kind, TableTerms};

@@ -99,7 +99,10 @@ impl Item {
                 require(creates || kind != Kind::WriteOnce, Violation::WriteOnce)?;
                 let large = matches!(write, Write::Put(value) if value.len() > limits::VALUE_BYTES);
                 require(!large, Violation::TooLarge)?;
-                if creates { location.may_create(author) } else { location.may_write(author) }
+                match write {
+                    Write::Put(value) if creates => location.may_create(author, value),
+                    _ => location.may_write(author),
+                }
             }
         };
         require(may_write, Violation::MayNotWrite)?;

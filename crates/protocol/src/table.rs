@@ -50,6 +50,9 @@ pub struct TableTerms {
     /// Who else may write a record that does not exist yet.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub create: Vec<String>,
+    /// How a record must begin when one of those creates it, so that they cannot choose its state.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub create_prefix: String,
 }
 
 fn strings(texts: &[&str]) -> Vec<String> {
@@ -59,9 +62,9 @@ fn strings(texts: &[&str]) -> Vec<String> {
 impl TableTerms {
     /// A table spread over all shards by the `group` segments, that no one may use yet.
     pub fn new(pattern: &str, kind: Kind, group: &[&str]) -> TableTerms {
-        let (read, write, create) = Default::default();
-        let pattern = pattern.to_owned();
-        TableTerms { pattern, kind, region: None, group: strings(group), read, write, create }
+        let (region, read, write, create, create_prefix) = Default::default();
+        let (pattern, group) = (pattern.to_owned(), strings(group));
+        TableTerms { pattern, kind, region, group, read, write, create, create_prefix }
     }
 
     pub fn in_region(self, segment: &str) -> TableTerms {
@@ -78,6 +81,10 @@ impl TableTerms {
 
     pub fn created_by(self, grants: &[&str]) -> TableTerms {
         TableTerms { create: strings(grants), ..self }
+    }
+
+    pub fn created_as(self, prefix: &str) -> TableTerms {
+        TableTerms { create_prefix: prefix.to_owned(), ..self }
     }
 
     pub(crate) fn idempotency() -> TableTerms {
@@ -100,6 +107,7 @@ pub(crate) struct Table {
     read: Vec<Grant>,
     write: Vec<Grant>,
     create: Vec<Grant>,
+    create_prefix: String,
 }
 
 #[derive(Debug, Default)]
@@ -147,6 +155,7 @@ impl Table {
             read: terms.read.iter().map(grant).collect::<Result<_, _>>()?,
             write: terms.write.iter().map(grant).collect::<Result<_, _>>()?,
             create: terms.create.iter().map(grant).collect::<Result<_, _>>()?,
+            create_prefix: terms.create_prefix.clone(),
         })
     }
 }
@@ -174,8 +183,9 @@ impl Location<'_> {
         self.grants(&self.table.write, member)
     }
 
-    pub fn may_create(&self, member: &MemberTerms) -> bool {
-        self.may_write(member) || self.grants(&self.table.create, member)
+    pub fn may_create(&self, member: &MemberTerms, value: &[u8]) -> bool {
+        let as_required = value.starts_with(self.table.create_prefix.as_bytes());
+        self.may_write(member) || (as_required && self.grants(&self.table.create, member))
     }
 
     fn grants(&self, grants: &[Grant], member: &MemberTerms) -> bool {
