@@ -98,6 +98,12 @@ pub enum Address {
     Replica(ReplicaId),
 }
 
+impl From<ReplicaId> for Address {
+    fn from(replica: ReplicaId) -> Self {
+        Address::Replica(replica)
+    }
+}
+
 impl Address {
     pub fn party(self) -> Party {
         match self {

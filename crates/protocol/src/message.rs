@@ -19,6 +19,24 @@ pub enum Message {
     Peer(Box<Peer>),
 }
 
+impl From<Request> for Message {
+    fn from(request: Request) -> Self {
+        Message::Request(request)
+    }
+}
+
+impl From<Reply> for Message {
+    fn from(reply: Reply) -> Self {
+        Message::Reply(reply)
+    }
+}
+
+impl From<Peer> for Message {
+    fn from(peer: Peer) -> Self {
+        Message::Peer(Box::new(peer))
+    }
+}
+
 /// To a replica, from a member or from a replica that is finishing a transaction.
 ///
 /// `Prepare`, `Inquire` and `Log` are each answered with [`Reply::Sealed`] once the epoch is
