@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp, TransactionId,
-    View,
+    Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp,
+    TransactionId, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -134,6 +134,13 @@ pub struct Page {
     /// The store's own keys and values. A key that was asked for and is absent has no value.
     pub rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     pub more: bool,
+}
+
+impl Page {
+    /// What a second replica sends to vouch for the page.
+    pub fn digest(&self) -> Digest {
+        Hasher::new("page").with(self).finish()
+    }
 }
 
 /// One page of the answer to [`Peer::WantHandOver`].

@@ -1,0 +1,170 @@
+//! A hostile client: a member in good standing, who starts transactions to get in others' way.
+
+mod equivocate;
+mod inside_grace;
+mod partial;
+mod plot;
+mod stall;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Charter, Party, ReplicaId, Reply, Request, Signed, Submission, Timestamp, TransactionId,
+    Verifier,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::UnknownName;
+use plot::{Next, Plot, Ploy};
+
+/// The most transactions that it follows, and the most replies or requests that it queues.
+const PLOTS: usize = 4_096;
+const QUEUED: usize = 65_536;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Misbehaviour {
+    /// Asks for votes, and vanishes.
+    StallEarly,
+    /// Obtains the outcome, and tells no one.
+    StallLate,
+    /// Reaches only some replicas and shards, and vanishes.
+    Partial,
+    /// Pushes both decisions wherever the votes allow it, and vanishes.
+    Equivocate,
+    /// Holds its keys where no one else can finish it, until just before the grace ends.
+    InsideGrace,
+}
+
+impl Misbehaviour {
+    pub const ALL: [Misbehaviour; 5] = [
+        Misbehaviour::StallEarly,
+        Misbehaviour::StallLate,
+        Misbehaviour::Partial,
+        Misbehaviour::Equivocate,
+        Misbehaviour::InsideGrace,
+    ];
+
+    /// Makes the opening move, and says how to go on if there is more to do.
+    fn open(self, plot: &mut Plot, dice: &mut ChaCha8Rng) -> Option<Box<dyn Ploy>> {
+        match self {
+            Misbehaviour::StallEarly => stall::early(plot),
+            Misbehaviour::Partial => partial::deliver(plot, dice),
+            Misbehaviour::StallLate => return Some(Box::new(stall::Late::open(plot))),
+            Misbehaviour::Equivocate => {
+                return Some(Box::new(equivocate::Equivocate::open(plot, dice)));
+            }
+            Misbehaviour::InsideGrace => {
+                return Some(Box::new(inside_grace::InsideGrace::open(plot, dice)));
+            }
+        }
+        None
+    }
+}
+
+impl fmt::Display for Misbehaviour {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Misbehaviour::StallEarly => "stall-early",
+            Misbehaviour::StallLate => "stall-late",
+            Misbehaviour::Partial => "partial",
+            Misbehaviour::Equivocate => "equivocate",
+            Misbehaviour::InsideGrace => "inside-grace",
+        })
+    }
+}
+
+impl FromStr for Misbehaviour {
+    type Err = UnknownName;
+
+    fn from_str(name: &str) -> Result<Self, UnknownName> {
+        crate::named(&Misbehaviour::ALL, name)
+    }
+}
+
+/// All that one hostile member has in flight. Its requests must go out over the connections of the
+/// member that its submissions name as their author.
+pub struct Hostile {
+    charter: Arc<Charter>,
+    dice: ChaCha8Rng,
+    plots: BTreeMap<TransactionId, (Plot, Box<dyn Ploy>)>,
+    replies: Vec<(ReplicaId, TransactionId, Signed)>,
+    requests: Vec<(ReplicaId, Request)>,
+    now: Timestamp,
+}
+
+impl Hostile {
+    pub fn new(charter: Arc<Charter>, seed: u64) -> Hostile {
+        let (plots, replies, requests, now) = Default::default();
+        Hostile { charter, dice: ChaCha8Rng::seed_from_u64(seed), plots, replies, requests, now }
+    }
+
+    /// Starts a transaction. Its first requests come out of the next [`step`](Self::step).
+    pub fn submit(&mut self, submission: Submission, misbehaviour: Misbehaviour, now: Timestamp) {
+        self.now = now;
+        if submission.header.check(&self.charter).is_err() || self.requests.len() >= QUEUED {
+            return;
+        }
+        let mut plot = Plot::new(submission, *self.charter.timing(), now);
+        let ploy = misbehaviour.open(&mut plot, &mut self.dice);
+        self.requests.append(&mut plot.requests);
+        if let Some(ploy) = ploy.filter(|_| self.plots.len() < PLOTS) {
+            self.plots.insert(plot.header().id(), (plot, ploy));
+        }
+    }
+
+    /// Queues a reply, if it is a signed one about a transaction that is still being followed.
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
+        if let Reply::Signed { signed, .. } = reply
+            && let Some((stamp, _)) = signed.statement.about()
+            && self.plots.contains_key(&stamp.id)
+            && self.replies.len() < QUEUED
+        {
+            self.replies.push((from, stamp.id, signed));
+        }
+    }
+
+    pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Vec<(ReplicaId, Request)> {
+        self.now = now;
+        // Its evidence must be good to do any harm, and liars send it bad signatures too.
+        for (from, _, signed) in &self.replies {
+            verifier.expect(Party::Replica(*from), from.shard, &signed.signature);
+        }
+        verifier.verify_expected();
+        for (from, id, signed) in self.replies.drain(..) {
+            if let Some((plot, _)) = self.plots.get_mut(&id)
+                && let Ok(signed) = verifier.verify(from, signed)
+            {
+                plot.record(from, signed);
+                plot.wake = now;
+            }
+        }
+
+        let mut requests = std::mem::take(&mut self.requests);
+        self.plots.retain(|_, (plot, ploy)| {
+            if plot.wake > now {
+                return true;
+            }
+            let next = ploy.go_on(plot, now);
+            requests.append(&mut plot.requests);
+            plot.wake = match next {
+                Next::Vanish => return false,
+                Next::AwaitReplies => plot.expires,
+                Next::WakeAt(time) => time.min(plot.expires),
+            };
+            now < plot.expires
+        });
+        requests
+    }
+
+    /// [`Timestamp::NEVER`] once it has vanished from every transaction.
+    pub fn next_wake(&self) -> Timestamp {
+        if !self.requests.is_empty() || !self.replies.is_empty() {
+            return self.now;
+        }
+        self.plots.values().map(|(plot, _)| plot.wake).min().unwrap_or(Timestamp::NEVER)
+    }
+}

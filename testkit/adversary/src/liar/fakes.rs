@@ -1,0 +1,77 @@
+//! Made-up things that look as real as one key can make them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Answer, Certificate, Entry, Header, Listed, MemberId, Part, Reason, Row, Seat, Signature,
+    Stamp, Timestamp, TransactionId, Value, Violation, Write,
+};
+use rand::RngExt;
+
+use super::wire::Wire;
+
+pub const YEAR: Duration = Duration::from_secs(365 * 24 * 3_600);
+
+/// A reason for an abort vote. A client that believed `Denied` would give up for good.
+pub fn reason(wire: &mut Wire) -> Reason {
+    let reasons = [
+        Reason::StaleRead,
+        Reason::Overtaken,
+        Reason::Closed,
+        Reason::Denied(Violation::MayNotWrite),
+    ];
+    reasons[wire.dice.random_range(0..reasons.len())]
+}
+
+fn value(wire: &mut Wire) -> Value {
+    Value::from(wire.any_digest().0)
+}
+
+/// An answer of the same shape as the true one, which no transaction ever wrote.
+pub fn answer(wire: &mut Wire, truth: Answer) -> Answer {
+    let newest = Stamp { ts: wire.now, id: TransactionId(wire.any_digest()) };
+    match truth {
+        Answer::Entry(Entry::Counter { total, adds }) => {
+            Answer::Entry(Entry::Counter { total: total.wrapping_add(1_000_000), adds })
+        }
+        // Under the true version, a forged value would pass voting if a client believed it.
+        Answer::Entry(Entry::Record { stamp, .. }) if wire.one_in(2) => {
+            Answer::Entry(Entry::Record { stamp, value: value(wire) })
+        }
+        Answer::Entry(_) => Answer::Entry(Entry::Record { stamp: newest, value: value(wire) }),
+        Answer::Rows { rows, more } if rows.is_empty() => Answer::Rows { rows, more: !more },
+        Answer::Rows { rows, more } => {
+            let rows = rows.into_iter().map(|row| Row { value: value(wire), ..row }).collect();
+            Answer::Rows { rows, more }
+        }
+    }
+}
+
+/// A well-formed header for the liar's shard, in some member's name, with no part behind it.
+pub fn header(wire: &mut Wire, ts: Timestamp) -> Header {
+    let author = MemberId(wire.dice.random_range(0..wire.charter.terms().members.len()) as u16);
+    let parts = vec![(wire.me.shard, wire.any_digest())];
+    Header::new(wire.charter.consortium(), author, ts, parts, wire.any_digest())
+}
+
+/// A transaction on the same keys as a real one and in the same member's name, with other values.
+/// It obeys every table rule that the real one does.
+pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -> Listed {
+    let (header, mut part) = (&real.0, Part::clone(&real.1));
+    part.salt = wire.dice.random();
+    for item in &mut part.items {
+        if let Some(Write::Put(written)) = &mut item.write {
+            *written = value(wire);
+        }
+    }
+    let parts = header.shards().map(|shard| (shard, part.digest())).collect();
+    let header = Header::new(wire.charter.consortium(), header.author(), ts, parts, header.nets());
+    Listed { header, part: Arc::new(part), committed: wire.one_in(2) }
+}
+
+/// A whole shard's certificate from one signature: under every seat, or over and over.
+pub fn certificate(signature: &Signature, under_every_seat: bool) -> Certificate {
+    let seat = |seat| if under_every_seat { seat } else { signature.seat };
+    Seat::all().map(|other| Signature { seat: seat(other), ..signature.clone() }).collect()
+}

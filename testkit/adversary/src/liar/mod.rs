@@ -1,0 +1,175 @@
+//! A lying replica: an honest one, with an attacker between it and the network.
+
+mod abort;
+mod bad_signatures;
+mod equivocate;
+mod fakes;
+mod forge;
+mod mixed;
+mod root_per_vote;
+mod silent;
+mod slow;
+mod stale;
+mod wire;
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use ledgerline_protocol::{Address, Charter, Message, Peer, ReplicaId, SecretKey, Timestamp};
+
+use crate::UnknownName;
+use wire::Wire;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum LiarKind {
+    /// Keeps its connections open, and helps no one.
+    Silent,
+    /// Is prompt for just long enough to be waited for, and then late.
+    Slow,
+    /// Says that everything aborted, and refuses what it can.
+    Abort,
+    /// Tells each party something else, and the same party the opposite if it asks again.
+    Equivocate,
+    /// Answers from the past.
+    Stale,
+    /// Makes up values, transactions, evidence and history.
+    Forge,
+    /// Spoils verification batches.
+    BadSignatures,
+    /// Defeats the cache of roots.
+    RootPerVote,
+    /// Changes among all the others.
+    Mixed,
+}
+
+impl LiarKind {
+    pub const ALL: [LiarKind; 9] = [
+        LiarKind::Silent,
+        LiarKind::Slow,
+        LiarKind::Abort,
+        LiarKind::Equivocate,
+        LiarKind::Stale,
+        LiarKind::Forge,
+        LiarKind::BadSignatures,
+        LiarKind::RootPerVote,
+        LiarKind::Mixed,
+    ];
+
+    fn tactic(self) -> Box<dyn Tactic> {
+        match self {
+            LiarKind::Silent => Box::new(silent::Silent),
+            LiarKind::Slow => Box::new(slow::Slow),
+            LiarKind::Abort => Box::new(abort::Abort),
+            LiarKind::Equivocate => Box::new(equivocate::Equivocate::new()),
+            LiarKind::Stale => Box::new(stale::Stale::new()),
+            LiarKind::Forge => Box::new(forge::Forge::default()),
+            LiarKind::BadSignatures => Box::new(bad_signatures::BadSignatures),
+            LiarKind::RootPerVote => Box::new(root_per_vote::RootPerVote),
+            LiarKind::Mixed => Box::new(mixed::Mixed::new()),
+        }
+    }
+}
+
+impl fmt::Display for LiarKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            LiarKind::Silent => "silent",
+            LiarKind::Slow => "slow",
+            LiarKind::Abort => "abort",
+            LiarKind::Equivocate => "equivocate",
+            LiarKind::Stale => "stale",
+            LiarKind::Forge => "forge",
+            LiarKind::BadSignatures => "bad-signatures",
+            LiarKind::RootPerVote => "root-per-vote",
+            LiarKind::Mixed => "mixed",
+        })
+    }
+}
+
+impl FromStr for LiarKind {
+    type Err = UnknownName;
+
+    fn from_str(name: &str) -> Result<Self, UnknownName> {
+        crate::named(&LiarKind::ALL, name)
+    }
+}
+
+/// One way of lying.
+trait Tactic: Send {
+    /// Sees, and may change or answer, a message on its way to the honest replica.
+    fn hear(&mut self, _wire: &mut Wire, _from: Address, _message: &mut Message) {}
+
+    /// Puts on the wire whatever it likes in place of what the honest replica would send.
+    fn tell(&mut self, wire: &mut Wire, to: Address, message: Message);
+}
+
+/// What stands between one honest replica and the network, holding that replica's key.
+pub struct Liar {
+    tactic: Box<dyn Tactic>,
+    wire: Wire,
+}
+
+impl Liar {
+    pub fn new(
+        kind: LiarKind,
+        charter: Arc<Charter>,
+        me: ReplicaId,
+        key: &SecretKey,
+        seed: u64,
+    ) -> Liar {
+        Liar { tactic: kind.tactic(), wire: Wire::new(charter, me, key, seed) }
+    }
+
+    /// What the honest replica is to receive in place of `message`.
+    pub fn inbound(
+        &mut self,
+        now: Timestamp,
+        from: Address,
+        mut message: Message,
+    ) -> Option<Message> {
+        self.wire.now = now;
+        if from != Address::Replica(self.wire.me) {
+            self.wire.overhear(from, &message);
+            self.tactic.hear(&mut self.wire, from, &mut message);
+        }
+        Some(message)
+    }
+
+    /// What to send in place of the honest replica's `messages`, and whatever else is due.
+    pub fn outbound(
+        &mut self,
+        now: Timestamp,
+        messages: Vec<(Address, Message)>,
+    ) -> Vec<(Address, Message)> {
+        self.wire.now = now;
+        for (to, message) in messages {
+            if to == Address::Replica(self.wire.me) || is_lifeline(&message) {
+                self.wire.send(to, message);
+            } else {
+                self.tactic.tell(&mut self.wire, to, message);
+            }
+        }
+        self.wire.flush()
+    }
+
+    /// When [`outbound`](Self::outbound) will next have something of its own to send.
+    pub fn next_wake(&self) -> Timestamp {
+        self.wire.next_wake()
+    }
+}
+
+/// What the honest replica asks for its own sake. Without answers it would stop signing, or fall
+/// behind, and leave the liar with nothing to lie about.
+fn is_lifeline(message: &Message) -> bool {
+    let Message::Peer(peer) = message else { return false };
+    matches!(
+        **peer,
+        Peer::Hello { .. }
+            | Peer::Position(_)
+            | Peer::Fetch { .. }
+            | Peer::List { .. }
+            | Peer::WantPage { .. }
+            | Peer::WantHandOver { .. }
+    )
+}
