@@ -1,11 +1,22 @@
-//! Traces, histories, and a checker of what clients saw against the promises.
+//! Traces, histories, and checkers of what clients saw against the promises.
 //!
-//! It depends on no other crate of this project, so that it shares no mistake with what it checks.
+//! [`check`] knows only what the clients knew; [`serial`] also knows the serial order. This crate
+//! depends on no other of this project, so that it shares no mistake with what it checks.
 
+mod anomaly;
+mod check;
+mod counter;
+mod generate;
+mod graph;
 mod history;
 mod lines;
+mod rules;
+pub mod serial;
 mod trace;
 
+pub use anomaly::{Anomaly, Dependency, Link, Observer, Rule};
+pub use check::check;
+pub use generate::{Workload, generate};
 pub use history::{FORGED, Final, History, Outcome, Record, Seen};
 pub use lines::FormatError;
 pub use trace::{Load, Misbehave, Operation, Trace, Transaction};
