@@ -1,1 +1,9 @@
-//! The vote log and the store.
+//! A replica's disk: the vote log, which makes its word durable, and the store, which holds what
+//! has been sealed. `ledgerline_replica::{Log, Store}` say what each must do.
+
+mod directory;
+mod log;
+mod store;
+
+pub use log::{Condition, VoteLog};
+pub use store::RocksStore;

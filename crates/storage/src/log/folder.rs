@@ -1,0 +1,147 @@
+//! The log's files, and the slow work on them that is kept out of the tick.
+//!
+//! - `<number>.segment`: the log. Those numbered below the first are spares, to be used again.
+//! - `first`: the number of the first segment, so that a lost one is missed. Absent, it is 0.
+//! - `synced`: a place up to which the log is known to have been synced.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, fadvise};
+
+use super::format::{MAGIC, Place, Salt, SegmentHeader, VERSION, decode_checked, encode_checked};
+use crate::directory;
+
+const FIRST: &str = "first";
+const SYNCED: &str = "synced";
+const UNFINISHED: &str = "unfinished";
+const SEGMENT_SUFFIX: &str = ".segment";
+
+/// Enough to carry 20 MB/s from one flush of the store, and so one round of pruning, to the next.
+const SPARES: usize = 32;
+
+/// Segments double from 256 KiB to 8 MiB, so that a log that is hardly used costs hardly anything.
+pub fn segment_bytes(number: u64) -> u64 {
+    (256 << 10) << number.min(5)
+}
+
+/// A segment that is open for writing.
+pub struct Segment {
+    pub file: File,
+    pub number: u64,
+    pub salt: Salt,
+}
+
+#[derive(Clone)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn open(path: &Path) -> io::Result<Folder> {
+        directory::create(path)?;
+        // A process that was killed may have left names that are only in the page cache.
+        directory::sync(path)?;
+        Ok(Folder(path.to_owned()))
+    }
+
+    /// Keeps other processes out for as long as the file stays open.
+    pub fn lock(&self) -> io::Result<File> {
+        let lock = File::open(&self.0)?;
+        lock.try_lock().map_err(|error| {
+            io::Error::other(format!("cannot lock {}: {error}", self.0.display()))
+        })?;
+        Ok(lock)
+    }
+
+    /// The numbers of all segments, spares included, in order.
+    pub fn numbers(&self) -> io::Result<Vec<u64>> {
+        let mut numbers = Vec::new();
+        for entry in fs::read_dir(&self.0)? {
+            let path = entry?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            numbers.extend(number.filter(|number| self.segment_path(*number) == path));
+        }
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn open_segment(&self, number: u64) -> io::Result<File> {
+        File::options().read(true).write(true).open(self.segment_path(number))
+    }
+
+    /// The number of the first segment, or `None` if the note of it is damaged.
+    pub fn first(&self) -> io::Result<Option<u64>> {
+        Ok(self.read_note(FIRST)?.map_or(Some(0), |bytes| decode_checked(&bytes)))
+    }
+
+    /// This note is never synced itself, so it may be old, torn or missing. It is never too new.
+    pub fn synced(&self) -> io::Result<Option<Place>> {
+        Ok(self.read_note(SYNCED)?.and_then(|bytes| decode_checked(&bytes)))
+    }
+
+    pub fn open_synced(&self) -> io::Result<File> {
+        File::options().write(true).create(true).truncate(false).open(self.0.join(SYNCED))
+    }
+
+    /// Atomically and durably turns the segments before `first` into spares.
+    pub fn start_at(&self, first: u64) -> io::Result<()> {
+        let unfinished = self.0.join(UNFINISHED);
+        let file = File::create(&unfinished)?;
+        file.write_all_at(&encode_checked(&first), 0)?;
+        self.publish(&file, &unfinished, &self.0.join(FIRST))?;
+        self.remove_spares(first, SPARES)
+    }
+
+    pub fn remove_spares(&self, first: u64, keep: usize) -> io::Result<()> {
+        let spares = self.numbers()?.into_iter().filter(|number| *number < first);
+        spares.rev().skip(keep).try_for_each(|spare| fs::remove_file(self.segment_path(spare)))
+    }
+
+    /// Durably makes an empty segment, out of a spare if there is one before `first`.
+    ///
+    /// Every block is written beforehand, so that syncing a group never has to wait for the file
+    /// system's journal, which all who use the disk share.
+    pub fn prepare(&self, number: u64, first: u64) -> io::Result<Segment> {
+        let spare = self.numbers()?.into_iter().rfind(|number| *number < first);
+        let path = spare.map_or_else(|| self.0.join(UNFINISHED), |spare| self.segment_path(spare));
+        let file = File::options().write(true).create(true).truncate(false).open(&path)?;
+        resize(&file, segment_bytes(number))?;
+        // Writing part of a page that is not cached would first have to read it.
+        fadvise(&file, 0, None, Advice::WillNeed)?;
+        let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
+        file.write_all_at(&encode_checked(&header), 0)?;
+        self.publish(&file, &path, &self.segment_path(number))?;
+        Ok(Segment { file, number, salt: header.salt })
+    }
+
+    fn publish(&self, file: &File, from: &Path, to: &Path) -> io::Result<()> {
+        file.sync_all()?;
+        fs::rename(from, to)?;
+        directory::sync(&self.0)
+    }
+
+    fn read_note(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        const LONGER_THAN_ANY_NOTE: u64 = 64;
+        let file = match File::open(self.0.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let mut bytes = Vec::new();
+        file.take(LONGER_THAN_ANY_NOTE).read_to_end(&mut bytes)?;
+        Ok(Some(bytes))
+    }
+
+    fn segment_path(&self, number: u64) -> PathBuf {
+        self.0.join(format!("{number:012}{SEGMENT_SUFFIX}"))
+    }
+}
+
+/// Unlike `set_len` alone, leaves no holes.
+fn resize(file: &File, bytes: u64) -> io::Result<()> {
+    static ZEROS: [u8; 16 << 10] = [0; _];
+    for offset in (file.metadata()?.len()..bytes).step_by(ZEROS.len()) {
+        file.write_all_at(&ZEROS, offset)?;
+    }
+    file.set_len(bytes)
+}

@@ -1,0 +1,133 @@
+//! Appending to an intact log. The caller's thread only ever writes and syncs groups; a chore on
+//! another thread makes the next segment and retires the old ones.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::thread::{self, JoinHandle};
+
+use ledgerline_protocol::Epoch;
+
+use super::folder::{Folder, Segment, segment_bytes};
+use super::format::{Group, Place, SEGMENT_HEADER_BYTES, encode_checked};
+
+/// The segment that takes the next group.
+pub struct Tail {
+    pub segment: Segment,
+    pub offset: u64,
+    pub newest: Epoch,
+}
+
+impl Tail {
+    pub fn new(segment: Segment) -> Tail {
+        Tail { segment, offset: SEGMENT_HEADER_BYTES as u64, newest: Epoch(0) }
+    }
+
+    pub fn end(&self) -> Place {
+        Place { segment: self.segment.number, offset: self.offset }
+    }
+}
+
+pub struct Writer {
+    folder: Folder,
+    group: Group,
+    /// The newest epoch in each unpruned segment before the tail.
+    full: VecDeque<Epoch>,
+    tail: Tail,
+    next: Option<Segment>,
+    synced: File,
+    /// The first segment as the disk has it, once the chore is done.
+    first_on_disk: u64,
+    chore: Option<JoinHandle<io::Result<Option<Segment>>>>,
+}
+
+impl Writer {
+    pub fn new(folder: Folder, full: VecDeque<Epoch>, tail: Tail) -> io::Result<Writer> {
+        Ok(Writer {
+            synced: folder.open_synced()?,
+            first_on_disk: tail.segment.number - full.len() as u64,
+            folder,
+            group: Group::new(),
+            full,
+            tail,
+            next: None,
+            chore: None,
+        })
+    }
+
+    pub fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
+        self.group.push(epoch, record)?;
+        if self.group.is_full() { self.sync() } else { Ok(()) }
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        if self.group.is_empty() {
+            return Ok(());
+        }
+        self.collect_chore()?;
+        let tail = &mut self.tail;
+        let end = tail.offset + self.group.finished_bytes();
+        // Roll while another group like this one would still fit, so that the file seldom grows.
+        // If the next segment is not ready, growing is still better than waiting for it.
+        let is_full = end + self.group.finished_bytes() > segment_bytes(tail.segment.number);
+        let next = self.next.take_if(|_| is_full);
+        tail.newest = tail.newest.max(self.group.newest());
+
+        let bytes = self.group.finish(tail.segment.salt, next.is_some())?;
+        tail.segment.file.write_all_at(bytes, tail.offset)?;
+        tail.segment.file.sync_data()?;
+        tail.offset = end;
+        self.group.reset();
+        // Without this note, damage to the very last group would look like a tear.
+        self.synced.write_all_at(&encode_checked(&tail.end()), 0)?;
+
+        if let Some(next) = next {
+            self.full.push_back(tail.newest);
+            self.tail = Tail::new(next);
+        }
+        self.start_chore()
+    }
+
+    pub fn prune(&mut self, through: Epoch) -> io::Result<()> {
+        while self.full.pop_front_if(|newest| *newest <= through).is_some() {}
+        self.collect_chore()?;
+        self.start_chore()
+    }
+
+    fn collect_chore(&mut self) -> io::Result<()> {
+        if let Some(chore) = self.chore.take_if(|chore| chore.is_finished()) {
+            let made = chore.join().map_err(|_| io::Error::other("the log's chore panicked"))??;
+            self.next = self.next.take().or(made);
+        }
+        Ok(())
+    }
+
+    fn start_chore(&mut self) -> io::Result<()> {
+        let number = self.tail.segment.number;
+        let first = number - self.full.len() as u64;
+        let retire = first > self.first_on_disk;
+        let prepare = self.next.is_none() && self.tail.offset > segment_bytes(number) / 4;
+        if self.chore.is_some() || !(retire || prepare) {
+            return Ok(());
+        }
+        let folder = self.folder.clone();
+        self.chore = Some(thread::Builder::new().name("log-chore".into()).spawn(move || {
+            if retire {
+                folder.start_at(first)?;
+            }
+            prepare.then(|| folder.prepare(number + 1, first)).transpose()
+        })?);
+        self.first_on_disk = first;
+        Ok(())
+    }
+}
+
+impl Drop for Writer {
+    /// The chore must not outlive the lock. If it fails, that is no worse than a crash during it.
+    fn drop(&mut self) {
+        if let Some(chore) = self.chore.take() {
+            let _ = chore.join();
+        }
+    }
+}

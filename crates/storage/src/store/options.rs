@@ -1,0 +1,65 @@
+//! How RocksDB is set up. `journal/storage.md` has the measurements.
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
+};
+
+/// The cache and the memtables are all the memory that the store keeps, however large it grows.
+const CACHE_BYTES: usize = 64 << 20;
+const MEMTABLE_BYTES: usize = 24 << 20;
+const MEMTABLES: i32 = 3;
+
+/// Values of this size and more go to blob files, where compaction seldom has to copy them.
+const BLOB_BYTES: u64 = 512;
+
+const OPEN_FILES: i32 = 256;
+
+pub fn options() -> Options {
+    let mut options = Options::default();
+    options.create_if_missing(true);
+    options.set_paranoid_checks(true);
+    options.set_compression_type(DBCompressionType::None);
+    options.set_block_based_table_factory(&table_options());
+
+    options.set_write_buffer_size(MEMTABLE_BYTES);
+    options.set_max_write_buffer_number(MEMTABLES);
+    options.set_memtable_whole_key_filtering(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+
+    options.set_enable_blob_files(true);
+    options.set_min_blob_size(BLOB_BYTES);
+    options.set_enable_blob_gc(true);
+
+    options.set_max_background_jobs(2);
+    options.set_max_file_opening_threads(1);
+    options.set_max_open_files(OPEN_FILES);
+    options.set_table_cache_num_shard_bits(2);
+    // Deleting files is left to the background, and a big file goes out a little at a time, so that
+    // neither holds up the tick or the vote log's syncs.
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_bytes_per_sync(1 << 20);
+
+    options.set_manifest_preallocation_size(64 << 10);
+    options.set_max_manifest_file_size(16 << 20);
+    options.set_log_level(LogLevel::Warn);
+    options.set_max_log_file_size(1 << 20);
+    options.set_keep_log_file_num(2);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    options
+}
+
+/// Filters, because many reads are of keys that do not exist yet. They and the indexes are cut into
+/// blocks that compete for the cache, because together they outgrow any memory.
+fn table_options() -> BlockBasedOptions {
+    let mut table = BlockBasedOptions::default();
+    table.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    table.set_bloom_filter(10.0, false);
+    table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+    table.set_partition_filters(true);
+    table.set_cache_index_and_filter_blocks(true);
+    table.set_cache_index_and_filter_blocks_with_high_priority(true);
+    table.set_pin_top_level_index_and_filter(true);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    table
+}
