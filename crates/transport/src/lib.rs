@@ -1,1 +1,25 @@
-//! Mutual TLS against the charter, framing, coalescing and back-pressure.
+//! Messages between the charter's parties, over mutual TLS 1.3.
+//!
+//! One thread owns an [`Endpoint`] and drives it in rounds: [`poll`](Endpoint::poll) for what has
+//! arrived, [`send`](Endpoint::send) any number of messages, then [`flush`](Endpoint::flush) them
+//! with one write to each connection. A round costs in proportion to the connections that had
+//! something to say, however many are open.
+//!
+//! The protocol survives lost messages, so nothing here blocks or grows without bound: what does
+//! not fit is dropped. [`bounds`] lists what any one party can make an endpoint hold or do.
+
+mod account;
+pub mod bounds;
+mod connection;
+mod endpoint;
+mod fault;
+mod frame;
+mod handshakes;
+mod link;
+mod socket;
+mod tls;
+
+pub use endpoint::{Endpoint, Event};
+pub use fault::{Rejection, TransportError};
+pub use frame::{Frame, Inbox};
+pub use tls::Credentials;

@@ -1,0 +1,31 @@
+//! What one party is using of an endpoint, over all its connections.
+
+use crate::bounds::SHARE_BYTES;
+use crate::connection::ConnectionId;
+
+#[derive(Default)]
+pub(crate) struct Account {
+    /// The open ones, oldest first.
+    pub connections: Vec<ConnectionId>,
+    /// In its connections' inboxes.
+    pub input_bytes: usize,
+    /// In its connections' outboxes.
+    pub output_bytes: usize,
+    /// Of the poll numbered `round`.
+    spent_bytes: usize,
+    round: u64,
+}
+
+impl Account {
+    /// Whether the party has anything left of its share of the poll numbered `round`.
+    pub fn may_read(&mut self, round: u64) -> bool {
+        if self.round != round {
+            (self.round, self.spent_bytes) = (round, 0);
+        }
+        self.spent_bytes < SHARE_BYTES
+    }
+
+    pub fn charge(&mut self, bytes: usize) {
+        self.spent_bytes += bytes;
+    }
+}

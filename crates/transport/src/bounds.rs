@@ -1,0 +1,48 @@
+//! What others can make an endpoint hold or do, and for how long.
+
+use std::time::Duration;
+
+use ledgerline_protocol::limits::FRAME_BYTES;
+
+/// Open connections from one member. Further ones are rejected, so that its clients cannot push
+/// each other out.
+pub const MEMBER_CONNECTIONS: usize = 64;
+
+/// Open connections with one replica. A further one replaces the oldest, which is most likely left
+/// over from before that replica restarted.
+pub const REPLICA_CONNECTIONS: usize = 4;
+
+/// Connections whose other end has not yet proved who it is.
+pub const HANDSHAKES: usize = 1_024;
+
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Bytes waiting to be written to one connection, beyond which messages are dropped.
+pub const CONNECTION_OUTPUT_BYTES: usize = 2 * FRAME_BYTES;
+
+/// The same, over all of one party's connections.
+pub const PARTY_OUTPUT_BYTES: usize = 3 * FRAME_BYTES;
+
+/// Bytes of unfinished frames over all of one party's connections. The connection that takes it
+/// beyond this is closed.
+pub const PARTY_INPUT_BYTES: usize = 3 * FRAME_BYTES;
+
+/// How much one poll reads from one party. The rest waits for the next poll.
+pub const SHARE_BYTES: usize = 1 << 20;
+
+/// What a message costs of that share besides its length, because tiny ones are work too.
+pub const MESSAGE_CHARGE_BYTES: usize = 512;
+
+/// What a step of a handshake costs of the one share that all handshakes have between them.
+pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;
+
+/// The first pause before dialling again. It doubles with each failure.
+pub const FIRST_BACK_OFF: Duration = Duration::from_millis(20);
+
+pub const LONGEST_BACK_OFF: Duration = Duration::from_secs(1);
+
+/// A connection is dead once the other end has taken none of what was sent for this long.
+pub const DEAD_AFTER: Duration = Duration::from_secs(5);
+
+/// How long a connection may be silent before it is probed.
+pub const PROBE_AFTER: Duration = Duration::from_secs(10);

@@ -1,0 +1,233 @@
+//! All of one party's connections.
+
+mod lifecycle;
+mod reading;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::mem;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey};
+use mio::net::TcpListener;
+use mio::{Interest, Poll, Token};
+
+use crate::account::Account;
+use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
+use crate::connection::{Connection, ConnectionId, Stage};
+use crate::fault::Warnings;
+use crate::frame::Frame;
+use crate::handshakes::Handshakes;
+use crate::link::Link;
+use crate::{Credentials, Rejection, TransportError, socket};
+
+const LISTENER: Token = Token(0);
+const SOCKETS_PER_POLL: usize = 1_024;
+const READ_BYTES: usize = 32 << 10;
+
+#[derive(Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
+pub enum Event {
+    /// From the holder of the key that the address names.
+    Message(Address, Message),
+    /// There is a connection with the replica, and each end has accepted the other's key.
+    Up(ReplicaId),
+    /// There is no connection with the replica. It will be dialled until there is.
+    Down(ReplicaId),
+    /// The replica turned us away. It may be lying, like with anything else that it says.
+    Rejected(ReplicaId, Rejection),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Accept,
+    Dial(ReplicaId),
+}
+
+pub struct Endpoint {
+    charter: Arc<Charter>,
+    credentials: Credentials,
+    poll: Poll,
+    readiness: mio::Events,
+    listener: Option<TcpListener>,
+
+    connections: HashMap<ConnectionId, Box<Connection>>,
+    last_id: ConnectionId,
+    handshakes: Handshakes,
+    links: HashMap<ReplicaId, Link>,
+    /// Under `None`, what all the handshakes use between them.
+    accounts: HashMap<Option<Party>, Account>,
+    /// At most one for each link, and one for the listener.
+    timers: BTreeSet<(Instant, Timer)>,
+    accept_scheduled: bool,
+
+    /// Counts polls.
+    round: u64,
+    /// Connections that may have something to read, in the order of their turns.
+    readable: Vec<ConnectionId>,
+    unflushed: Vec<ConnectionId>,
+    /// What the next poll will return.
+    events: Vec<Event>,
+    scratch: Box<[u8]>,
+    frames: Vec<Frame>,
+    warnings: Warnings,
+}
+
+impl Endpoint {
+    pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
+        Ok(Endpoint {
+            credentials: Credentials::new(charter.clone(), key)?,
+            charter,
+            poll: Poll::new()?,
+            readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
+            listener: None,
+            connections: HashMap::default(),
+            last_id: LISTENER.0 as ConnectionId,
+            handshakes: Handshakes::default(),
+            links: HashMap::default(),
+            accounts: HashMap::default(),
+            timers: BTreeSet::new(),
+            accept_scheduled: false,
+            round: 0,
+            readable: Vec::new(),
+            unflushed: Vec::new(),
+            events: Vec::new(),
+            scratch: vec![0; READ_BYTES].into(),
+            frames: Vec::new(),
+            warnings: Warnings::default(),
+        })
+    }
+
+    /// Takes connections at `host:port` from now on, and returns the address that it bound.
+    pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
+        let mut listener = socket::listen(address)?;
+        self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        Ok(self.listener.insert(listener).local_addr()?)
+    }
+
+    /// Keeps a connection with `replica` from now on. Sending to it does so too.
+    pub fn connect(&mut self, replica: ReplicaId) {
+        if self.charter.has_shard(replica.shard) && !self.links.contains_key(&replica) {
+            self.dial(replica);
+        }
+    }
+
+    /// Queues a message for the next [`flush`](Self::flush). It is dropped if too much is already
+    /// waiting, if the member's connection has gone, or if the next dial of the replica fails.
+    pub fn send(&mut self, to: Address, message: &Message) {
+        let frame = Frame::Message(message);
+        let account = self.accounts.get_mut(&Some(to.party()));
+        let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
+            (Address::Member { connection, .. }, _) => connection,
+            (Address::Replica(_), Some(newest)) => *newest,
+            (Address::Replica(replica), None) => return self.send_when_connected(replica, &frame),
+        };
+        let (Some(account), Some(connection)) = (account, self.connections.get_mut(&id)) else {
+            return;
+        };
+        let before = connection.outbox.waiting().len();
+        if connection.stage != Stage::Open(to.party())
+            || before >= CONNECTION_OUTPUT_BYTES
+            || account.output_bytes >= PARTY_OUTPUT_BYTES
+        {
+            return;
+        }
+        connection.outbox.push(&frame);
+        account.output_bytes += connection.outbox.waiting().len() - before;
+        if !mem::replace(&mut connection.unflushed, true) {
+            self.unflushed.push(id);
+        }
+    }
+
+    fn send_when_connected(&mut self, replica: ReplicaId, frame: &Frame<&Message>) {
+        self.connect(replica);
+        if let Some(link) = self.links.get_mut(&replica)
+            && link.outbox.waiting().len() < CONNECTION_OUTPUT_BYTES
+        {
+            link.outbox.push(frame);
+        }
+    }
+
+    /// Writes what was queued. What a socket does not take now goes out during later polls.
+    pub fn flush(&mut self) {
+        let mut unflushed = mem::take(&mut self.unflushed);
+        for id in unflushed.drain(..) {
+            if let Some(connection) = self.connections.get_mut(&id) {
+                connection.unflushed = false;
+                self.write(id);
+            }
+        }
+        self.unflushed = unflushed;
+    }
+
+    fn write(&mut self, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let before = connection.outbox.waiting().len();
+        connection.write();
+        let written = before - connection.outbox.waiting().len();
+        self.accounts.entry(connection.stage.party()).or_default().output_bytes -= written;
+        if connection.hung_up && !mem::replace(&mut connection.readable, true) {
+            self.readable.push(id);
+        }
+    }
+
+    /// Waits up to `timeout` for something to happen, and adds it to `events`. It may return early
+    /// with nothing. Each party gets a bounded share of one poll, so none can starve the others.
+    pub fn poll(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) -> io::Result<()> {
+        let own = self.next_wake().map(|wake| wake.saturating_duration_since(Instant::now()));
+        match self.poll.poll(&mut self.readiness, timeout.into_iter().chain(own).min()) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        self.round += 1;
+        self.note_readiness();
+        self.read_fairly();
+        self.run_timers();
+        events.append(&mut self.events);
+        Ok(())
+    }
+
+    /// When [`poll`](Self::poll) next has work that the descriptor will not announce. Only a caller
+    /// that waits on the descriptor itself needs this.
+    pub fn next_wake(&self) -> Option<Instant> {
+        let saturated = self.readiness.iter().nth(SOCKETS_PER_POLL - 1).is_some();
+        if saturated || !self.readable.is_empty() || !self.events.is_empty() {
+            return Some(Instant::now());
+        }
+        let timer = self.timers.first().map(|(due, _)| *due);
+        timer.into_iter().chain(self.handshakes.next_deadline().map(|(due, _)| due)).min()
+    }
+
+    fn note_readiness(&mut self) {
+        let mut relieved = Vec::new();
+        for ready in &self.readiness {
+            if ready.token() == LISTENER && !mem::replace(&mut self.accept_scheduled, true) {
+                self.timers.insert((Instant::now(), Timer::Accept));
+            }
+            let id = ready.token().0 as ConnectionId;
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.hung_up |= ready.is_read_closed() || ready.is_error();
+            if (ready.is_readable() || connection.hung_up)
+                && !mem::replace(&mut connection.readable, true)
+            {
+                self.readable.push(id);
+            }
+            if ready.is_writable() && mem::take(&mut connection.congested) {
+                relieved.push(id);
+            }
+        }
+        relieved.into_iter().for_each(|id| self.write(id));
+    }
+}
+
+/// Becomes readable when [`poll`](Endpoint::poll) has work, so that an async runtime can wait on
+/// it. See also [`next_wake`](Endpoint::next_wake).
+impl AsRawFd for Endpoint {
+    fn as_raw_fd(&self) -> RawFd {
+        self.poll.as_raw_fd()
+    }
+}

@@ -1,0 +1,184 @@
+//! How connections begin, open and end.
+
+use std::io::ErrorKind;
+use std::mem;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::{Party, ReplicaId};
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+
+use super::{Endpoint, Event, Timer};
+use crate::bounds::{MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
+use crate::connection::{Connection, ConnectionId, Stage};
+use crate::fault::Fault;
+use crate::frame::Frame;
+use crate::{Rejection, socket};
+
+const ACCEPTS_PER_POLL: usize = 64;
+
+/// How soon to look again at what no event announces: a name lookup, or free descriptors.
+const RECHECK_AFTER: Duration = Duration::from_millis(10);
+
+impl Endpoint {
+    pub(super) fn run_timers(&mut self) {
+        let now = Instant::now();
+        while let Some((_, id)) = self.handshakes.next_deadline().filter(|(due, _)| *due <= now) {
+            self.close(id, Fault::TimedOut);
+        }
+        let due: Vec<_> = self.timers.iter().copied().take_while(|(due, _)| *due <= now).collect();
+        for entry in due {
+            self.timers.remove(&entry);
+            match entry.1 {
+                Timer::Accept => self.accept(),
+                Timer::Dial(replica) => self.dial(replica),
+            }
+        }
+    }
+
+    fn schedule(&mut self, delay: Duration, timer: Timer) {
+        self.timers.insert((Instant::now() + delay, timer));
+    }
+
+    fn accept(&mut self) {
+        for _ in 0..ACCEPTS_PER_POLL {
+            let Some(listener) = &self.listener else { return };
+            let begun = match listener.accept() {
+                Ok((socket, remote)) => self.begin(socket, remote, Stage::Accepting),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.accept_scheduled = false;
+                    return;
+                }
+                Err(error) => Err(error.into()),
+            };
+            if let Err(fault) = begun {
+                if self.warnings.allow() {
+                    tracing::warn!(%fault, "cannot accept a connection");
+                }
+                return self.schedule(RECHECK_AFTER, Timer::Accept);
+            }
+            if let Some(surplus) = self.handshakes.surplus() {
+                self.close(surplus, Fault::Displaced);
+            }
+        }
+        self.schedule(Duration::ZERO, Timer::Accept);
+    }
+
+    pub(super) fn dial(&mut self, replica: ReplicaId) {
+        let link = self.links.entry(replica).or_default();
+        link.dialling = link.up_since.is_none();
+        if !link.dialling {
+            return;
+        }
+        let begun = match link.locate(&self.charter.replica(replica).address) {
+            Ok(None) => return self.schedule(RECHECK_AFTER, Timer::Dial(replica)),
+            Ok(Some(remote)) => TcpStream::connect(remote)
+                .map_err(Fault::from)
+                .and_then(|socket| self.begin(socket, remote, Stage::Dialling(replica))),
+            Err(error) => Err(error.into()),
+        };
+        if let Err(fault) = begun {
+            if self.warnings.allow() {
+                tracing::warn!(%replica, %fault, "cannot dial");
+            }
+            self.lost(replica, Stage::Dialling(replica));
+        }
+    }
+
+    fn begin(
+        &mut self,
+        mut socket: TcpStream,
+        remote: SocketAddr,
+        stage: Stage,
+    ) -> Result<(), Fault> {
+        let tls = match stage {
+            Stage::Dialling(replica) => self.credentials.dial(replica)?.into(),
+            _ => self.credentials.accept()?.into(),
+        };
+        socket::tune(&socket)?;
+        self.last_id += 1;
+        let (id, interest) = (self.last_id, Interest::READABLE | Interest::WRITABLE);
+        self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
+        self.connections.insert(id, Box::new(Connection::new(socket, remote, tls, stage)));
+        self.handshakes.begin(id, (stage == Stage::Accepting).then(|| remote.ip()));
+        Ok(())
+    }
+
+    /// Admits the party that has completed a handshake, and returns the connection's new stage.
+    pub(super) fn open(&mut self, id: ConnectionId) -> Result<Stage, Fault> {
+        let connection = self.connections.get_mut(&id).expect("it has just been read");
+        let party = self.credentials.identify(&connection.tls)?;
+        let held_bytes = connection.inbox.held_bytes();
+        let account = self.accounts.entry(Some(party)).or_default();
+        if matches!(party, Party::Member(_)) && account.connections.len() >= MEMBER_CONNECTIONS {
+            return Err(Fault::Rejecting(Rejection::TooManyConnections));
+        }
+
+        let dialled = mem::replace(&mut connection.stage, Stage::Open(party)) != Stage::Accepting;
+        if !dialled {
+            connection.outbox.push(&Frame::Welcome);
+        }
+        let mut displaced = None;
+        if let Party::Replica(replica) = party {
+            let link = self.links.entry(replica).or_default();
+            link.dialling &= !dialled;
+            connection.outbox.append(mem::take(&mut link.outbox));
+            if link.up_since.is_none() {
+                (link.up_since, link.reported_down) = (Some(Instant::now()), false);
+                self.events.push(Event::Up(replica));
+            }
+            displaced = account.connections.iter().rev().nth(REPLICA_CONNECTIONS - 1).copied();
+        }
+        account.connections.push(id);
+        account.input_bytes += held_bytes;
+        account.output_bytes += connection.outbox.waiting().len();
+        self.accounts.entry(None).or_default().input_bytes -= held_bytes;
+        self.handshakes.end(id);
+
+        self.write(id);
+        if let Some(oldest) = displaced {
+            self.close(oldest, Fault::Displaced);
+        }
+        Ok(Stage::Open(party))
+    }
+
+    pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {
+        self.handshakes.end(id);
+        let Some(mut connection) = self.connections.remove(&id) else { return };
+        let (stage, remote) = (connection.stage, connection.remote);
+        let account = self.accounts.entry(stage.party()).or_default();
+        account.connections.retain(|other| *other != id);
+        account.input_bytes -= connection.inbox.held_bytes();
+        account.output_bytes -= connection.outbox.waiting().len();
+
+        if fault.is_notable() && self.warnings.allow() {
+            tracing::warn!(%remote, ?stage, %fault, "closed a connection");
+        } else {
+            tracing::debug!(%remote, ?stage, %fault, "closed a connection");
+        }
+        connection.say_goodbye(&fault);
+        if let Stage::Dialling(replica) | Stage::Open(Party::Replica(replica)) = stage {
+            if let Fault::Rejected(rejection) = fault {
+                self.events.push(Event::Rejected(replica, rejection));
+            }
+            self.lost(replica, stage);
+        }
+    }
+
+    /// Follows the end of a connection with `replica`, or of a dial, at `stage`.
+    fn lost(&mut self, replica: ReplicaId, stage: Stage) {
+        let link = self.links.entry(replica).or_default();
+        link.dialling &= stage != Stage::Dialling(replica);
+        if !self.accounts.entry(Some(Party::Replica(replica))).or_default().connections.is_empty() {
+            return;
+        }
+        if !mem::replace(&mut link.reported_down, true) {
+            self.events.push(Event::Down(replica));
+        }
+        let back_off = link.fail();
+        if !mem::replace(&mut link.dialling, true) {
+            self.schedule(back_off, Timer::Dial(replica));
+        }
+    }
+}

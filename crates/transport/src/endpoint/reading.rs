@@ -1,0 +1,114 @@
+//! Reading from every connection that has something, a fair share from each party.
+
+use std::mem;
+
+use ledgerline_protocol::{Address, Message, Party};
+
+use super::{Endpoint, Event};
+use crate::Rejection;
+use crate::bounds::{HANDSHAKE_CHARGE_BYTES, MESSAGE_CHARGE_BYTES, PARTY_INPUT_BYTES};
+use crate::connection::{ConnectionId, Stage};
+use crate::fault::Fault;
+use crate::frame::Frame;
+
+enum Turn {
+    /// There is nothing more to read.
+    Finished,
+    /// Its party's share ran out on it.
+    CutShort,
+    /// Its party's share had run out before.
+    Missed,
+}
+
+impl Endpoint {
+    pub(super) fn read_fairly(&mut self) {
+        let mut turns = mem::take(&mut self.readable);
+        let mut cut_short = Vec::new();
+        turns.retain(|id| match self.take_turn(*id) {
+            Ok(Turn::Missed) => true,
+            Ok(Turn::CutShort) => {
+                cut_short.push(*id);
+                false
+            }
+            Ok(Turn::Finished) => false,
+            Err(fault) => {
+                self.close(*id, fault);
+                false
+            }
+        });
+        // Those that missed their turn go first next time, so a party's connections take turns too.
+        turns.append(&mut cut_short);
+        turns.append(&mut self.readable);
+        self.readable = turns;
+    }
+
+    fn take_turn(&mut self, id: ConnectionId) -> Result<Turn, Fault> {
+        let mut turn = Turn::Missed;
+        while let Some(connection) = self.connections.get_mut(&id) {
+            let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
+            let account = self.accounts.entry(party).or_default();
+            if !account.may_read(self.round) {
+                return Ok(turn);
+            }
+            turn = Turn::CutShort;
+
+            let read = connection.read(&mut self.scratch, &mut self.frames);
+            let count = *read.as_ref().unwrap_or(&0);
+            account.charge(count + self.frames.len() * MESSAGE_CHARGE_BYTES);
+            account.charge(if party.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 });
+            account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
+            let overfull = connection.inbox.held_bytes() > held_before
+                && account.input_bytes > PARTY_INPUT_BYTES;
+            // A short read has emptied the socket, and whatever comes next will be announced.
+            let finished = count == 0 || (count < self.scratch.len() && !connection.hung_up);
+            connection.readable = !finished;
+            let answering = connection.tls.wants_write();
+
+            // What came before a fault still counts.
+            self.take_frames(id).and(read)?;
+            if overfull {
+                return Err(Fault::Rejecting(Rejection::TooMuchInput));
+            }
+            if answering {
+                self.write(id);
+            }
+            if finished {
+                break;
+            }
+        }
+        Ok(Turn::Finished)
+    }
+
+    fn take_frames(&mut self, id: ConnectionId) -> Result<(), Fault> {
+        let mut frames = mem::take(&mut self.frames);
+        let connection = &self.connections[&id];
+        let mut stage = connection.stage;
+        if stage == Stage::Accepting && !connection.tls.is_handshaking() {
+            stage = self.open(id)?;
+        }
+        for frame in frames.drain(..) {
+            match (frame, stage) {
+                (Frame::Message(message), Stage::Open(party)) => {
+                    self.deliver(id, party, message)?
+                }
+                (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
+                (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),
+                _ => return Err(Fault::Rejecting(Rejection::Malformed)),
+            }
+        }
+        self.frames = frames;
+        Ok(())
+    }
+
+    fn deliver(&mut self, id: ConnectionId, party: Party, message: Message) -> Result<(), Fault> {
+        let from = match (party, &message) {
+            (Party::Replica(replica), _) => Address::Replica(replica),
+            (Party::Member(member), Message::Request(_)) => {
+                Address::Member { member, connection: id }
+            }
+            (Party::Member(_), _) => return Err(Fault::Rejecting(Rejection::NotARequest)),
+        };
+        self.events.push(Event::Message(from, message));
+        Ok(())
+    }
+}

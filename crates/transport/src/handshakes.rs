@@ -1,0 +1,50 @@
+//! The connections that are not open yet, and which of them to give up on.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Instant;
+
+use foldhash::HashMap;
+
+use crate::bounds::{HANDSHAKE_TIMEOUT, HANDSHAKES};
+use crate::connection::ConnectionId;
+
+/// Ids rise with time, so the first is the oldest and has the earliest deadline.
+#[derive(Default)]
+pub(crate) struct Handshakes(BTreeMap<ConnectionId, Handshake>);
+
+struct Handshake {
+    deadline: Instant,
+    /// `None` for our own dials, which the charter bounds.
+    caller: Option<IpAddr>,
+}
+
+impl Handshakes {
+    pub fn begin(&mut self, id: ConnectionId, caller: Option<IpAddr>) {
+        self.0.insert(id, Handshake { deadline: Instant::now() + HANDSHAKE_TIMEOUT, caller });
+    }
+
+    pub fn end(&mut self, id: ConnectionId) {
+        self.0.remove(&id);
+    }
+
+    pub fn next_deadline(&self) -> Option<(Instant, ConnectionId)> {
+        self.0.first_key_value().map(|(id, handshake)| (handshake.deadline, *id))
+    }
+
+    /// If there are too many: the oldest from the host that has the most. A host that floods the
+    /// port then pushes out only its own.
+    pub fn surplus(&self) -> Option<ConnectionId> {
+        if self.0.len() <= HANDSHAKES {
+            return None;
+        }
+        let mut hosts: HashMap<IpAddr, (usize, Reverse<ConnectionId>)> = HashMap::default();
+        for (id, handshake) in &self.0 {
+            if let Some(caller) = handshake.caller {
+                hosts.entry(caller).or_insert((0, Reverse(*id))).0 += 1;
+            }
+        }
+        hosts.into_values().max().map(|(_, Reverse(oldest))| oldest)
+    }
+}

@@ -1,0 +1,57 @@
+//! The way to one replica, across the connections that come and go.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use crate::bounds::{FIRST_BACK_OFF, LONGEST_BACK_OFF};
+use crate::frame::Outbox;
+
+#[derive(Default)]
+pub(crate) struct Link {
+    /// A dial is under way, or is scheduled.
+    pub dialling: bool,
+    /// Messages that wait for a connection.
+    pub outbox: Outbox,
+    /// Since when there has been an open connection.
+    pub up_since: Option<Instant>,
+    pub reported_down: bool,
+    back_off: Duration,
+    /// What the host name stood for, less what has been tried.
+    untried: Vec<SocketAddr>,
+    lookup: Option<JoinHandle<io::Result<Vec<SocketAddr>>>>,
+}
+
+impl Link {
+    /// Notes that there is no connection, and returns how long to wait before dialling.
+    pub fn fail(&mut self) -> Duration {
+        // Only a connection that lasted counts as a success, or a replica that welcomes and then
+        // hangs up would keep us busy with handshakes.
+        if self.up_since.take().is_some_and(|since| since.elapsed() >= LONGEST_BACK_OFF) {
+            self.back_off = Duration::ZERO;
+        }
+        self.outbox = Outbox::default();
+        self.back_off = (2 * self.back_off).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
+        self.back_off
+    }
+
+    /// Where to dial next, or `None` while `address` is being looked up. That happens on a thread
+    /// of its own, because the replica's operator decides how slow its name server is.
+    pub fn locate(&mut self, address: &str) -> io::Result<Option<SocketAddr>> {
+        if let Ok(literal) = address.parse() {
+            return Ok(Some(literal));
+        }
+        if let Some(finished) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            self.untried = finished.join().expect("a lookup does not panic")?;
+            self.untried.reverse();
+            return self.untried.pop().map(Some).ok_or(io::ErrorKind::NotFound.into());
+        }
+        if self.untried.is_empty() && self.lookup.is_none() {
+            let address = address.to_owned();
+            let look_up = move || Ok(address.to_socket_addrs()?.collect());
+            self.lookup = Some(thread::Builder::new().spawn(look_up)?);
+        }
+        Ok(self.untried.pop())
+    }
+}

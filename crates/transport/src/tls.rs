@@ -1,0 +1,186 @@
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). The charter is the only authority, so
+//! there are no certificates to issue, parse or let expire.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, SecretKey};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{
+    CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
+};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+};
+
+use crate::Rejection;
+use crate::fault::Fault;
+
+/// Changes whenever frames or messages change incompatibly.
+const WIRE_VERSION: &str = "ledgerline/1";
+
+/// What precedes the 32 bytes of an Ed25519 key in its standard encodings (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const SECRET_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// One party's key, and the charter that it checks everyone else's against.
+pub struct Credentials {
+    charter: Arc<Charter>,
+    dialling: Arc<ClientConfig>,
+    listening: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Credentials, Error> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.expose_seed()].concat());
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.public().0].concat());
+        let signing_key = provider.key_provider.load_private_key(secret.into())?;
+        let identity = Arc::new(CertifiedKey::new(vec![public], signing_key));
+        let check = Arc::new(CharterCheck { charter: charter.clone(), provider: provider.clone() });
+        let protocols = vec![[WIRE_VERSION.as_bytes(), b"/", &charter.consortium().0].concat()];
+
+        let mut dialling = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(check.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                identity.clone(),
+            )));
+        dialling.alpn_protocols = protocols.clone();
+        dialling.enable_sni = false;
+        // Without resumption, every connection proves its key afresh.
+        dialling.resumption = Resumption::disabled();
+
+        let mut listening = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(check)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
+        listening.alpn_protocols = protocols;
+        listening.session_storage = Arc::new(NoServerSessionStorage {});
+        listening.send_tls13_tickets = 0;
+
+        Ok(Credentials { charter, dialling: dialling.into(), listening: listening.into() })
+    }
+
+    /// Begins a handshake that only `replica` can complete.
+    pub fn dial(&self, replica: ReplicaId) -> Result<ClientConnection, Error> {
+        let name = ServerName::try_from(replica.to_string()).expect("it is a valid host name");
+        ClientConnection::new(self.dialling.clone(), name)
+    }
+
+    /// Begins a handshake that any of the charter's parties can complete.
+    pub(crate) fn accept(&self) -> Result<ServerConnection, Error> {
+        ServerConnection::new(self.listening.clone())
+    }
+
+    /// Who is at the other end of a finished handshake.
+    pub(crate) fn identify(&self, tls: &rustls::Connection) -> Result<Party, Fault> {
+        // TLS itself fails on a wrong protocol, but lets a missing one pass.
+        tls.alpn_protocol().ok_or(Fault::Rejecting(Rejection::OtherConsortium))?;
+        let key = tls.peer_certificates().and_then(<[_]>::first);
+        key.and_then(|key| holder(&self.charter, key))
+            .ok_or(Fault::Rejecting(Rejection::UnknownKey))
+    }
+}
+
+fn holder(charter: &Charter, encoded_key: &[u8]) -> Option<Party> {
+    charter.party(&PublicKey(encoded_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
+}
+
+#[derive(Debug)]
+struct CharterCheck {
+    charter: Arc<Charter>,
+    provider: Arc<CryptoProvider>,
+}
+
+impl CharterCheck {
+    fn verify_signature(
+        &self,
+        message: &[u8],
+        key: &[u8],
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        let key = SubjectPublicKeyInfoDer::from(key);
+        let algorithms = &self.provider.signature_verification_algorithms;
+        verify_tls13_signature_with_raw_key(message, &key, signature, algorithms)
+    }
+}
+
+/// The methods that rustls wants from both directions' verifiers alike.
+macro_rules! verify_raw_ed25519 {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _key: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            self.verify_signature(message, key, signature)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for CharterCheck {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        dialled: &ServerName<'_>,
+        _revocation_status: &[u8],
+        _now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        match holder(&self.charter, key) {
+            Some(Party::Replica(replica)) if replica.to_string() == dialled.to_str() => {
+                Ok(ServerCertVerified::assertion())
+            }
+            _ => Err(CertificateError::NotValidForName.into()),
+        }
+    }
+
+    verify_raw_ed25519!();
+}
+
+impl ClientCertVerifier for CharterCheck {
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _intermediates: &[CertificateDer<'_>],
+        _now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        match holder(&self.charter, key) {
+            Some(_) => Ok(ClientCertVerified::assertion()),
+            None => Err(CertificateError::ApplicationVerificationFailure.into()),
+        }
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    verify_raw_ed25519!();
+}

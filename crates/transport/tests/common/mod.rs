@@ -1,0 +1,152 @@
+//! A consortium of one shard, and endpoints of its parties on loopback.
+
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::{
+    Address, Charter, ConsortiumId, MemberTerms, Message, ReplicaId, ReplicaTerms, Request, Seat,
+    SecretKey, ShardId, ShardTerms, Terms, Timestamp, Timing, encode,
+};
+use ledgerline_transport::{Credentials, Endpoint, Event, Frame};
+use rustls::{ClientConnection, StreamOwned};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub fn replica(seat: u8) -> ReplicaId {
+    ShardId(0).replica(Seat::wrapping(seat.into()))
+}
+
+pub fn member_key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+pub fn replica_key(seat: u8) -> SecretKey {
+    SecretKey::from_seed([100 + seat; 32])
+}
+
+/// Every replica is said to be at `address`.
+pub fn terms(address: &str) -> Terms {
+    let member = |number: u8| MemberTerms {
+        name: format!("m{number}"),
+        role: "member".into(),
+        key: member_key(number).public(),
+    };
+    let replica = |seat: usize| ReplicaTerms {
+        operator: format!("m{seat}"),
+        key: replica_key(seat as u8).public(),
+        address: address.into(),
+    };
+    Terms {
+        consortium: ConsortiumId([7; 16]),
+        version: 1,
+        founded: Timestamp(0),
+        timing: Timing::default(),
+        tables: Vec::new(),
+        shards: vec![ShardTerms { region: "r0".into(), replicas: std::array::from_fn(replica) }],
+        members: (0..6).map(member).collect(),
+    }
+}
+
+pub fn health(tag: u64) -> Message {
+    Message::Request(Request::Health { tag })
+}
+
+pub fn framed(message: &Message) -> Vec<u8> {
+    let body = encode(&Frame::Message(message));
+    [&(body.len() as u32).to_le_bytes()[..], &body].concat()
+}
+
+/// An endpoint, and all that has happened to it.
+pub struct Node {
+    pub endpoint: Endpoint,
+    pub events: Vec<Event>,
+    /// With the address that replica 0 really has.
+    pub terms: Terms,
+}
+
+impl Node {
+    pub fn new(terms: &Terms, key: &SecretKey) -> Node {
+        let endpoint = Endpoint::new(Arc::new(Charter::new(terms.clone()).unwrap()), key).unwrap();
+        Node { endpoint, events: Vec::new(), terms: terms.clone() }
+    }
+
+    /// Replica 0, listening. It cannot dial anyone.
+    pub fn server() -> Node {
+        let mut server = Node::new(&terms("127.0.0.1:1"), &replica_key(0));
+        server.terms = terms(&server.endpoint.listen("127.0.0.1:0").unwrap().to_string());
+        server
+    }
+
+    pub fn address(&self) -> &str {
+        &self.terms.shards[0].replicas[0].address
+    }
+
+    /// A member that is dialling this server.
+    pub fn member(&self, number: u8) -> Node {
+        let mut member = Node::new(&self.terms, &member_key(number));
+        member.endpoint.connect(replica(0));
+        member
+    }
+
+    pub fn tell_server(&mut self, message: &Message) {
+        self.endpoint.send(Address::Replica(replica(0)), message);
+    }
+
+    pub fn turn(&mut self) {
+        self.endpoint.flush();
+        self.endpoint.poll(Some(Duration::from_millis(1)), &mut self.events).unwrap();
+    }
+
+    pub fn saw(&self, event: Event) -> bool {
+        self.events.contains(&event)
+    }
+
+    pub fn messages(&self) -> impl Iterator<Item = (Address, &Message)> {
+        self.events.iter().filter_map(|event| match event {
+            Event::Message(from, message) => Some((*from, message)),
+            _ => None,
+        })
+    }
+
+    pub fn sender_of(&self, wanted: &Message) -> Option<Address> {
+        self.messages().find(|(_, message)| *message == wanted).map(|(from, _)| from)
+    }
+
+    /// Serves while `work` runs on another thread.
+    pub fn serve<T: Send>(&mut self, work: impl FnOnce() -> T + Send) -> T {
+        std::thread::scope(|scope| {
+            let worker = scope.spawn(work);
+            run(&mut [self], |_| worker.is_finished());
+            worker.join().unwrap()
+        })
+    }
+
+    /// An authenticated connection to this server, that can carry any bytes.
+    pub fn raw_member(&mut self, number: u8) -> StreamOwned<ClientConnection, TcpStream> {
+        let charter = Arc::new(Charter::new(self.terms.clone()).unwrap());
+        let tls = Credentials::new(charter, &member_key(number)).unwrap().dial(replica(0)).unwrap();
+        let mut stream = StreamOwned::new(tls, TcpStream::connect(self.address()).unwrap());
+        stream.sock.set_read_timeout(Some(PATIENCE)).unwrap();
+        self.serve(|| stream.flush().unwrap());
+        stream
+    }
+}
+
+/// Drives all the `nodes` until they are `done`.
+#[track_caller]
+pub fn run(nodes: &mut [&mut Node], mut done: impl FnMut(&mut [&mut Node]) -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !done(nodes) {
+        assert!(Instant::now() < deadline, "it never happened");
+        nodes.iter_mut().for_each(|node| node.turn());
+    }
+}
+
+/// A port that takes connections and never says a word.
+pub fn mute_listener() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (listener, address)
+}
