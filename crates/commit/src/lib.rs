@@ -1,1 +1,28 @@
 //! The state machines that read from replicas and take a transaction to its outcome.
+//!
+//! A [`Session`] holds all that one party has in flight. The same code serves a transaction's
+//! author, a replica that finishes a stalled one, and the simulator. It has no socket, thread or
+//! clock: it is given replies and the time, and returns requests. A seed fixes all that it does.
+//!
+//! | module | its one idea |
+//! |---|---|
+//! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
+//! | `settle` | one transaction, from its header to its outcome and its proof |
+//! | `tally` | what one shard has signed about it, verified only when it is needed |
+//! | `read` | one question about committed data |
+//! | `lookup` | headers, seals and health |
+//! | `roster` | what experience says of each replica; it affects speed, and never safety |
+
+mod done;
+mod lookup;
+mod read;
+mod roster;
+mod session;
+mod settle;
+mod tally;
+mod turn;
+
+pub use done::{Done, ReadError};
+pub use read::Breadth;
+pub use session::{Session, Step};
+pub use settle::Goal;

@@ -1,0 +1,43 @@
+//! How a task ends.
+
+use ledgerline_protocol::{Answer, Header, Health, Proof, Reason, Refusal, Seal, Verified};
+
+/// The result of one task of a [`Session`](crate::Session).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Done {
+    Committed {
+        /// Present unless the goal was only the outcome.
+        proof: Option<Verified<Proof>>,
+        /// Whether the votes alone decided it.
+        fast: bool,
+    },
+    /// It certainly has no effect, and never will.
+    Aborted {
+        /// Why replicas voted abort, if 2 of one shard gave the same reason.
+        reason: Option<Reason>,
+        /// Why replicas would not take the part, if 2 of one shard gave the same refusal.
+        refusal: Option<Refusal>,
+    },
+    /// The deadline passed before the goal was reached. The header is enough to ask again.
+    Unknown {
+        header: Header,
+    },
+    Read(Result<Answer, ReadError>),
+    Header(Result<Header, ReadError>),
+    /// `None` before the shard's first seal.
+    Seal(Result<Option<Verified<Seal>>, ReadError>),
+    Health(Result<Box<Health>, ReadError>),
+}
+
+/// Why a question got no answer that can be believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("{0}")]
+    Refused(Refusal),
+    #[error("too few replicas answered in time")]
+    Unavailable,
+    #[error("the data changes too fast for two replicas to agree on it")]
+    Contended,
+    #[error("the replicas did not confirm that the answer is the newest")]
+    Unconfirmed,
+}

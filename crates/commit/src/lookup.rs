@@ -1,0 +1,122 @@
+//! Questions that are not about data: a transaction's header, a shard's seal, a replica's health.
+
+use std::cmp::Reverse;
+
+use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::{
+    Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId, Stamp, Tag, Timestamp,
+};
+
+use crate::turn::{Turn, vouched};
+use crate::{Done, ReadError};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Question {
+    Header(Stamp),
+    NewestSeal,
+    Health(Seat),
+}
+
+impl Question {
+    pub fn failed(self, error: ReadError) -> Done {
+        match self {
+            Question::Header(_) => Done::Header(Err(error)),
+            Question::NewestSeal => Done::Seal(Err(error)),
+            Question::Health(_) => Done::Health(Err(error)),
+        }
+    }
+}
+
+pub(crate) struct Lookup {
+    tag: Tag,
+    shard: ShardId,
+    question: Question,
+    refusals: [Option<Refusal>; REPLICAS],
+    /// Unverified, and at most one from each seat.
+    seals: Vec<(Seat, Option<Box<Seal>>)>,
+    found: Option<Done>,
+    rounds: u32,
+    ask_at: Timestamp,
+}
+
+impl Lookup {
+    pub fn new(tag: Tag, shard: ShardId, question: Question) -> Lookup {
+        let (refusals, seals, found, rounds, ask_at) = Default::default();
+        Lookup { tag, shard, question, refusals, seals, found, rounds, ask_at }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.ask_at
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
+        match (self.question, reply) {
+            _ if from.shard != self.shard => {}
+            (_, Reply::Refused { refusal, .. }) => self.refusals[from.seat.index()] = Some(refusal),
+            // The stamp holds the header's hash, so one replica's word is enough.
+            (Question::Header(stamp), Reply::Header { header, .. }) if header.stamp() == stamp => {
+                self.found = Some(Done::Header(Ok(header)));
+            }
+            (Question::Health(seat), Reply::Health { health, .. }) if seat == from.seat => {
+                self.found = Some(Done::Health(Ok(health)));
+            }
+            (Question::NewestSeal, Reply::NewestSeal { seal, .. })
+                if seal.as_ref().is_none_or(|seal| seal.report.shard == self.shard) =>
+            {
+                self.seals.retain(|(seat, _)| *seat != from.seat);
+                self.seals.push((from.seat, seal));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+        let is_due = turn.now >= self.ask_at;
+        if let Some(done) = self.found.take().or_else(|| self.choose_seal(is_due, turn)) {
+            return Some(done);
+        }
+        let lacking = self.refusals.iter().filter(|refusal| **refusal == Some(Refusal::NotKept));
+        if lacking.count() >= RESPONSIVE && self.rounds > 1 {
+            return Some(self.question.failed(ReadError::Refused(Refusal::NotKept)));
+        }
+        if is_due {
+            self.ask(turn);
+        }
+        None
+    }
+
+    pub fn expire(&self) -> Done {
+        let refusal = vouched(self.refusals).next();
+        self.question.failed(refusal.map_or(ReadError::Unavailable, ReadError::Refused))
+    }
+
+    fn ask(&mut self, turn: &mut Turn) {
+        let tag = self.tag;
+        for replica in self.shard.replicas() {
+            match self.question {
+                Question::Header(stamp) => turn.send(replica, Request::FindHeader { tag, stamp }),
+                Question::NewestSeal => turn.send(replica, Request::NewestSeal { tag }),
+                Question::Health(seat) if seat == replica.seat => {
+                    turn.send(replica, Request::Health { tag });
+                }
+                Question::Health(_) => {}
+            }
+        }
+        self.ask_at = turn.now + turn.roster.retry_after(self.shard, self.rounds);
+        self.rounds = self.rounds.saturating_add(1);
+    }
+
+    /// The newest seal that enough replicas have reached for two honest ones to serve a snapshot.
+    fn choose_seal(&mut self, waited: bool, turn: &mut Turn) -> Option<Done> {
+        let place = VOUCH + FAULTS - 1;
+        self.seals.sort_by_key(|(_, seal)| Reverse(seal.as_ref().map(|seal| seal.report.epoch)));
+        while self.seals.len() >= if waited { OVERLAP } else { RESPONSIVE } {
+            let seal = self.seals[place].1.clone();
+            match seal.map(|seal| seal.verify(turn.verifier)).transpose() {
+                Ok(seal) => return Some(Done::Seal(Ok(seal))),
+                Err(_) => drop(self.seals.remove(place)),
+            }
+        }
+        None
+    }
+}

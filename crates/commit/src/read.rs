@@ -1,0 +1,302 @@
+//! One question about committed data. Nothing is believed that fewer than 2 replicas said.
+
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::{
+    Answer, Digest, Entry, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp, Tag,
+    Target, Timestamp,
+};
+
+use crate::ReadError;
+use crate::turn::{Turn, vouched};
+
+/// How often a whole shard may answer without agreeing before the read is given up.
+const DISAGREEMENTS: u32 = 4;
+
+/// How many replicas a read is put to, and so what its answer shows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breadth {
+    /// Two, and more only if need be. The answer was committed, but may be old.
+    Narrow,
+    /// All, for the newest answer that two vouch for. A liar and a laggard cannot keep it old.
+    Wide,
+    /// All, for four that agree and know of no prepared write. The answer was the newest at some
+    /// moment of the read. Failing that, the result is [`ReadError::Unconfirmed`].
+    Confirmed,
+}
+
+/// The exchange with one replica.
+#[derive(Clone, Copy, Default)]
+struct Exchange {
+    asked: bool,
+    /// It has not answered the latest request.
+    pending: bool,
+    /// The latest request was for the answer itself.
+    full: bool,
+    /// It has been late, or withheld or garbled an answer.
+    failed: bool,
+    digest: Option<Digest>,
+    contended: bool,
+    refusal: Option<Refusal>,
+}
+
+pub(crate) struct Read {
+    tag: Tag,
+    shard: ShardId,
+    query: Query,
+    breadth: Breadth,
+    /// The seats, best first.
+    order: [Seat; REPLICAS],
+    exchanges: [Exchange; REPLICAS],
+    /// The latest answer from each seat that matched its digest.
+    answers: [Option<(Digest, Answer)>; REPLICAS],
+    started: Timestamp,
+    timeouts: u32,
+    disagreements: u32,
+    timeout_at: Timestamp,
+}
+
+impl Read {
+    pub fn new(
+        tag: Tag,
+        query: Query,
+        breadth: Breadth,
+        order: [Seat; REPLICAS],
+        shard: ShardId,
+    ) -> Read {
+        Read {
+            tag,
+            shard,
+            query,
+            breadth,
+            order,
+            exchanges: Default::default(),
+            answers: Default::default(),
+            started: Timestamp::NEVER,
+            timeouts: 0,
+            disagreements: 0,
+            timeout_at: Timestamp::NEVER,
+        }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.timeout_at
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+        let is_first = self.replies() == 0;
+        let exchange = &mut self.exchanges[from.seat.index()];
+        if from.shard != self.shard || !exchange.asked {
+            return;
+        }
+        match reply {
+            Reply::Answer { digest, answer, contended, .. } => {
+                let answer = answer.filter(|answer| answer.digest() == digest);
+                exchange.failed |= exchange.full && answer.is_none();
+                (exchange.digest, exchange.refusal) = (Some(digest), None);
+                exchange.contended = contended;
+                if let Some(answer) = answer {
+                    self.answers[from.seat.index()] = Some((digest, answer));
+                }
+                if is_first && !contended {
+                    turn.roster.answer_took(self.shard, turn.now.since(self.started));
+                }
+            }
+            Reply::Refused { refusal, .. } => exchange.refusal = Some(refusal),
+            _ => return,
+        }
+        exchange.pending = false;
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) -> Option<Result<Answer, ReadError>> {
+        if self.started == Timestamp::NEVER {
+            self.start(turn);
+            return None;
+        }
+        let timed_out = turn.now >= self.timeout_at;
+        if timed_out {
+            self.timeouts += 1;
+            self.exchanges.iter_mut().for_each(|exchange| exchange.failed |= exchange.pending);
+        }
+        let chosen = self.choose();
+        if let Some((digest, answer)) =
+            chosen.and_then(|digest| Some((digest, self.answer(digest)?)))
+        {
+            self.judge(digest, turn);
+            return Some(Ok(answer.clone()));
+        }
+        if let Some(error) = self.failure(chosen.is_some()) {
+            return Some(Err(error));
+        }
+        if let Some(digest) = chosen {
+            self.fetch(digest, turn);
+        }
+        let all_answered = self.exchanges.iter().all(|exchange| !exchange.pending);
+        if timed_out {
+            self.ask_again(turn);
+        } else if all_answered {
+            self.widen(turn);
+        }
+        None
+    }
+
+    /// Why there is no answer, when the time is up.
+    pub fn expire(&self) -> ReadError {
+        match self.refusals().next() {
+            Some(refusal) => ReadError::Refused(refusal),
+            None if self.disagreements > 0 => ReadError::Contended,
+            None => ReadError::Unavailable,
+        }
+    }
+
+    fn start(&mut self, turn: &mut Turn) {
+        let (asked, full) = match (self.breadth, &self.query.target) {
+            (Breadth::Narrow, _) => (VOUCH, 1),
+            // Only the answers themselves show which of them is the newest.
+            (Breadth::Wide, Target::Key(_)) => (REPLICAS, REPLICAS),
+            _ => (REPLICAS, 1),
+        };
+        for (place, seat) in self.order.into_iter().enumerate().take(asked) {
+            self.ask(seat, place < full, turn);
+        }
+        self.started = turn.now;
+        self.timeout_at = turn.now + turn.roster.hedge_after(self.shard);
+    }
+
+    fn ask(&mut self, seat: Seat, full: bool, turn: &mut Turn) {
+        let exchange = &mut self.exchanges[seat.index()];
+        (exchange.asked, exchange.pending, exchange.full) = (true, true, full);
+        let request = Request::Read { tag: self.tag, query: self.query.clone(), full };
+        turn.send(self.shard.replica(seat), request);
+    }
+
+    /// Puts the question to two more replicas, if there are any.
+    fn widen(&mut self, turn: &mut Turn) {
+        let exchanges = self.exchanges;
+        let fresh = self.order.into_iter().filter(|seat| !exchanges[seat.index()].asked);
+        for (place, seat) in fresh.take(VOUCH).enumerate() {
+            self.ask(seat, place == 0, turn);
+        }
+    }
+
+    /// Asks for the answer behind `digest` from one that vouched for it, unless it is on its way.
+    fn fetch(&mut self, digest: Digest, turn: &mut Turn) {
+        let exchange = |seat: &Seat| self.exchanges[seat.index()];
+        let mut holders = (self.order.into_iter())
+            .filter(|seat| exchange(seat).digest == Some(digest) && !exchange(seat).failed);
+        if !holders.clone().any(|seat| exchange(&seat).full)
+            && let Some(seat) = holders.next()
+        {
+            self.ask(seat, true, turn);
+        }
+    }
+
+    fn ask_again(&mut self, turn: &mut Turn) {
+        let answers = self.exchanges.iter().filter(|exchange| exchange.digest.is_some()).count();
+        let disagreed = self.replies() >= RESPONSIVE;
+        self.disagreements += u32::from(disagreed && answers >= OVERLAP);
+        // The first timeout is only a hedge, too early to take anything for lost.
+        if self.timeouts > 1 || disagreed {
+            for seat in self.order {
+                let exchange = self.exchanges[seat.index()];
+                if exchange.pending && self.timeouts > 1 {
+                    turn.roster.missed(self.shard.replica(seat), turn.now);
+                }
+                let holds_answer = self.answers[seat.index()].is_some();
+                let full = disagreed || (!exchange.pending && !holds_answer) || exchange.full;
+                if exchange.pending || !holds_answer || disagreed {
+                    self.ask(seat, full, turn);
+                }
+            }
+        } else {
+            self.widen(turn);
+        }
+        let wait = if disagreed && answers >= OVERLAP {
+            turn.roster.hedge_after(self.shard)
+        } else {
+            turn.roster.retry_after(self.shard, self.timeouts - 1)
+        };
+        self.timeout_at = turn.now + wait;
+    }
+
+    fn replies(&self) -> usize {
+        let replied =
+            |exchange: &&Exchange| exchange.digest.is_some() || exchange.refusal.is_some();
+        self.exchanges.iter().filter(replied).count()
+    }
+
+    fn refusals(&self) -> impl Iterator<Item = Refusal> {
+        vouched(self.exchanges.map(|exchange| exchange.refusal))
+    }
+
+    fn support(&self, digest: Digest) -> usize {
+        let counts = |exchange: &&Exchange| {
+            exchange.digest == Some(digest)
+                && !(exchange.contended && self.breadth == Breadth::Confirmed)
+        };
+        self.exchanges.iter().filter(counts).count()
+    }
+
+    fn answer(&self, digest: Digest) -> Option<&Answer> {
+        self.answers.iter().flatten().find(|(held, _)| *held == digest).map(|(_, answer)| answer)
+    }
+
+    fn stamp(&self, digest: Digest) -> Option<Stamp> {
+        match self.answer(digest)? {
+            Answer::Entry(Entry::Record { stamp, .. }) => Some(*stamp),
+            _ => None,
+        }
+    }
+
+    /// The digest of the answer to accept, once enough has been heard.
+    fn choose(&self) -> Option<Digest> {
+        let candidates = || vouched(self.exchanges.map(|exchange| exchange.digest));
+        let best = candidates().max_by_key(|digest| self.support(*digest))?;
+        let heard_enough = self.replies() >= RESPONSIVE
+            || (self.timeouts >= 1 && self.replies() >= OVERLAP)
+            || self.timeouts >= 2;
+        match self.breadth {
+            Breadth::Narrow => Some(best),
+            _ if self.support(best) >= OVERLAP => Some(best),
+            Breadth::Wide if heard_enough => {
+                // Absences, counters and scans carry no stamp to order them by.
+                let stamped = candidates().all(|digest| self.stamp(digest).is_some());
+                let newest = candidates().max_by_key(|digest| self.stamp(*digest));
+                newest.filter(|_| stamped).or(Some(best))
+            }
+            _ => None,
+        }
+    }
+
+    fn failure(&self, has_chosen: bool) -> Option<ReadError> {
+        let is_final = |refusal: &Refusal| match refusal {
+            Refusal::Denied(_) | Refusal::Invalid => true,
+            // One replica may keep what another has dropped, or not yet applied.
+            Refusal::NotKept => self.timeouts > DISAGREEMENTS,
+            _ => false,
+        };
+        if let Some(refusal) = self.refusals().find(is_final) {
+            return Some(ReadError::Refused(refusal));
+        }
+        if self.breadth == Breadth::Confirmed && !has_chosen {
+            let digests = self.exchanges.iter().filter_map(|exchange| exchange.digest);
+            let best = digests.map(|digest| self.support(digest)).max().unwrap_or(0);
+            let hopeless = best + (REPLICAS - self.replies()) < OVERLAP;
+            if hopeless || (self.timeouts > 0 && self.replies() >= OVERLAP) {
+                return Some(ReadError::Unconfirmed);
+            }
+        }
+        (self.disagreements >= DISAGREEMENTS && !has_chosen).then_some(ReadError::Contended)
+    }
+
+    /// Tells the roster who helped and who hindered.
+    fn judge(&self, accepted: Digest, turn: &mut Turn) {
+        for (replica, exchange) in self.shard.replicas().zip(&self.exchanges) {
+            let differs = exchange.digest.is_some_and(|digest| digest != accepted);
+            if exchange.failed || differs || exchange.refusal.is_some() {
+                turn.roster.answered(replica, false);
+            } else if exchange.digest.is_some() {
+                turn.roster.answered(replica, true);
+            }
+        }
+    }
+}

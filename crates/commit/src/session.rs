@@ -1,0 +1,341 @@
+//! All that one party has in flight.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use ledgerline_protocol::{
+    Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject,
+    Submission, Tag, Timestamp, TransactionId, Verifier,
+};
+
+use crate::lookup::{Lookup, Question};
+use crate::read::Read;
+use crate::roster::Roster;
+use crate::settle::Settle;
+use crate::turn::Turn;
+use crate::{Breadth, Done, Goal, ReadError};
+
+/// The tag of probes. No task has it, since only the fact of a reply matters.
+const PROBE: Tag = 0;
+
+/// The replies that one replica may have queued for one task: more than an honest one sends.
+const REPLIES_PER_TASK: usize = 8;
+
+/// What the first retry adds to a timestamp's lead. Each further one doubles it.
+const RETRY_LEAD: Duration = Duration::from_millis(2);
+
+/// What one call of [`Session::step`] asks of its caller.
+#[derive(Debug, Default)]
+pub struct Step {
+    /// To be sent in this order, before `done` is acted on. Any of them may be lost.
+    pub requests: Vec<(ReplicaId, Request)>,
+    pub done: Vec<(Tag, Done)>,
+}
+
+enum Machine {
+    Settle(Box<Settle>),
+    Read(Box<Read>),
+    Lookup(Box<Lookup>),
+}
+
+impl Machine {
+    fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+        match self {
+            Machine::Settle(settle) => settle.receive(from, reply, turn),
+            Machine::Read(read) => read.receive(from, reply, turn),
+            Machine::Lookup(lookup) => lookup.receive(from, reply),
+        }
+    }
+
+    fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+        match self {
+            Machine::Settle(settle) => settle.advance(turn),
+            Machine::Read(read) => read.advance(turn).map(Done::Read),
+            Machine::Lookup(lookup) => lookup.advance(turn),
+        }
+    }
+
+    fn expire(&self) -> Done {
+        match self {
+            Machine::Settle(settle) => Done::Unknown { header: settle.header().clone() },
+            Machine::Read(read) => Done::Read(Err(read.expire())),
+            Machine::Lookup(lookup) => lookup.expire(),
+        }
+    }
+
+    fn next_wake(&self, now: Timestamp) -> Timestamp {
+        match self {
+            Machine::Settle(settle) => settle.next_wake(now),
+            Machine::Read(read) => read.next_wake(),
+            Machine::Lookup(lookup) => lookup.next_wake(),
+        }
+    }
+}
+
+struct Task {
+    machine: Machine,
+    deadline: Timestamp,
+    /// Its entry in the session's timers.
+    wake: Timestamp,
+}
+
+/// All that one party has in flight: its commits, its reads, and the transactions that it finishes.
+///
+/// Each task is started with a deadline and known by a [`Tag`], which [`step`](Self::step) reports
+/// done exactly once, unless it was cancelled. A step costs in proportion to what has happened since
+/// the last, however much is in flight. The caller bounds the number of tasks.
+pub struct Session {
+    charter: Arc<Charter>,
+    roster: Roster,
+    tasks: HashMap<Tag, Task>,
+    /// More than one task may be after the same transaction.
+    settling: HashMap<TransactionId, Vec<Tag>>,
+    timers: BTreeSet<(Timestamp, Tag)>,
+    inbox: Vec<(Tag, ReplicaId, Reply)>,
+    /// How many of the inbox's replies each replica has sent.
+    queued: HashMap<ReplicaId, usize>,
+    /// Tasks that the next step must advance.
+    stirred: Vec<Tag>,
+    /// Tasks that were over before they began.
+    rejected: Vec<(Tag, Done)>,
+    last_tag: Tag,
+    last_step: Timestamp,
+}
+
+impl Session {
+    pub fn new(charter: Arc<Charter>, seed: u64) -> Session {
+        Session {
+            roster: Roster::new(&charter, seed),
+            charter,
+            tasks: HashMap::default(),
+            settling: HashMap::default(),
+            timers: BTreeSet::new(),
+            inbox: Vec::new(),
+            queued: HashMap::default(),
+            stirred: Vec::new(),
+            rejected: Vec::new(),
+            // Far from an earlier session's tags, whose replies may still be on their way.
+            last_tag: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1,
+            last_step: Timestamp::default(),
+        }
+    }
+
+    /// Takes a transaction to its outcome as its author, and if it commits, to its proof.
+    pub fn commit(&mut self, submission: Submission, deadline: Timestamp) -> Tag {
+        self.settle(submission, Goal::Proof, deadline)
+    }
+
+    /// Takes anyone's transaction to its outcome, which may mean aborting it after its grace.
+    pub fn finish(&mut self, header: Header, goal: Goal, deadline: Timestamp) -> Tag {
+        self.settle(Submission { header, parts: Vec::new() }, goal, deadline)
+    }
+
+    fn settle(&mut self, submission: Submission, goal: Goal, deadline: Timestamp) -> Tag {
+        let Submission { header, parts } = submission;
+        let tag = self.new_tag();
+        if header.check(&self.charter).is_err() {
+            return self.reject(tag, Done::Unknown { header });
+        }
+        self.settling.entry(header.id()).or_default().push(tag);
+        let parts = parts.into_iter().map(|(_, part)| part).collect();
+        let settle = Settle::new(header, parts, goal, self.charter.timing());
+        self.start(tag, Machine::Settle(Box::new(settle)), deadline)
+    }
+
+    /// Ends in [`Done::Read`].
+    pub fn read(&mut self, query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
+        let tag = self.new_tag();
+        match query.target.locate(&self.charter).map(|location| location.shard) {
+            Ok(shard) => {
+                let read = Read::new(tag, query, breadth, self.roster.readers(shard), shard);
+                self.start(tag, Machine::Read(Box::new(read)), deadline)
+            }
+            Err(violation) => {
+                self.reject(tag, Done::Read(Err(ReadError::Refused(Refusal::Denied(violation)))))
+            }
+        }
+    }
+
+    /// Finds the header of a transaction that committed in `shard`. Ends in [`Done::Header`].
+    pub fn find_header(&mut self, shard: ShardId, stamp: Stamp, deadline: Timestamp) -> Tag {
+        self.look_up(shard, Question::Header(stamp), deadline)
+    }
+
+    /// Finds the newest seal at which `shard` can serve a snapshot. Ends in [`Done::Seal`].
+    pub fn newest_seal(&mut self, shard: ShardId, deadline: Timestamp) -> Tag {
+        self.look_up(shard, Question::NewestSeal, deadline)
+    }
+
+    /// Asks for one replica's word on itself. Ends in [`Done::Health`].
+    pub fn health(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
+        self.look_up(replica.shard, Question::Health(replica.seat), deadline)
+    }
+
+    fn look_up(&mut self, shard: ShardId, question: Question, deadline: Timestamp) -> Tag {
+        let tag = self.new_tag();
+        if !self.charter.has_shard(shard) {
+            return self.reject(tag, question.failed(ReadError::Refused(Refusal::Invalid)));
+        }
+        self.start(tag, Machine::Lookup(Box::new(Lookup::new(tag, shard, question))), deadline)
+    }
+
+    fn new_tag(&mut self) -> Tag {
+        self.last_tag += 1;
+        self.last_tag
+    }
+
+    fn start(&mut self, tag: Tag, machine: Machine, deadline: Timestamp) -> Tag {
+        self.tasks.insert(tag, Task { machine, deadline, wake: Timestamp::NEVER });
+        self.stirred.push(tag);
+        tag
+    }
+
+    fn reject(&mut self, tag: Tag, done: Done) -> Tag {
+        self.rejected.push((tag, done));
+        tag
+    }
+
+    /// Forgets a task. A transaction that was under way is left for others to finish.
+    pub fn cancel(&mut self, tag: Tag) {
+        self.rejected.retain(|(rejected, _)| *rejected != tag);
+        self.remove(tag);
+    }
+
+    fn remove(&mut self, tag: Tag) {
+        let Some(task) = self.tasks.remove(&tag) else { return };
+        self.timers.remove(&(task.wake, tag));
+        if let Machine::Settle(settle) = task.machine
+            && let Some(tags) = self.settling.get_mut(&settle.header().id())
+        {
+            tags.retain(|other| *other != tag);
+            if tags.is_empty() {
+                self.settling.remove(&settle.header().id());
+            }
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.tasks.len()
+    }
+
+    /// Queues a reply for the next step. The transport must have authenticated its sender.
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
+        if !self.charter.has_shard(from.shard) {
+            return;
+        }
+        self.roster.heard(from, &reply);
+        let tags = match &reply.subject() {
+            Some(Subject::Tag(tag)) if self.tasks.get(tag).is_some_and(Task::goes_by_tag) => {
+                &[*tag][..]
+            }
+            Some(Subject::Transaction(id)) => self.settling.get(id).map_or(&[][..], Vec::as_slice),
+            _ => return,
+        };
+        let Some((last, others)) = tags.split_last() else { return };
+        let queued = self.queued.entry(from).or_default();
+        if *queued < REPLIES_PER_TASK * self.tasks.len() {
+            *queued += tags.len();
+            self.inbox.extend(others.iter().map(|tag| (*tag, from, reply.clone())));
+            self.inbox.push((*last, from, reply));
+        }
+    }
+
+    /// A hint from the transport, which saves waiting to find out.
+    pub fn connected(&mut self, replica: ReplicaId, up: bool) {
+        if self.charter.has_shard(replica.shard) {
+            self.roster.connected(replica, up);
+        }
+    }
+
+    /// Whether `shard` seems to have the 5 replicas that progress needs. A transaction sent to one
+    /// that has not would hold its keys in the other shards, undecided, until the quorum is back.
+    ///
+    /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].
+    pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
+        self.charter.has_shard(shard) && self.roster.reachable(shard, now)
+    }
+
+    /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.
+    ///
+    /// It aims at the moment of arrival. Any more lead is pure latency, but a transaction that is
+    /// early cannot be overtaken, which lets a writer in among a stream of readers.
+    pub fn aim(&self, now: Timestamp, attempt: u32) -> Timestamp {
+        let extra = attempt.checked_sub(1).map(|doublings| RETRY_LEAD * (1 << doublings.min(16)));
+        let lead = self.roster.one_way_delay() + extra.unwrap_or_default();
+        now + lead.min(self.charter.timing().horizon() / 4)
+    }
+
+    /// When to call [`step`](Self::step) even if nothing arrives. It may be in the past.
+    pub fn next_wake(&self) -> Timestamp {
+        if !(self.inbox.is_empty() && self.stirred.is_empty() && self.rejected.is_empty()) {
+            return self.last_step;
+        }
+        let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
+        timer.min(self.roster.next_probe())
+    }
+
+    /// Does all that is due, verifying the signatures that it needs as one batch.
+    pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Step {
+        self.last_step = now;
+        let mut step = Step { requests: Vec::new(), done: std::mem::take(&mut self.rejected) };
+        let mut turn =
+            Turn { now, roster: &mut self.roster, verifier, requests: &mut step.requests };
+
+        self.queued.clear();
+        for (tag, from, reply) in self.inbox.drain(..) {
+            if let Some(task) = self.tasks.get_mut(&tag) {
+                task.machine.receive(from, reply, &mut turn);
+                self.stirred.push(tag);
+            }
+        }
+        self.stirred.extend(self.timers.range(..=(now, Tag::MAX)).map(|(_, tag)| *tag));
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+
+        for tag in &self.stirred {
+            if let Some(Task { machine: Machine::Settle(settle), .. }) = self.tasks.get_mut(tag) {
+                settle.expect(&mut turn);
+            }
+        }
+        turn.verifier.verify_expected();
+
+        for tag in self.stirred.drain(..) {
+            let Some(task) = self.tasks.get_mut(&tag) else { continue };
+            let done = task.advance(tag, &mut self.timers, &mut turn);
+            step.done.extend(done.map(|done| (tag, done)));
+        }
+        for replica in turn.roster.probe(now) {
+            turn.send(replica, Request::Health { tag: PROBE });
+        }
+        step.done.iter().for_each(|(tag, _)| self.remove(*tag));
+        step
+    }
+}
+
+impl Task {
+    /// A transaction's replies name its id, and any that bear its task's tag are not about it.
+    fn goes_by_tag(&self) -> bool {
+        !matches!(self.machine, Machine::Settle(_))
+    }
+
+    fn advance(
+        &mut self,
+        tag: Tag,
+        timers: &mut BTreeSet<(Timestamp, Tag)>,
+        turn: &mut Turn,
+    ) -> Option<Done> {
+        let done = self.machine.advance(turn);
+        if done.is_some() || turn.now >= self.deadline {
+            return done.or_else(|| Some(self.machine.expire()));
+        }
+        let wake = self.machine.next_wake(turn.now).min(self.deadline);
+        if wake != self.wake {
+            timers.remove(&(self.wake, tag));
+            timers.insert((wake, tag));
+            self.wake = wake;
+        }
+        None
+    }
+}

@@ -1,0 +1,301 @@
+//! Taking one transaction to its outcome and its proof. The author and a finisher differ only in
+//! that the author has the parts to send, and need not wait for the grace before it aborts.
+
+mod asking;
+mod plan;
+
+use std::sync::Arc;
+
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::{
+    Decision, Evidence, Header, Justification, Part, Proof, Reason, Refusal, ReplicaId, Reply,
+    Request, Seat, ShardProof, Signed, Timestamp, Timing,
+};
+
+use self::plan::Plan;
+use crate::Done;
+use crate::tally::{Tally, Word};
+use crate::turn::{Turn, vouched};
+
+const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
+const ABORT_VOTE: Word = Word::Vote(Decision::Abort);
+
+/// How far to take a transaction that turns out to have committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    Outcome,
+    Proof,
+    /// A proof made of every touched shard's receipt, which takes until they have all sealed.
+    Receipts,
+}
+
+/// One touched shard.
+struct Side {
+    tally: Tally,
+    /// Only the author has it.
+    part: Option<Arc<Part>>,
+    seats: [Heard; REPLICAS],
+}
+
+/// What a replica has said without signing it.
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    voted_at: Option<Timestamp>,
+    reason: Option<Reason>,
+    /// Its latest refusal before it voted.
+    refusal: Option<Refusal>,
+    /// It holds the part, and is waiting for another transaction.
+    blocked: bool,
+}
+
+pub(crate) struct Settle {
+    header: Header,
+    goal: Goal,
+    is_author: bool,
+    grace_ends: Timestamp,
+    sides: Vec<Side>,
+    /// The log shard's place in `sides`.
+    log_side: usize,
+    /// When the replicas could first have acted on it.
+    started: Option<Timestamp>,
+    retries: u32,
+    retry_at: Timestamp,
+    /// The decision that the votes seem to justify, and until when something better is waited for.
+    patience: Option<(Decision, Timestamp)>,
+    /// What the log shard has been asked to ack.
+    logged: Option<Justification>,
+    outcome: Option<(Decision, Evidence)>,
+}
+
+impl Settle {
+    /// The header must have passed [`Header::check`]. A finisher has no `parts`.
+    pub fn new(header: Header, parts: Vec<Arc<Part>>, goal: Goal, timing: &Timing) -> Settle {
+        let is_author = !parts.is_empty();
+        let mut parts = parts.into_iter();
+        let side = |shard| Side {
+            tally: Tally::new(shard, header.stamp()),
+            part: parts.next(),
+            seats: Default::default(),
+        };
+        Settle {
+            goal,
+            is_author,
+            grace_ends: header.ts() + timing.grace(),
+            sides: header.shards().map(side).collect(),
+            log_side: header.shards().take_while(|shard| *shard != header.log_shard()).count(),
+            started: None,
+            retries: 0,
+            retry_at: Timestamp::NEVER,
+            patience: None,
+            logged: None,
+            outcome: None,
+            header,
+        }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+        let Some(place) = self.header.shards().position(|shard| shard == from.shard) else {
+            return;
+        };
+        let side = &mut self.sides[place];
+        let heard = &mut side.seats[from.seat.index()];
+        match reply {
+            Reply::Signed { signed, reason } => self.hear(place, from, signed, reason, turn),
+            Reply::Sealed { receipt, .. } => side.tally.offer(from.seat, receipt, turn.verifier),
+            Reply::Blocked { .. } => heard.blocked = true,
+            Reply::Refused { refusal, .. } if heard.voted_at.is_none() => {
+                heard.refusal = Some(refusal);
+                self.retry_when_grace_ends(turn.now);
+            }
+            _ => {}
+        }
+    }
+
+    fn hear(
+        &mut self,
+        place: usize,
+        from: ReplicaId,
+        signed: Signed,
+        reason: Option<Reason>,
+        turn: &mut Turn,
+    ) {
+        let Some(word) = Word::of(signed.statement, self.header.stamp()) else { return };
+        let is_stray_ack = matches!(word, Word::Ack(..)) && place != self.log_side;
+        if signed.signature.seat != from.seat || is_stray_ack {
+            return;
+        }
+        let side = &mut self.sides[place];
+        if let Some(contradiction) = side.tally.add(word, signed.signature, turn.verifier)
+            && turn.roster.may_accuse(from, turn.now)
+            && contradiction.verify(turn.verifier).is_ok()
+        {
+            for peer in from.peers() {
+                turn.send(peer, Request::Accuse(Box::new(contradiction.clone())));
+            }
+        }
+        let heard = &mut side.seats[from.seat.index()];
+        if matches!(word, Word::Vote(_)) && heard.voted_at.is_none() {
+            heard.voted_at = Some(turn.now);
+            heard.reason = reason.filter(|_| word == ABORT_VOTE);
+            let voters = side.seats.iter().filter(|heard| heard.voted_at.is_some()).count();
+            let held_up =
+                side.seats.iter().filter(|heard| heard.blocked || heard.refusal.is_some());
+            if let Some(started) = self.started
+                && self.is_author
+                && voters == OVERLAP
+                && held_up.count() <= 1
+            {
+                turn.roster.votes_took(from.shard, turn.now.since(started));
+            }
+        }
+    }
+
+    /// Queues the signatures that [`advance`](Self::advance) is about to need.
+    pub fn expect(&mut self, turn: &mut Turn) {
+        if let Some(plan) = self.plan(turn) {
+            self.expect_for(plan, turn);
+        }
+    }
+
+    pub fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+        if self.started.is_none() {
+            self.start(turn);
+        }
+        for side in &mut self.sides {
+            side.tally.check_receipts(&self.header, turn.verifier);
+        }
+        let retry = turn.now >= self.retry_at;
+        if retry {
+            self.sides.iter_mut().for_each(|side| side.tally.forgive());
+        }
+        // Each pass either discards a seat's signatures or moves on for good, so this ends.
+        while let Some(plan) = self.plan(turn) {
+            self.expect_for(plan, turn);
+            turn.verifier.verify_expected();
+            match plan {
+                Plan::Log(basis) => self.log(basis, turn),
+                Plan::Decide(ground) => self.decide(ground, turn),
+                Plan::Prove => match self.prove(turn) {
+                    Some(proof) => return Some(self.report(proof, turn)),
+                    None => continue,
+                },
+            }
+        }
+        match self.outcome {
+            Some((Decision::Abort, _)) => return Some(self.aborted()),
+            Some(_) if self.goal == Goal::Outcome => {
+                return Some(Done::Committed { proof: None, fast: self.was_fast() });
+            }
+            _ if turn.now >= self.retry_at => self.retry(turn),
+            _ => {}
+        }
+        None
+    }
+
+    /// When to call [`advance`](Self::advance) even if nothing arrives.
+    pub fn next_wake(&self, now: Timestamp) -> Timestamp {
+        match self.patience {
+            Some((_, until)) if until > now && self.logged.is_none() => until.min(self.retry_at),
+            _ => self.retry_at,
+        }
+    }
+
+    fn log(&mut self, basis: plan::Basis, turn: &mut Turn) {
+        let Some(justification) = self.justify(basis, false, turn.verifier) else { return };
+        for replica in self.header.log_shard().replicas() {
+            let (header, justification) = (self.header.clone(), justification.clone());
+            turn.send(replica, Request::Log { header, justification });
+        }
+        self.logged = Some(justification);
+        self.retries = 0;
+        self.retry_later(turn);
+    }
+
+    fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
+        let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
+        for replica in self.header.shards().flat_map(|shard| shard.replicas()) {
+            let (header, evidence) = (self.header.clone(), evidence.clone());
+            turn.send(replica, Request::Decide { header, evidence });
+        }
+        self.outcome = Some((decision, evidence));
+        if decision == Decision::Commit && self.goal != Goal::Outcome {
+            self.retries = 0;
+            self.ask_for_proof(turn);
+            self.retry_later(turn);
+        }
+    }
+
+    /// Whether `side` has what the goal needs from it.
+    fn can_prove(&self, side: &Side) -> bool {
+        side.tally.receipt().is_some()
+            || (self.goal == Goal::Proof && side.tally.count(COMMIT_VOTE) >= OVERLAP)
+    }
+
+    fn prove(&mut self, turn: &mut Turn) -> Option<Proof> {
+        let (_, evidence) = self.outcome.as_ref()?;
+        let header = self.header.clone();
+        if let (Evidence::Fast(Justification::Commit(votes)), Goal::Proof) = (evidence, self.goal) {
+            let shards = votes.iter().cloned().map(ShardProof::Votes).collect();
+            return Some(Proof { header, shards, finality: None });
+        }
+        let mut shards = Vec::new();
+        for Side { tally, .. } in &mut self.sides {
+            shards.push(match tally.receipt() {
+                Some((_, receipt)) => ShardProof::Receipt(Box::new(receipt.clone())),
+                None => ShardProof::Votes(tally.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?),
+            });
+        }
+        let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
+        Some(Proof { header, shards, finality: (!sealed).then(|| evidence.clone()) })
+    }
+
+    /// The proof is checked as a stranger would check it. Made of verified pieces, it can fail only
+    /// if shards contradict each other, which takes more faults than are tolerated.
+    fn report(&self, proof: Proof, turn: &mut Turn) -> Done {
+        self.judge_promptness(turn);
+        match proof.verify(turn.verifier) {
+            Ok(proof) => Done::Committed { proof: Some(proof), fast: self.was_fast() },
+            Err(_) => Done::Unknown { header: self.header.clone() },
+        }
+    }
+
+    fn was_fast(&self) -> bool {
+        matches!(self.outcome, Some((_, Evidence::Fast(_))))
+    }
+
+    /// A vote that is still missing was slower than the slow path, so it counts as late.
+    fn judge_promptness(&self, turn: &mut Turn) {
+        if !self.is_author {
+            return;
+        }
+        let until = self.patience.map_or(turn.now, |(_, until)| until);
+        for side in &self.sides {
+            for (seat, heard) in Seat::all().zip(&side.seats) {
+                let in_time = heard.voted_at.is_some_and(|at| at <= until);
+                let useful = in_time && side.tally.says(seat, COMMIT_VOTE);
+                turn.roster.voted(side.tally.shard.replica(seat), useful);
+            }
+        }
+    }
+
+    /// A denial is the most telling reason, because no retry can cure it.
+    fn aborted(&self) -> Done {
+        let reasons =
+            self.sides.iter().flat_map(|side| vouched(side.seats.map(|seat| seat.reason)));
+        let refusal = |heard: Heard| {
+            heard.refusal.filter(|_| {
+                heard.voted_at.is_none()
+                    || matches!(heard.reason, Some(Reason::Abandoned | Reason::Closed))
+            })
+        };
+        let mut refusals = self.sides.iter().flat_map(|side| vouched(side.seats.map(refusal)));
+        Done::Aborted {
+            reason: reasons.min_by_key(|reason| !matches!(reason, Reason::Denied(_))),
+            refusal: refusals.find(|refusal| *refusal != Refusal::WithinGrace),
+        }
+    }
+}

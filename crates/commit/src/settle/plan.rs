@@ -1,0 +1,219 @@
+//! Choosing what to do next from what replicas claim, and then verifying just enough to do it.
+
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::{Decision, Evidence, Justification, Seat, Verifier, View};
+
+use super::{ABORT_VOTE, COMMIT_VOTE, Goal, Settle, Side};
+use crate::roster::Roster;
+use crate::tally::Word;
+use crate::turn::Turn;
+
+const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
+
+#[derive(Clone, Copy)]
+pub(super) enum Plan {
+    Log(Basis),
+    Decide(Ground),
+    Prove,
+}
+
+/// Whose votes are to justify a decision.
+#[derive(Clone, Copy)]
+pub(super) enum Basis {
+    Commit,
+    Abort { side: usize },
+}
+
+impl Basis {
+    fn decision(self) -> Decision {
+        match self {
+            Basis::Commit => Decision::Commit,
+            Basis::Abort { .. } => Decision::Abort,
+        }
+    }
+
+    /// The votes that it takes from a shard to justify the decision, or if `fast`, to make it final.
+    fn votes(self, fast: bool) -> usize {
+        match (self, fast) {
+            (Basis::Commit, true) => REPLICAS,
+            (Basis::Commit, false) | (Basis::Abort { .. }, true) => OVERLAP,
+            (Basis::Abort { .. }, false) => VOUCH,
+        }
+    }
+}
+
+/// What is to make a decision final: one for each kind of [`Evidence`].
+#[derive(Clone, Copy)]
+pub(super) enum Ground {
+    Fast(Basis),
+    Slow { view: View, decision: Decision },
+    Vouched { side: usize, decision: Decision },
+    Sealed { side: usize },
+}
+
+impl Side {
+    /// The votes for `word` that are here, or are likely to be soon.
+    fn hopes_for(&self, word: Word, roster: &Roster) -> usize {
+        let is_due = |seat: &Seat| {
+            self.tally.lacks_vote(*seat)
+                && self.seats[seat.index()].refusal.is_none()
+                && roster.is_prompt(self.tally.shard.replica(*seat))
+        };
+        self.tally.count(word) + Seat::all().filter(is_due).count()
+    }
+}
+
+impl Settle {
+    pub(super) fn plan(&mut self, turn: &Turn) -> Option<Plan> {
+        match self.outcome {
+            None => {
+                self.ground().map(Plan::Decide).or_else(|| self.ready_to_log(turn).map(Plan::Log))
+            }
+            Some((Decision::Commit, _)) if self.goal != Goal::Outcome => {
+                self.sides.iter().all(|side| self.can_prove(side)).then_some(Plan::Prove)
+            }
+            Some(_) => None,
+        }
+    }
+
+    fn ground(&self) -> Option<Ground> {
+        for (side, Side { tally, .. }) in self.sides.iter().enumerate() {
+            if tally.receipt().is_some() {
+                return Some(Ground::Sealed { side });
+            }
+            let is_vouched = |decision: &Decision| tally.count(Word::Outcome(*decision)) >= VOUCH;
+            if let Some(decision) = DECISIONS.into_iter().find(is_vouched) {
+                return Some(Ground::Vouched { side, decision });
+            }
+        }
+        if let Some(basis) = DECISIONS.into_iter().find_map(|decision| self.basis(decision, true)) {
+            return Some(Ground::Fast(basis));
+        }
+        let log = &self.sides[self.log_side].tally;
+        log.acks()
+            .find(|(_, view, decision)| log.count(Word::Ack(*view, *decision)) >= RESPONSIVE)
+            .map(|(_, view, decision)| Ground::Slow { view, decision })
+    }
+
+    fn basis(&self, decision: Decision, fast: bool) -> Option<Basis> {
+        let has =
+            |side: &Side, basis: Basis| side.tally.count(Word::Vote(decision)) >= basis.votes(fast);
+        match decision {
+            Decision::Commit => {
+                self.sides.iter().all(|side| has(side, Basis::Commit)).then_some(Basis::Commit)
+            }
+            Decision::Abort => (self.sides.iter().enumerate())
+                .map(|(place, side)| (side, Basis::Abort { side: place }))
+                .find_map(|(side, basis)| has(side, basis).then_some(basis)),
+        }
+    }
+
+    /// The decision to show the log shard now, if any. It is chosen once, since showing both would
+    /// split the acks.
+    fn ready_to_log(&mut self, turn: &Turn) -> Option<Basis> {
+        if self.logged.is_some() {
+            return None;
+        }
+        let may_abort = self.is_author || turn.now >= self.grace_ends;
+        let abort = self.basis(Decision::Abort, false).filter(|_| may_abort);
+        let basis = match (self.basis(Decision::Commit, false), abort) {
+            (Some(_), Some(abort)) if self.acks_favour_abort() => abort,
+            (commit, abort) => commit.or(abort)?,
+        };
+        let until = match self.patience {
+            Some((decision, until)) if decision == basis.decision() => until,
+            _ => turn.now + turn.roster.patience(self.header.log_shard()),
+        };
+        self.patience = Some((basis.decision(), until));
+        (turn.now >= until || !self.hopes_for_better(basis, turn.roster)).then_some(basis)
+    }
+
+    /// Whether someone has already got further with abort than commit can now catch up with.
+    fn acks_favour_abort(&self) -> bool {
+        let acks = self.sides[self.log_side].tally.acks();
+        acks.filter(|(_, _, decision)| *decision == Decision::Abort).count() >= VOUCH
+    }
+
+    /// Whether votes that are due could open the fast path, or turn an abort into a commit.
+    fn hopes_for_better(&self, basis: Basis, roster: &Roster) -> bool {
+        let everywhere =
+            |votes| self.sides.iter().all(|side| side.hopes_for(COMMIT_VOTE, roster) >= votes);
+        match basis {
+            Basis::Commit => everywhere(REPLICAS),
+            Basis::Abort { .. } => {
+                everywhere(OVERLAP)
+                    || self.sides.iter().any(|side| side.hopes_for(ABORT_VOTE, roster) >= OVERLAP)
+            }
+        }
+    }
+
+    pub(super) fn expect_for(&self, plan: Plan, turn: &mut Turn) {
+        let everywhere = 0..self.sides.len();
+        let votes = |basis: Basis, fast| match basis {
+            Basis::Commit => (everywhere.clone(), COMMIT_VOTE, basis.votes(fast)),
+            Basis::Abort { side } => (side..side + 1, ABORT_VOTE, basis.votes(fast)),
+        };
+        let (sides, word, size) = match plan {
+            Plan::Log(basis) => votes(basis, false),
+            Plan::Prove if self.was_fast() => return,
+            Plan::Prove => votes(Basis::Commit, false),
+            Plan::Decide(Ground::Fast(basis)) => votes(basis, true),
+            Plan::Decide(Ground::Slow { view, decision }) => {
+                (self.log_side..self.log_side + 1, Word::Ack(view, decision), RESPONSIVE)
+            }
+            Plan::Decide(Ground::Vouched { side, decision }) => {
+                (side..side + 1, Word::Outcome(decision), VOUCH)
+            }
+            Plan::Decide(Ground::Sealed { .. }) => return,
+        };
+        for side in self.sides[sides].iter().filter(|side| side.tally.receipt().is_none()) {
+            side.tally.expect(word, size, turn.verifier);
+        }
+    }
+
+    pub(super) fn justify(
+        &mut self,
+        basis: Basis,
+        fast: bool,
+        verifier: &mut Verifier,
+    ) -> Option<Justification> {
+        let mut certify = |side: &mut Side| {
+            side.tally.certify(Word::Vote(basis.decision()), basis.votes(fast), verifier)
+        };
+        Some(match basis {
+            Basis::Commit => {
+                Justification::Commit(self.sides.iter_mut().map(certify).collect::<Option<_>>()?)
+            }
+            Basis::Abort { side } => {
+                let side = &mut self.sides[side];
+                Justification::Abort { shard: side.tally.shard, votes: certify(side)? }
+            }
+        })
+    }
+
+    pub(super) fn evidence(
+        &mut self,
+        ground: Ground,
+        verifier: &mut Verifier,
+    ) -> Option<(Decision, Evidence)> {
+        Some(match ground {
+            Ground::Fast(basis) => {
+                (basis.decision(), Evidence::Fast(self.justify(basis, true, verifier)?))
+            }
+            Ground::Slow { view, decision } => {
+                let tally = &mut self.sides[self.log_side].tally;
+                let acks = tally.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
+                (decision, Evidence::Slow { view, decision, acks })
+            }
+            Ground::Vouched { side, decision } => {
+                let tally = &mut self.sides[side].tally;
+                let outcomes = tally.certify(Word::Outcome(decision), VOUCH, verifier)?;
+                (decision, Evidence::Vouched { shard: tally.shard, decision, outcomes })
+            }
+            Ground::Sealed { side } => {
+                let (decision, receipt) = self.sides[side].tally.receipt()?;
+                (decision, Evidence::Sealed(Box::new(receipt.clone())))
+            }
+        })
+    }
+}

@@ -1,0 +1,25 @@
+//! What a task has to work with during one step.
+
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::{ReplicaId, Request, Timestamp, Verifier};
+
+use crate::roster::Roster;
+
+pub(crate) struct Turn<'a> {
+    pub now: Timestamp,
+    pub roster: &'a mut Roster,
+    pub verifier: &'a mut Verifier,
+    pub requests: &'a mut Vec<(ReplicaId, Request)>,
+}
+
+impl Turn<'_> {
+    pub fn send(&mut self, to: ReplicaId, request: Request) {
+        self.requests.push((to, request));
+    }
+}
+
+/// The things that enough of one shard's replicas said to include an honest one.
+pub(crate) fn vouched<T: Copy + PartialEq>(said: [Option<T>; REPLICAS]) -> impl Iterator<Item = T> {
+    let support = move |word: &T| said.iter().flatten().filter(|other| *other == word).count();
+    said.into_iter().flatten().filter(move |word| support(word) >= VOUCH)
+}
