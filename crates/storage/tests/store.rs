@@ -1,0 +1,233 @@
+//! The store: its map, its snapshots, and what it makes of crashes and rot.
+
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::ControlFlow;
+
+use common::{Image, eventually};
+use ledgerline_protocol::Epoch;
+use ledgerline_replica::{Change, Store, StoreError};
+use ledgerline_storage::RocksStore;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
+
+fn put(key: impl Into<Vec<u8>>, value: impl Into<Vec<u8>>) -> Change {
+    Change::Put { key: key.into(), value: value.into() }
+}
+
+fn scan(store: &RocksStore, at: Option<Epoch>, from: &[u8], before: &[u8], limit: usize) -> Rows {
+    let mut rows = Vec::new();
+    store.scan(at, from, before, &mut |key, value| {
+        rows.push((key.to_vec(), value.to_vec()));
+        if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    rows
+}
+
+fn everything(store: &RocksStore) -> Rows {
+    scan(store, None, b"", b"\xff", usize::MAX)
+}
+
+fn make_durable(store: &mut RocksStore, epoch: u64) {
+    store.pin(Epoch(epoch));
+    store.flush();
+    eventually(|| store.durable() == Some(Epoch(epoch)) || store.check().is_err());
+}
+
+/// A closed store with 500 values of this size.
+fn sample(value_bytes: usize) -> Image {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    store.write((0..500).map(|row| put(format!("d{row:03}"), vec![7; value_bytes])).collect());
+    make_durable(&mut store, 1);
+    drop(store);
+    Image::take(directory.path())
+}
+
+fn rotten(value_bytes: usize, suffix: &str) -> TempDir {
+    let mut image = sample(value_bytes);
+    let file = image.file(&image.names(suffix)[0]);
+    let middle = file.len() / 2;
+    file[middle] ^= 1;
+    image.restore()
+}
+
+#[track_caller]
+fn assert_damaged(result: Result<(), StoreError>) {
+    assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
+}
+
+#[test]
+fn what_is_durable_survives_a_crash_and_later_batches_go_whole() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    store.write(vec![put("a", "1"), put("z", "1")]);
+    assert_eq!(store.durable(), None);
+    make_durable(&mut store, 1);
+    store.write(vec![put("a", "2"), put("z", "2")]);
+
+    let crashed = Image::take(directory.path()).restore();
+    let reopened = RocksStore::open(&crashed).unwrap();
+    assert_eq!(everything(&reopened), [("a".into(), "1".into()), ("z".into(), "1".into())]);
+    assert_eq!(reopened.durable(), None);
+}
+
+#[test]
+fn a_crash_after_memory_overflowed_leaves_a_prefix_of_the_batches() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    for batch in 1..=40u8 {
+        store.write(vec![
+            put("a", [batch]),
+            put([b'd', batch], vec![0; 1 << 20]),
+            put("z", [batch]),
+        ]);
+    }
+    eventually(|| {
+        // Only an image that held still while it was taken is one that a crash could leave.
+        let image = Image::take(directory.path());
+        if image != Image::take(directory.path()) {
+            return false;
+        }
+        let crashed = image.restore();
+        let rows = everything(&RocksStore::open(&crashed).unwrap());
+        let [(_, first), large @ .., (_, last)] = &rows[..] else { return false };
+        assert_eq!((first, usize::from(first[0])), (last, large.len()));
+        true
+    });
+}
+
+#[test]
+fn a_pin_becomes_durable_unasked() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    store.write(vec![put("a", "1")]);
+    store.pin(Epoch(4));
+    store.unpin(Epoch(4));
+    eventually(|| store.durable() == Some(Epoch(4)));
+    store.pin(Epoch(2));
+    assert_eq!(store.durable(), None);
+}
+
+#[test]
+fn rot_in_a_table_or_a_blob_is_damage_and_the_store_stays_failed() {
+    for (value_bytes, suffix) in [(100, ".sst"), (10_000, ".blob")] {
+        let directory = rotten(value_bytes, suffix);
+        let mut store = RocksStore::open(&directory).unwrap();
+        assert!(everything(&store).len() < 500);
+        assert_damaged(store.check());
+        store.write(vec![put("a", "1")]);
+        assert_eq!((store.get(None, b"a"), store.get(None, b"d000")), (None, None));
+        drop(store);
+
+        let store = RocksStore::open(&directory).unwrap();
+        for value in (0..500).filter_map(|row| store.get(None, format!("d{row:03}").as_bytes())) {
+            assert_eq!(value, vec![7; value_bytes]);
+        }
+        assert_damaged(store.check());
+    }
+}
+
+#[test]
+fn rot_that_only_compaction_reads_is_damage_too() {
+    let directory = rotten(100, ".sst");
+    let mut store = RocksStore::open(&directory).unwrap();
+    let mut epoch = 0;
+    eventually(|| {
+        epoch += 1;
+        store.write(vec![put("a", "1"), put("z", "1")]);
+        make_durable(&mut store, epoch);
+        store.check().is_err()
+    });
+    assert_damaged(store.check());
+}
+
+#[test]
+fn lost_or_garbled_files_are_damage_and_destroying_cures_it() {
+    let sample = sample(10_000);
+    let manifest = sample.0.keys().find(|name| name.starts_with("MANIFEST")).unwrap();
+    for name in [&sample.names(".sst")[0], &sample.names(".blob")[0], manifest, "CURRENT"] {
+        let (mut lost, mut garbled) = (sample.clone(), sample.clone());
+        lost.0.remove(name);
+        garbled.file(name).iter_mut().for_each(|byte| *byte ^= 0x55);
+        for directory in [lost.restore(), garbled.restore()] {
+            assert_damaged(RocksStore::open(&directory).and_then(|store| {
+                everything(&store);
+                store.check()
+            }));
+            RocksStore::destroy(&directory).unwrap();
+            RocksStore::destroy(&directory).unwrap();
+            assert_eq!(everything(&RocksStore::open(&directory).unwrap()), []);
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_refuses_is_a_failure_and_not_damage() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("store");
+    let mut store = RocksStore::open(&path).unwrap();
+    assert!(matches!(RocksStore::open(&path), Err(StoreError::Failed(_))), "it is locked");
+
+    fs::rename(&path, directory.path().join("elsewhere")).unwrap();
+    fs::write(&path, "not a directory").unwrap();
+    store.write(vec![put("a", "1")]);
+    make_durable(&mut store, 1);
+    assert!(matches!(store.check(), Err(StoreError::Failed(_))));
+    assert_eq!(store.durable(), None);
+}
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(0..3u8, 0..3)
+}
+
+fn change() -> impl Strategy<Value = Change> {
+    let value = (any::<u8>(), prop::sample::select(vec![0, 10, 5_000]));
+    prop_oneof![
+        4 => (key(), value).prop_map(|(key, (byte, length))| put(key, vec![byte; length])),
+        1 => key().prop_map(|key| Change::Delete { key }),
+        1 => (key(), key()).prop_map(|(from, before)| Change::DeleteRange { from, before }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn every_snapshot_is_the_ordered_map_that_it_was(
+        batches in prop::collection::vec((prop::collection::vec(change(), 0..6), 0..4), 1..10),
+        questions in prop::collection::vec((key(), key(), 1..9usize), 8),
+    ) {
+        let directory = TempDir::new().unwrap();
+        let mut store = RocksStore::open(&directory).unwrap();
+        let (mut model, mut snapshots) = (BTreeMap::new(), Vec::new());
+        for (epoch, (batch, draw)) in (1..).zip(batches) {
+            store.write(batch.clone());
+            for change in batch {
+                match change {
+                    Change::Put { key, value } => drop(model.insert(key, value)),
+                    Change::Delete { key } => drop(model.remove(&key)),
+                    Change::DeleteRange { from, before } => {
+                        model.retain(|key, _| *key < from || *key >= before);
+                    }
+                }
+            }
+            if draw == 0 { make_durable(&mut store, epoch) } else { store.pin(Epoch(epoch)) }
+            snapshots.push((Some(Epoch(epoch)), model.clone()));
+        }
+        snapshots.push((None, model));
+        for (at, model) in snapshots {
+            for (from, before, limit) in &questions {
+                prop_assert_eq!(store.get(at, from), model.get(from).cloned());
+                let rows = model.clone().into_iter().filter(|(key, _)| from <= key && key < before);
+                let rows: Rows = rows.take(*limit).collect();
+                prop_assert_eq!(scan(&store, at, from, before, *limit), rows);
+            }
+        }
+        prop_assert_eq!(store.check(), Ok(()));
+    }
+}
