@@ -6,9 +6,11 @@
 mod anomaly;
 mod check;
 mod counter;
+pub mod examples;
 mod generate;
 mod graph;
 mod history;
+mod ideal;
 mod lines;
 mod rules;
 pub mod serial;
@@ -18,5 +20,6 @@ pub use anomaly::{Anomaly, Dependency, Link, Observer, Rule};
 pub use check::check;
 pub use generate::{Workload, generate};
 pub use history::{FORGED, Final, History, Outcome, Record, Seen};
+pub use ideal::ideal_history;
 pub use lines::FormatError;
 pub use trace::{Load, Misbehave, Operation, Trace, Transaction};
