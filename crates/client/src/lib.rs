@@ -1,3 +1,44 @@
 //! The library that members use.
+//!
+//! A [`Client`] runs a closure as a strictly serializable transaction, runs it again if it
+//! conflicts, and returns once it holds a verified proof that the transaction is saved.
+//!
+//! ```no_run
+//! use ledgerline_client::{Client, Error, Options, Transaction};
+//!
+//! async fn pay(client: &Client, invoice: &str) -> Result<(), Error> {
+//!     let transfer = |transaction: Transaction| async move {
+//!         if transaction.get("rec/r0/m7/frozen").await?.is_none() {
+//!             transaction.add("acct/m3/main", -120);
+//!             transaction.add("acct/m7/main", 120);
+//!         }
+//!         Ok(())
+//!     };
+//!     match client.transact_with(Options::idempotent(invoice), transfer).await {
+//!         Ok(saved) => println!("saved as {}", saved.proof.header.id()),
+//!         Err(Error::AlreadySaved { .. }) => println!("an earlier run has paid it"),
+//!         Err(error) => return Err(error),
+//!     }
+//!     Ok(())
+//! }
+//! ```
+//!
+//! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
 
-pub use ledgerline_protocol::{Kind, TableTerms};
+mod client;
+mod driver;
+mod error;
+mod snapshot;
+mod transact;
+mod transaction;
+
+pub use client::{Client, Outcome};
+pub use error::{Error, Outage};
+pub use ledgerline_protocol::{
+    Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Reason, Refusal,
+    ReplicaId, SecretKey, ShardId, Submission, TableTerms, Timestamp, TransactionId, Value,
+    Verified, Violation, limits,
+};
+pub use snapshot::Snapshot;
+pub use transact::{Options, Saved};
+pub use transaction::Transaction;

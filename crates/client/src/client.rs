@@ -1,0 +1,206 @@
+//! A member's connection to the consortium, and what it can do outside a transaction.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_commit::{Breadth, Done, Goal};
+use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::{
+    Answer, Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Proof, Query, Refusal,
+    ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
+};
+
+use crate::driver::{Handle, now};
+use crate::transaction::{Reading, record_of, total_of};
+use crate::{Error, Outage, Snapshot, Transaction};
+
+/// How long a call may take unless it is told otherwise.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// One member's client. Clones share its connections and caches, and may be used concurrently.
+///
+/// It dials each replica when it first needs it, and costs nothing while it is idle.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    charter: Arc<Charter>,
+    member: MemberId,
+    driver: Handle,
+}
+
+/// What became of a transaction, for good.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Committed(Verified<Proof>),
+    Aborted,
+}
+
+impl Client {
+    /// Starts a client for the member that holds `key`, as one task on the current Tokio runtime.
+    pub async fn connect(charter: Arc<Charter>, key: &SecretKey) -> Result<Client, Error> {
+        let Some(Party::Member(member)) = charter.party(&key.public()) else {
+            return Err(Error::Stranger);
+        };
+        let driver = Handle::spawn(&charter, key)?;
+        Ok(Client(Arc::new(Shared { charter, member, driver })))
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.0.charter
+    }
+
+    pub fn member(&self) -> MemberId {
+        self.0.member
+    }
+
+    /// The member's name in the charter, as keys spell it.
+    pub fn name(&self) -> &str {
+        &self.0.charter.member(self.0.member).name
+    }
+
+    /// How many signatures this client has verified.
+    pub fn verifications(&self) -> u64 {
+        self.0.driver.verifications()
+    }
+
+    pub(crate) fn driver(&self) -> &Handle {
+        &self.0.driver
+    }
+
+    /// Dials every replica now, and returns once a quorum of every shard has answered.
+    pub async fn warm_up(&self) -> Result<(), Error> {
+        let greet = |shard: ShardId| async move {
+            let greetings: FuturesUnordered<_> =
+                shard.replicas().map(|replica| self.health(replica)).collect();
+            let answers = greetings.filter(|health| std::future::ready(health.is_ok()));
+            let quorum = answers.take(RESPONSIVE).count().await == RESPONSIVE;
+            quorum.then_some(()).ok_or(Outage::NoQuorum(shard))
+        };
+        try_join_all(self.charter().shards().map(greet)).await?;
+        Ok(())
+    }
+
+    /// Reads one record, as a transaction of its own.
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        self.expect_counter(&key, false)?;
+        self.entry(key).await.map(record_of)
+    }
+
+    /// Reads one counter, as a transaction of its own. A busy counter changes faster than a read of
+    /// it can be confirmed: read such a one from a [`snapshot`](Self::snapshot).
+    pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
+        let key = key.into();
+        self.expect_counter(&key, true)?;
+        self.entry(key).await.map(|entry| total_of(&entry))
+    }
+
+    /// Reads one key of any kind with its version. It sees whatever was saved before it began.
+    ///
+    /// It takes one round trip and no signatures, unless the key is being written just then.
+    pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
+        let key = key.into();
+        match self.read_entry(key.clone(), Reading::within(TIMEOUT, Breadth::Confirmed)).await {
+            Err(Error::Conflict) => {
+                let read = |transaction: Transaction| {
+                    let key = key.clone();
+                    async move { transaction.entry(key).await }
+                };
+                self.transact(read).await.map(|saved| saved.value)
+            }
+            result => result,
+        }
+    }
+
+    /// The whole database as it was a few seconds ago. It needs every shard to answer.
+    pub async fn snapshot(&self) -> Result<Snapshot, Error> {
+        let epochs = try_join_all(self.charter().shards().map(|shard| self.newest_epoch(shard)));
+        Ok(self.snapshot_at(epochs.await?.into_iter().min().unwrap_or_default()))
+    }
+
+    /// The database as it was at the end of `epoch`. Replicas serve about the last minute's.
+    pub fn snapshot_at(&self, epoch: Epoch) -> Snapshot {
+        Snapshot::new(self.clone(), epoch)
+    }
+
+    /// The newest epoch at which `shard` can serve a snapshot.
+    pub async fn newest_epoch(&self, shard: ShardId) -> Result<Epoch, Error> {
+        match self.driver().ask(move |session| session.newest_seal(shard, now() + TIMEOUT)).await? {
+            Done::Seal(seal) => Ok(seal?.map(|seal| seal.report.epoch).unwrap_or_default()),
+            _ => unreachable!("a search for a seal ends with one"),
+        }
+    }
+
+    /// Learns what became of anyone's transaction, and finishes it if it is still undecided.
+    pub async fn outcome(&self, header: &Header) -> Result<Outcome, Error> {
+        self.finish(header, Goal::Proof, now() + TIMEOUT).await
+    }
+
+    /// Like [`outcome`](Self::outcome), but the proof is made of every touched shard's receipt: its
+    /// seal, and the transaction's place under it. For a new transaction that takes a few seconds.
+    pub async fn receipt(&self, header: &Header) -> Result<Outcome, Error> {
+        let timing = self.charter().timing();
+        let deadline = now() + timing.epoch() + timing.close_after() + TIMEOUT;
+        self.finish(header, Goal::Receipts, deadline).await
+    }
+
+    /// One replica's word on itself. Nothing but monitoring may rely on it.
+    pub async fn health(&self, replica: ReplicaId) -> Result<Health, Error> {
+        match self.driver().ask(move |session| session.health(replica, now() + TIMEOUT)).await? {
+            Done::Health(health) => Ok(*health?),
+            _ => unreachable!("a question about health ends with its answer"),
+        }
+    }
+
+    /// The proof of the transaction that wrote the version of `key` with this `stamp`.
+    pub async fn provenance(&self, key: &Key, stamp: Stamp) -> Result<Verified<Proof>, Error> {
+        let shard = self.charter().locate(key)?.shard;
+        let deadline = now() + TIMEOUT;
+        let found = self.driver().ask(move |session| session.find_header(shard, stamp, deadline));
+        let Done::Header(header) = found.await? else {
+            unreachable!("a search for a header ends with one")
+        };
+        match self.finish(&header?, Goal::Proof, deadline).await? {
+            Outcome::Committed(proof) => Ok(proof),
+            Outcome::Aborted => Err(Error::Conflict),
+        }
+    }
+
+    async fn finish(
+        &self,
+        header: &Header,
+        goal: Goal,
+        deadline: Timestamp,
+    ) -> Result<Outcome, Error> {
+        let asked = header.clone();
+        match self.driver().ask(move |session| session.finish(asked, goal, deadline)).await {
+            Ok(Done::Committed { proof: Some(proof), .. }) => Ok(Outcome::Committed(proof)),
+            Ok(Done::Aborted { .. }) => Ok(Outcome::Aborted),
+            _ => Err(Error::Unknown { header: header.clone(), submission: None }),
+        }
+    }
+
+    pub(crate) fn expect_counter(&self, key: &Key, counter: bool) -> Result<(), Error> {
+        let fits = self.charter().locate(key)?.kind().is_counter() == counter;
+        fits.then_some(()).ok_or(Violation::WrongKind.into())
+    }
+
+    pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
+        let Reading { breadth, at, deadline } = reading;
+        let query = Query { target, at };
+        match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
+            Done::Read(answer) => Ok(answer?),
+            _ => unreachable!("a read ends with an answer"),
+        }
+    }
+
+    pub(crate) async fn read_entry(&self, key: Key, reading: Reading) -> Result<Entry, Error> {
+        match self.read(Target::Key(key), reading).await? {
+            Answer::Entry(entry) => Ok(entry),
+            Answer::Rows { .. } => Err(Refusal::Invalid.into()),
+        }
+    }
+}

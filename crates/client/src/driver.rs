@@ -1,0 +1,234 @@
+//! The one task behind a client, which joins its session to its connections and the clock.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use ledgerline_commit::{Done, ReadError, Session};
+use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::{
+    Address, Charter, Message, ReplicaId, SecretKey, Tag, Timestamp, Verifier,
+};
+use ledgerline_transport::{Endpoint, Event, Rejection};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::{Error, Outage};
+
+/// Callers wait their turn beyond this many commands, which is also the most in one step.
+const QUEUED_COMMANDS: usize = 4_096;
+
+/// Beyond this many reads and commits in flight, new ones are shed.
+const TASKS: usize = 32_768;
+
+pub(crate) fn now() -> Timestamp {
+    SystemTime::now().into()
+}
+
+type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
+type Waiter = Box<dyn FnOnce(Result<Done, Error>) + Send>;
+
+/// The way to a driver, which runs until every handle is dropped and its work is done.
+pub(crate) struct Handle {
+    commands: mpsc::Sender<Command>,
+    verifications: Arc<AtomicU64>,
+}
+
+impl Handle {
+    pub fn spawn(charter: &Arc<Charter>, key: &SecretKey) -> Result<Handle, Error> {
+        let endpoint =
+            Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
+        // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
+        #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
+        let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
+            .map_err(|error| Error::Setup(error.to_string()))?;
+        let driver = Driver {
+            endpoint,
+            session: Session::new(charter.clone(), rand::random()),
+            verifier: Verifier::new(charter.clone(), rand::random()),
+            waiters: HashMap::new(),
+            rejections: BTreeMap::new(),
+            events: Vec::new(),
+            verifications: Arc::default(),
+        };
+        let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
+        let verifications = driver.verifications.clone();
+        tokio::spawn(driver.run(queue));
+        Ok(Handle { commands, verifications })
+    }
+
+    pub fn verifications(&self) -> u64 {
+        self.verifications.load(Ordering::Relaxed)
+    }
+
+    /// Looks at the session between two steps.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Session, Timestamp) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Box::new(move |driver, now| drop(sender.send(look(&driver.session, now))))).await;
+        receiver.await.map_err(|_| Outage::Stopped.into())
+    }
+
+    /// Runs the task that `start` gives the session, and returns its result beside what `start` kept.
+    ///
+    /// Once started, a task runs to its end even if this future is dropped, so that no transaction
+    /// is left stalled. If the driver stops first, a started task's result is [`Outage::Stopped`].
+    pub async fn run<T: Send + 'static>(
+        &self,
+        start: impl FnOnce(&mut Session, Timestamp) -> Result<(Tag, T), Error> + Send + 'static,
+    ) -> Result<(Result<Done, Error>, T), Error> {
+        let (sender, receiver) = oneshot::channel();
+        let command = move |driver: &mut Driver, now| {
+            let started = match driver.session.in_flight() {
+                _ if sender.is_closed() => return,
+                TASKS.. => Err(Outage::Overloaded.into()),
+                _ => start(&mut driver.session, now),
+            };
+            match started {
+                Ok((tag, kept)) => {
+                    let waiter = move |done| drop(sender.send(Ok((done, kept))));
+                    driver.waiters.insert(tag, Box::new(waiter));
+                }
+                Err(error) => drop(sender.send(Err(driver.explain(error)))),
+            }
+        };
+        self.send(Box::new(command)).await;
+        receiver.await.unwrap_or(Err(Outage::Stopped.into()))
+    }
+
+    /// Runs a task that changes nothing.
+    pub async fn ask(
+        &self,
+        start: impl FnOnce(&mut Session) -> Tag + Send + 'static,
+    ) -> Result<Done, Error> {
+        self.run(|session, _| Ok((start(session), ()))).await?.0
+    }
+
+    /// A stopped driver drops the command, which its caller sees as a closed channel.
+    async fn send(&self, command: Command) {
+        drop(self.commands.send(command).await);
+    }
+}
+
+struct Driver {
+    endpoint: AsyncFd<Endpoint>,
+    session: Session,
+    verifier: Verifier,
+    waiters: HashMap<Tag, Waiter>,
+    /// Why each replica that is not connected turned us away, if it did.
+    rejections: BTreeMap<ReplicaId, Rejection>,
+    events: Vec<Event>,
+    verifications: Arc<AtomicU64>,
+}
+
+impl Driver {
+    async fn run(mut self, mut queue: mpsc::Receiver<Command>) -> io::Result<()> {
+        let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut commands = Vec::new();
+        let mut is_open = true;
+        while is_open || !self.waiters.is_empty() {
+            let wake = self.next_wake();
+            let is_due = wake.is_some_and(|wake| wake <= Instant::now());
+            if let Some(wake) = wake.filter(|_| !is_due) {
+                timer.as_mut().reset(wake);
+            }
+            // A busy driver must still let the tasks that it has woken run.
+            tokio::task::coop::consume_budget().await;
+            let may_have_input = tokio::select! {
+                biased;
+                () = tokio::task::yield_now(), if is_due => true,
+                readable = self.endpoint.readable(), if !is_due => {
+                    readable?.clear_ready();
+                    true
+                }
+                () = &mut timer, if wake.is_some() && !is_due => true,
+                count = queue.recv_many(&mut commands, QUEUED_COMMANDS), if is_open && !is_due => {
+                    is_open = count > 0;
+                    false
+                }
+            };
+            if may_have_input {
+                self.take_input()?;
+            }
+            let room = QUEUED_COMMANDS - commands.len();
+            commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+            let now = now();
+            commands.drain(..).for_each(|command| command(&mut self, now));
+            self.step(now);
+        }
+        Ok(())
+    }
+
+    fn next_wake(&self) -> Option<Instant> {
+        let session = Some(self.session.next_wake()).filter(|wake| *wake != Timestamp::NEVER);
+        let session = session.map(|wake| Instant::now() + wake.since(now()));
+        let endpoint = self.endpoint.get_ref().next_wake().map(Instant::from_std);
+        session.into_iter().chain(endpoint).min()
+    }
+
+    fn take_input(&mut self) -> io::Result<()> {
+        self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut self.events)?;
+        for event in self.events.drain(..) {
+            match event {
+                Event::Message(Address::Replica(from), Message::Reply(reply)) => {
+                    self.session.receive(from, reply);
+                }
+                Event::Message(..) => {}
+                Event::Up(replica) => {
+                    self.rejections.remove(&replica);
+                    self.session.connected(replica, true);
+                }
+                Event::Down(replica) => self.session.connected(replica, false),
+                Event::Rejected(replica, why) => drop(self.rejections.insert(replica, why)),
+            }
+        }
+        Ok(())
+    }
+
+    /// Outcomes are on their way to the replicas before any caller hears of them.
+    fn step(&mut self, now: Timestamp) {
+        let step = self.session.step(now, &mut self.verifier);
+        let endpoint = self.endpoint.get_mut();
+        for (replica, request) in step.requests {
+            endpoint.send(Address::Replica(replica), &Message::Request(request));
+        }
+        endpoint.flush();
+        self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
+        for (tag, done) in step.done {
+            let result = match done {
+                Done::Read(Err(error @ ReadError::Unavailable)) => Err(self.explain(error.into())),
+                done => Ok(done),
+            };
+            if let Some(waiter) = self.waiters.remove(&tag) {
+                waiter(result);
+            }
+        }
+    }
+
+    /// Puts a silence down to a rejection, if enough replicas of one shard have given the same.
+    fn explain(&self, error: Error) -> Error {
+        let is_vouched = |(replica, why): &(&ReplicaId, &Rejection)| {
+            let agree = |other: &ReplicaId| self.rejections.get(other) == Some(why);
+            replica.shard.replicas().filter(agree).count() >= VOUCH
+        };
+        match (error, self.rejections.iter().find(is_vouched)) {
+            (Error::Unavailable(Outage::TimedOut | Outage::NoQuorum(_)), Some((_, why))) => {
+                Outage::Rejected(*why).into()
+            }
+            (error, _) => error,
+        }
+    }
+}
+
+/// A transaction that was sent may still commit, so its caller must hear more than a closed channel.
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.waiters.drain().for_each(|(_, waiter)| waiter(Err(Outage::Stopped.into())));
+    }
+}

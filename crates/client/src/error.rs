@@ -1,0 +1,95 @@
+//! Every way in which a call can fail.
+
+use ledgerline_commit::ReadError;
+use ledgerline_protocol::{Header, Key, Proof, Refusal, ShardId, Submission, Verified, Violation};
+use ledgerline_transport::Rejection;
+
+/// Why a call failed. Unless it is [`Unknown`](Error::Unknown), the call has had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Other transactions got in the way until the time was up. It is safe to try again.
+    #[error("not saved: it kept conflicting with other transactions")]
+    Conflict,
+
+    /// It breaks a limit or a table's rules. Trying again will not help.
+    #[error("denied: {0}")]
+    Denied(Violation),
+
+    /// A key given to [`create`](crate::Transaction::create) is taken. If the member may not read
+    /// the keys that it created, this is only the first of those that may be the taken one.
+    #[error("not saved: a record that it creates already exists")]
+    AlreadyExists { key: Key },
+
+    /// An earlier transaction with the same idempotency key is saved. Its proof is missing only if
+    /// the replicas no longer keep it, or did not supply it in time.
+    #[error("an earlier transaction with this idempotency key is already saved")]
+    AlreadySaved { proof: Option<Box<Verified<Proof>>> },
+
+    /// It is safe to try again later.
+    #[error("unavailable: {0}")]
+    Unavailable(Outage),
+
+    /// It may have been saved, or may yet be. Keep the header and ask
+    /// [`Client::outcome`](crate::Client::outcome), or try again under the same idempotency key.
+    #[error("the outcome of transaction {} is not known yet", header.id())]
+    Unknown {
+        header: Header,
+        /// What was sent, if it was this call that sent it.
+        submission: Option<Submission>,
+    },
+
+    #[error("this key is not the key of any member in the charter")]
+    Stranger,
+
+    #[error("cannot start the client: {0}")]
+    Setup(String),
+}
+
+/// What made the service unavailable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Outage {
+    #[error("too few replicas answered in time")]
+    TimedOut,
+    #[error("shard {} has too few replicas in service", .0.0)]
+    NoQuorum(ShardId),
+    #[error("{0}")]
+    Refused(Refusal),
+    /// Most likely, the replicas have another charter than this client.
+    #[error("the replicas turn this client away: {0}")]
+    Rejected(Rejection),
+    #[error("this client has too many requests in flight")]
+    Overloaded,
+    #[error("this client has stopped, with its runtime or its network")]
+    Stopped,
+}
+
+impl From<Violation> for Error {
+    fn from(violation: Violation) -> Error {
+        Error::Denied(violation)
+    }
+}
+
+impl From<Outage> for Error {
+    fn from(outage: Outage) -> Error {
+        Error::Unavailable(outage)
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::Denied(violation) => violation.into(),
+            refusal => Outage::Refused(refusal).into(),
+        }
+    }
+}
+
+impl From<ReadError> for Error {
+    fn from(error: ReadError) -> Error {
+        match error {
+            ReadError::Refused(refusal) => refusal.into(),
+            ReadError::Unavailable => Outage::TimedOut.into(),
+            ReadError::Contended | ReadError::Unconfirmed => Error::Conflict,
+        }
+    }
+}

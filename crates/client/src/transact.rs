@@ -1,0 +1,370 @@
+//! Running a closure as a transaction, again and again until it is saved or certainly cannot be.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_commit::{Breadth, Done, Session};
+use ledgerline_protocol::{
+    Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Proof, Reason, Refusal, Submission, Timestamp,
+    Verified, Version,
+};
+
+use crate::client::TIMEOUT;
+use crate::driver::now;
+use crate::transaction::{Footprint, Reading};
+use crate::{Client, Error, Outage, Transaction};
+
+/// How long past its deadline a transaction that has been sent may take to learn its outcome.
+const OVERTIME: Duration = Duration::from_secs(2);
+
+/// The pause before a retry is random, up to a bound that doubles from the first to the last.
+const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
+const BACK_OFF_LAST: Duration = Duration::from_millis(500);
+
+/// An outage does not end as soon as a conflict does.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// How to run one transaction.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// Of all of a member's transactions with the same key, at most one is ever saved, whichever
+    /// clients run them and however they crash. The others end in [`Error::AlreadySaved`].
+    pub idempotency_key: Option<Vec<u8>>,
+    /// For how long to try. An attempt that has been sent by then gets 2 seconds more.
+    pub timeout: Duration,
+    /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
+    pub skip_local_checks: bool,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { idempotency_key: None, timeout: TIMEOUT, skip_local_checks: false }
+    }
+}
+
+impl Options {
+    pub fn idempotent(key: impl Into<Vec<u8>>) -> Options {
+        Options { idempotency_key: Some(key.into()), ..Options::default() }
+    }
+}
+
+/// A transaction that is committed for good.
+#[derive(Clone, Debug)]
+pub struct Saved<T> {
+    /// What the closure returned.
+    pub value: T,
+    pub proof: Verified<Proof>,
+    /// The header and the parts, which show beside the proof what was written.
+    pub submission: Submission,
+    /// How many times the closure ran.
+    pub attempts: u32,
+    /// Whether the votes alone decided it, in one round trip.
+    pub fast: bool,
+}
+
+impl Client {
+    /// Runs `work` as a strictly serializable transaction, and returns once it is saved.
+    ///
+    /// After a conflict or a passing outage, `work` is run again, so it should have no effects but
+    /// through its [`Transaction`]. It is never run again while an earlier attempt might commit.
+    ///
+    /// If `work` fails, nothing is written. Its error is returned once the replicas have confirmed
+    /// what it read, so that no error rests on a state that never was.
+    ///
+    /// Dropping the future abandons the transaction, unless it has been sent: then it is taken to
+    /// its outcome in the background.
+    pub async fn transact<T, E, Work>(
+        &self,
+        work: impl FnMut(Transaction) -> Work,
+    ) -> Result<Saved<T>, E>
+    where
+        Work: Future<Output = Result<T, E>>,
+        E: From<Error>,
+    {
+        self.transact_with(Options::default(), work).await
+    }
+
+    /// Like [`transact`](Self::transact), with an idempotency key or another timeout.
+    pub async fn transact_with<T, E, Work>(
+        &self,
+        options: Options,
+        mut work: impl FnMut(Transaction) -> Work,
+    ) -> Result<Saved<T>, E>
+    where
+        Work: Future<Output = Result<T, E>>,
+        E: From<Error>,
+    {
+        let mut run = Run::new(self, &options);
+        loop {
+            let transaction = run.begin();
+            let result = work(transaction.clone()).await;
+            let footprint = std::mem::take(&mut *transaction.footprint());
+            let setback = match (result, footprint.failed_write.clone()) {
+                (Ok(value), None) => match run.save(&footprint).await {
+                    Ok(saved) => return Ok(saved.with(value, run.attempts)),
+                    Err(setback) => setback,
+                },
+                (result, failed_write) => match run.confirm(&footprint).await {
+                    Ok(()) => {
+                        let error = failed_write.map(E::from).or(result.err());
+                        return Err(error.expect("the closure or a write has failed"));
+                    }
+                    Err(setback) => setback,
+                },
+            };
+            run.recover(setback, &footprint).await?;
+        }
+    }
+
+    /// Runs `work` once, and builds the transaction without checking or sending it. Its timestamp
+    /// is the present, so it must be [submitted](Self::submit) within a couple of seconds.
+    pub async fn draft<T, E, Work>(
+        &self,
+        work: impl FnOnce(Transaction) -> Work,
+    ) -> Result<(T, Submission), E>
+    where
+        Work: Future<Output = Result<T, E>>,
+        E: From<Error>,
+    {
+        let transaction = Transaction::new(self.clone(), Reading::within(TIMEOUT, Breadth::Narrow));
+        let value = work(transaction.clone()).await?;
+        let footprint = std::mem::take(&mut *transaction.footprint());
+        if let Some(error) = footprint.failed_write {
+            return Err(error.into());
+        }
+        let (client, draft) = (self.clone(), footprint.draft());
+        let build = move |session: &Session, now| client.build(&draft, session.aim(now, 0));
+        Ok((value, self.driver().inspect(build).await??))
+    }
+
+    /// Sends a [drafted](Self::draft) transaction, with no retry.
+    pub async fn submit(&self, submission: Submission) -> Result<Saved<()>, Error> {
+        self.send(now() + TIMEOUT, |_, _| Ok(submission)).await.map_err(|setback| setback.error)
+    }
+
+    fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
+        // A writer's clock may be ahead of ours, and a transaction must come after what it read.
+        let just_after = |version: &Version| match version {
+            Version::Written(stamp) => Some(stamp.ts + Duration::from_micros(1)),
+            Version::Absent | Version::Adds(_) => None,
+        };
+        let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
+        Ok(draft.build(self.charter(), self.member(), ts, rand::random())?)
+    }
+
+    /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
+    async fn send(
+        &self,
+        deadline: Timestamp,
+        build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
+    ) -> Result<Saved<()>, Setback> {
+        let start = move |session: &mut Session, now| {
+            let submission = build(session, now)?;
+            let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
+            match lost {
+                Some(shard) => Err(Outage::NoQuorum(shard).into()),
+                None => Ok((session.commit(submission.clone(), deadline), submission)),
+            }
+        };
+        let (done, submission) = self.driver().run(start).await?;
+        match done {
+            Ok(Done::Committed { proof: Some(proof), fast }) => {
+                Ok(Saved { value: (), proof, submission, attempts: 1, fast })
+            }
+            Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
+            _ => {
+                let header = submission.header.clone();
+                Err(Error::Unknown { header, submission: Some(submission) }.into())
+            }
+        }
+    }
+}
+
+impl Saved<()> {
+    fn with<T>(self, value: T, attempts: u32) -> Saved<T> {
+        Saved { value, attempts, proof: self.proof, submission: self.submission, fast: self.fast }
+    }
+}
+
+/// Why one attempt was not saved.
+struct Setback {
+    error: Error,
+    /// What the replicas said, if they agreed.
+    reason: Option<Reason>,
+}
+
+impl Setback {
+    fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
+        let error = match (reason, refusal) {
+            (Some(Reason::Denied(violation)), _) => violation.into(),
+            (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
+            (_, Some(refusal)) => refusal.into(),
+            (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
+        };
+        Setback { error, reason }
+    }
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback { error, reason: None }
+    }
+}
+
+/// What the attempts at one transaction have in common.
+struct Run<'a> {
+    client: &'a Client,
+    deadline: Timestamp,
+    checks: bool,
+    /// The record whose creation makes the transaction idempotent.
+    request: Option<Key>,
+    attempts: u32,
+    conflicts: u32,
+    /// Conflicts that an earlier arrival might have avoided.
+    overtaken: u32,
+    /// Aborts in a row that were put down to a stale read.
+    stale: u32,
+    taken: BTreeMap<Key, Entry>,
+}
+
+impl<'a> Run<'a> {
+    fn new(client: &'a Client, options: &Options) -> Run<'a> {
+        let request = options.idempotency_key.as_ref().map(|key| {
+            let hash = Hasher::new("idempotency key").with(key).finish();
+            Key::from(format!("{IDEMPOTENCY_TABLE}/{}/{hash}", client.name()))
+        });
+        Run {
+            client,
+            deadline: now() + options.timeout,
+            checks: !options.skip_local_checks,
+            request,
+            attempts: 0,
+            conflicts: 0,
+            overtaken: 0,
+            stale: 0,
+            taken: BTreeMap::new(),
+        }
+    }
+
+    fn reading(&self) -> Reading {
+        let breadth = if self.conflicts == 0 { Breadth::Narrow } else { Breadth::Wide };
+        Reading { breadth, at: None, deadline: self.deadline }
+    }
+
+    fn begin(&mut self) -> Transaction {
+        self.attempts += 1;
+        let transaction = Transaction::new(self.client.clone(), self.reading());
+        transaction.footprint().taken = std::mem::take(&mut self.taken);
+        if let Some(request) = &self.request {
+            transaction.create(request, []);
+        }
+        transaction
+    }
+
+    async fn save(&self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
+        if now() >= self.deadline {
+            return Err(Error::from(Outage::TimedOut).into());
+        }
+        self.vote(footprint.draft()).await
+    }
+
+    /// Checks that an attempt which failed had seen a true state, and was not a repeat.
+    async fn confirm(&self, footprint: &Footprint) -> Result<(), Setback> {
+        if let Some(error @ (Error::Conflict | Error::Unavailable(_))) = &footprint.failed_read {
+            return Err(error.clone().into());
+        }
+        let mut draft = footprint.reads();
+        draft.reads.extend(self.request.clone().map(|request| (request, Version::Absent)));
+        if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
+    }
+
+    async fn vote(&self, draft: Draft) -> Result<Saved<()>, Setback> {
+        let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);
+        let writes_nothing = draft.writes.is_empty();
+        let build = move |session: &Session, now| {
+            let submission = client.build(&draft, session.aim(now, overtaken))?;
+            if checks {
+                submission.check(client.charter())?;
+            }
+            Ok(submission)
+        };
+        match self.client.send(self.deadline + OVERTIME, build).await {
+            Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
+                Err(Error::from(Outage::TimedOut).into())
+            }
+            result => result,
+        }
+    }
+
+    /// Gets ready for another attempt, or says why there is not to be one.
+    async fn recover(&mut self, setback: Setback, footprint: &Footprint) -> Result<(), Error> {
+        let Setback { error, reason } = setback;
+        self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
+        let least = match error {
+            Error::Conflict => {
+                self.conflicts += 1;
+                self.overtaken += u32::from(reason != Some(Reason::StaleRead));
+                self.check_assumptions(footprint, reason).await?;
+                Duration::ZERO
+            }
+            // The time ran out in the middle of an attempt, because conflicts had used it up.
+            Error::Unavailable(Outage::TimedOut)
+                if self.conflicts > 0 && now() >= self.deadline =>
+            {
+                return Err(Error::Conflict);
+            }
+            Error::Unavailable(Outage::Stopped | Outage::Rejected(_)) => return Err(error),
+            Error::Unavailable(_) => OUTAGE_PAUSE,
+            _ => return Err(error),
+        };
+        let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
+        let pause = least + most.mul_f64(rand::random());
+        if now() + pause >= self.deadline {
+            return Err(error);
+        }
+        // With a key found taken, the next attempt is no race, and only settles the answer.
+        if self.taken.is_empty() {
+            tokio::time::sleep(pause).await;
+        }
+        Ok(())
+    }
+
+    /// Looks whether a conflict came from creating a key that is taken.
+    ///
+    /// That alone does not end the transaction: the key may have been chosen from a stale read, as
+    /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
+    async fn check_assumptions(
+        &mut self,
+        footprint: &Footprint,
+        reason: Option<Reason>,
+    ) -> Result<(), Error> {
+        let keys = &footprint.assumed_absent;
+        if reason == Some(Reason::Overtaken) {
+            return Ok(());
+        }
+        let reading = self.reading();
+        let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
+        let (mut unreadable, mut all_known) = (None, true);
+        for (key, entry) in keys.iter().zip(join_all(reads).await) {
+            match entry {
+                Ok(Entry::Record { stamp, .. }) if self.request.as_ref() == Some(key) => {
+                    let proof = self.client.provenance(key, stamp).await.ok().map(Box::new);
+                    return Err(Error::AlreadySaved { proof });
+                }
+                Ok(Entry::Absent) => {}
+                Ok(entry) => drop(self.taken.insert(key.clone(), entry)),
+                Err(Error::Denied(_)) => unreadable = unreadable.or(Some(key)),
+                Err(_) => all_known = false,
+            }
+        }
+        // A member may be allowed to create what it may not read. Then the key is taken if replicas
+        // keep finding a read stale, and nothing else that was read is.
+        match unreadable.filter(|_| all_known && self.stale >= 2 && self.taken.is_empty()) {
+            Some(key) if self.confirm(footprint).await.is_ok() => {
+                Err(Error::AlreadyExists { key: key.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+}

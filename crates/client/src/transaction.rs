@@ -1,0 +1,252 @@
+//! What one attempt at a transaction has read, and means to write.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use ledgerline_commit::Breadth;
+use ledgerline_protocol::{
+    Answer, Draft, Entry, Epoch, Key, KeyRange, Refusal, Row, Scan, Target, Timestamp, Value,
+    Version, Violation, Write, limits, scan_version,
+};
+
+use crate::driver::now;
+use crate::{Client, Error};
+
+/// How to read.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub breadth: Breadth,
+    pub at: Option<Epoch>,
+    pub deadline: Timestamp,
+}
+
+impl Reading {
+    pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
+        Reading { breadth, at: None, deadline: now() + timeout }
+    }
+}
+
+/// A cheap handle on one attempt at a transaction.
+///
+/// Reads return committed data, overlaid with the transaction's own writes, and reading a key again
+/// gives the same answer. That they all held at one moment is checked only at the end, so an attempt
+/// that is going to be run again may see a state that never was. Writes stay here until the end.
+#[derive(Clone)]
+pub struct Transaction(Arc<Shared>);
+
+struct Shared {
+    client: Client,
+    reading: Reading,
+    footprint: Mutex<Footprint>,
+}
+
+#[derive(Default)]
+pub(crate) struct Footprint {
+    pub seen: BTreeMap<Key, Entry>,
+    pub scans: Vec<Scan>,
+    pub writes: BTreeMap<Key, Write>,
+    /// Keys that were created without a look, on the assumption that they are absent.
+    pub assumed_absent: Vec<Key>,
+    /// Keys that an earlier attempt's assumption was wrong about, with what they held.
+    pub taken: BTreeMap<Key, Entry>,
+    /// Why a write, which has no result of its own, cannot be made.
+    pub failed_write: Option<Error>,
+    /// Why a read failed. The closure may have wrapped that error in one of its own.
+    pub failed_read: Option<Error>,
+}
+
+impl Footprint {
+    /// The reads alone: a transaction that commits if they are all still true.
+    pub fn reads(&self) -> Draft {
+        let reads = self.seen.iter().map(|(key, entry)| (key.clone(), entry.version())).collect();
+        Draft { reads, writes: BTreeMap::new(), scans: self.scans.clone() }
+    }
+
+    pub fn draft(&self) -> Draft {
+        let mut draft = Draft { writes: self.writes.clone(), ..self.reads() };
+        draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
+        draft
+    }
+
+    fn write(&mut self, key: Key, write: Write) {
+        let write = match (self.writes.get(&key), write) {
+            (Some(Write::Add(sum)), Write::Add(amount)) => Write::Add(sum.saturating_add(amount)),
+            (Some(Write::Add(_)), _) | (Some(_), Write::Add(_)) => {
+                self.failed_write.get_or_insert(Violation::WrongKind.into());
+                return;
+            }
+            (_, write) => write,
+        };
+        self.writes.insert(key, write);
+    }
+
+    /// Whether `key` can be created, as far as is known without asking.
+    fn claim(&mut self, key: &Key) -> bool {
+        if let Some(write) = self.writes.get(key) {
+            return *write == Write::Delete;
+        }
+        if let Some(entry) = self.taken.remove(key) {
+            self.seen.entry(key.clone()).or_insert(entry);
+        }
+        if !self.seen.contains_key(key) {
+            self.assumed_absent.push(key.clone());
+        }
+        self.seen.get(key).is_none_or(|entry| *entry == Entry::Absent)
+    }
+
+    /// Notes that `rows` are all that `range` holds, and lays this transaction's writes over them.
+    fn cover(&mut self, range: KeyRange, rows: Vec<Row>) -> BTreeMap<Key, Value> {
+        let scan = Scan { range, version: scan_version(&rows) };
+        let mut records: BTreeMap<_, _> =
+            rows.into_iter().map(|row| (row.key, row.value)).collect();
+        for (key, write) in self.writes.iter().filter(|(key, _)| scan.range.contains(key.as_str()))
+        {
+            match write {
+                Write::Put(value) => records.insert(key.clone(), value.clone()),
+                Write::Delete | Write::Add(_) => records.remove(key),
+            };
+        }
+        if !self.scans.contains(&scan) {
+            self.scans.push(scan);
+        }
+        records
+    }
+}
+
+pub(crate) fn record_of(entry: Entry) -> Option<Value> {
+    match entry {
+        Entry::Record { value, .. } => Some(value),
+        Entry::Absent | Entry::Counter { .. } => None,
+    }
+}
+
+pub(crate) fn total_of(entry: &Entry) -> i128 {
+    match entry {
+        Entry::Counter { total, .. } => *total,
+        Entry::Absent | Entry::Record { .. } => 0,
+    }
+}
+
+impl Transaction {
+    pub(crate) fn new(client: Client, reading: Reading) -> Transaction {
+        Transaction(Arc::new(Shared { client, reading, footprint: Mutex::default() }))
+    }
+
+    pub(crate) fn footprint(&self) -> MutexGuard<'_, Footprint> {
+        self.0.footprint.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The client that is running this transaction.
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    /// Reads a record.
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        self.0.client.expect_counter(&key, false)?;
+        match self.footprint().writes.get(&key) {
+            Some(Write::Put(value)) => return Ok(Some(value.clone())),
+            Some(Write::Delete) => return Ok(None),
+            Some(Write::Add(_)) | None => {}
+        }
+        self.entry(key).await.map(record_of)
+    }
+
+    /// Reads several records in one round trip, and returns them in the order of `keys`.
+    pub fn get_many<Keys: IntoIterator<Item: Into<Key>>>(
+        &self,
+        keys: Keys,
+    ) -> impl Future<Output = Result<Vec<Option<Value>>, Error>> + Send + use<'_, Keys> {
+        let keys: Vec<Key> = keys.into_iter().map(Into::into).collect();
+        try_join_all(keys.into_iter().map(|key| self.get(key)))
+    }
+
+    /// Reads a counter. Unlike an [`add`](Self::add), this conflicts with other transactions' adds.
+    pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
+        let key = key.into();
+        self.0.client.expect_counter(&key, true)?;
+        let committed = total_of(&self.entry(key.clone()).await?);
+        Ok(match self.footprint().writes.get(&key) {
+            Some(Write::Add(amount)) => committed.saturating_add((*amount).into()),
+            _ => committed,
+        })
+    }
+
+    /// The first `limit` records in `range`, in the order of their keys.
+    ///
+    /// If anyone adds, changes or removes a record in the stretch that was read, the transaction
+    /// conflicts. The range must lie within one placement group.
+    pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
+        let mut records = Vec::new();
+        let mut rest = Some(range);
+        while let Some(mut range) = rest.take().filter(|_| records.len() < limit) {
+            let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
+            let target =
+                Target::Range { range: range.clone(), limit: wanted.min(limits::SCAN_ROWS) as u32 };
+            let answer = self.0.client.read(target, self.0.reading).await;
+            let Answer::Rows { rows, more } = self.note(answer)? else {
+                return Err(Refusal::Invalid.into());
+            };
+            if let Some(last) = rows.last().filter(|_| more) {
+                rest = Some(KeyRange { after: Some(last.key.clone()), ..range.clone() });
+                range.through = Some(last.key.clone());
+            }
+            records.extend(self.footprint().cover(range, rows));
+        }
+        records.truncate(limit);
+        Ok(records)
+    }
+
+    /// Writes a record, whatever the key holds.
+    pub fn put(&self, key: impl Into<Key>, value: impl Into<Value>) {
+        self.footprint().write(key.into(), Write::Put(value.into()));
+    }
+
+    pub fn delete(&self, key: impl Into<Key>) {
+        self.footprint().write(key.into(), Write::Delete);
+    }
+
+    /// Writes a record that must not exist yet, which is the only way to write a write-once table.
+    /// It costs no round trip. If the key is taken, the transaction ends in [`Error::AlreadyExists`].
+    pub fn create(&self, key: impl Into<Key>, value: impl Into<Value>) {
+        let (key, mut footprint) = (key.into(), self.footprint());
+        if !footprint.claim(&key) {
+            footprint.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
+        }
+        footprint.write(key, Write::Put(value.into()));
+    }
+
+    /// Adds to a counter without reading it. Adds never conflict with each other.
+    pub fn add(&self, key: impl Into<Key>, amount: i64) {
+        self.footprint().write(key.into(), Write::Add(amount));
+    }
+
+    /// The committed state of each key that this attempt has read so far.
+    pub fn reads(&self) -> Vec<(Key, Entry)> {
+        self.footprint().seen.clone().into_iter().collect()
+    }
+
+    /// What `key` held before this transaction.
+    pub(crate) async fn entry(&self, key: Key) -> Result<Entry, Error> {
+        if let Some(entry) = self.footprint().seen.get(&key) {
+            return Ok(entry.clone());
+        }
+        let entry = self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
+        // If two reads of one key ran together, both callers get the one that is validated.
+        Ok(self.footprint().seen.entry(key).or_insert(entry).clone())
+    }
+
+    fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
+        read.inspect_err(|error| self.footprint().failed_read = Some(error.clone()))
+    }
+
+    fn deletes_in(&self, range: &KeyRange) -> usize {
+        let is_deleted = |(key, write): &(&Key, &Write)| {
+            **write == Write::Delete && range.contains(key.as_str())
+        };
+        self.footprint().writes.iter().filter(is_deleted).count()
+    }
+}
