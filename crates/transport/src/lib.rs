@@ -13,6 +13,7 @@ pub mod bounds;
 mod connection;
 mod endpoint;
 mod fault;
+mod files;
 mod frame;
 mod handshakes;
 mod link;
@@ -21,5 +22,6 @@ mod tls;
 
 pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
+pub use files::{FileError, read_charter, read_key};
 pub use frame::{Frame, Inbox};
 pub use tls::Credentials;

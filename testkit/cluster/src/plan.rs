@@ -1,0 +1,110 @@
+//! What kind of cluster to make, and the charter that follows from that.
+
+use std::time::SystemTime;
+
+use ledgerline_harbor::{HOSPITAL, INSURER};
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    ConsortiumId, Kind, MemberTerms, ReplicaId, ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms,
+    TableTerms, Terms, Timing,
+};
+
+/// The exchange that a cluster is a scale model of.
+const HARBOR_INSURERS: usize = 40;
+const HARBOR_MEMBERS: usize = 340;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    pub shards: u16,
+    /// Named `m0`, `m1` and so on. The first [`insurers`](Self::insurers) are insurers.
+    pub members: u16,
+    /// Named `r0`, `r1` and so on. Shard `s` is in region `s % regions`, so there are never more
+    /// regions than shards.
+    pub regions: u16,
+    pub timing: Timing,
+    pub liars: Vec<LiarSeat>,
+}
+
+/// A replica that is run as `ledgerline liar --kind KIND`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LiarSeat {
+    pub replica: ReplicaId,
+    pub kind: String,
+}
+
+/// The smallest cluster that has both roles to spare.
+impl Default for Plan {
+    fn default() -> Plan {
+        Plan::new(1, 8)
+    }
+}
+
+impl Plan {
+    pub fn new(shards: u16, members: u16) -> Plan {
+        Plan { shards, members, regions: 4, timing: Timing::default(), liars: Vec::new() }
+    }
+
+    /// Puts a liar in every shard, each in the seat after the last one's.
+    pub fn with_liars(self, mut kind: impl FnMut(ShardId) -> String) -> Plan {
+        let liar = |shard: ShardId| LiarSeat {
+            replica: shard.replica(Seat::wrapping(shard.0.into())),
+            kind: kind(shard),
+        };
+        Plan { liars: (0..self.shards).map(ShardId).map(liar).collect(), ..self }
+    }
+
+    pub fn insurers(&self) -> usize {
+        (usize::from(self.members) * HARBOR_INSURERS / HARBOR_MEMBERS).max(2)
+    }
+
+    pub(crate) fn replicas(&self) -> usize {
+        usize::from(self.shards) * REPLICAS
+    }
+
+    /// Founds a consortium now. The replicas' keys and `ports` are in the order of their ids.
+    pub(crate) fn terms(
+        &self,
+        members: &[SecretKey],
+        replicas: &[SecretKey],
+        ports: &[u16],
+    ) -> Terms {
+        let member = |(number, key): (usize, &SecretKey)| MemberTerms {
+            name: format!("m{number}"),
+            role: if number < self.insurers() { INSURER } else { HOSPITAL }.to_owned(),
+            key: key.public(),
+        };
+        let replica = |number: usize| ReplicaTerms {
+            operator: format!("m{}", number % members.len()),
+            key: replicas[number].public(),
+            address: format!("127.0.0.1:{}", ports[number]),
+        };
+        let shard = |shard: u16| ShardTerms {
+            region: format!("r{}", shard % self.regions),
+            replicas: std::array::from_fn(|seat| replica(usize::from(shard) * REPLICAS + seat)),
+        };
+        Terms {
+            consortium: ConsortiumId(rand::random()),
+            version: 1,
+            founded: SystemTime::now().into(),
+            timing: self.timing,
+            tables: [ledgerline_harbor::tables(), trace_tables()].concat(),
+            shards: (0..self.shards).map(shard).collect(),
+            members: members.iter().enumerate().map(member).collect(),
+        }
+    }
+}
+
+/// The tables that replayed traces use, which every development cluster has beside Harbor's.
+pub fn trace_tables() -> Vec<TableTerms> {
+    let open = |pattern, kind| {
+        let table = TableTerms::new(pattern, kind, &["group"]).in_region("region");
+        table.read_by(&["anyone"]).written_by(&["anyone"])
+    };
+    vec![
+        open("rec/{region}/{group}/{id}", Kind::Record),
+        open("once/{region}/{group}/{id}", Kind::WriteOnce),
+        TableTerms::new("acct/{member}/{name}", Kind::ZeroSum, &["member", "name"])
+            .read_by(&["anyone"])
+            .written_by(&["{member}"]),
+    ]
+}
