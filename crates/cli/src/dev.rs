@@ -1,0 +1,95 @@
+//! `ledgerline dev`: a whole cluster on this machine.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_protocol::MemberId;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// One for each region.
+const DEFAULT_SHARDS: u16 = 4;
+const DEFAULT_MEMBERS: u16 = 340;
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// How many shards, each of 6 replica processes [default: 4]
+    #[arg(long, value_name = "N")]
+    shards: Option<u16>,
+
+    /// How many members [default: 340]
+    #[arg(long, value_name = "N")]
+    members: Option<u16>,
+
+    /// The folder for the charter, keys, data and logs. A cluster already in it is started again.
+    #[arg(long, default_value = "cluster")]
+    dir: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let began = Instant::now();
+    let mut cluster = create_or_open(&arguments)?;
+    cluster.start(std::env::current_exe()?)?;
+    let charter = cluster.charter();
+    println!(
+        "Starting {} replicas (shards: {}, regions: {}, members: {}) in {}",
+        charter.replicas().count(),
+        charter.shards().len(),
+        charter.regions().len(),
+        charter.terms().members.len(),
+        cluster.dir().display(),
+    );
+    cluster.wait_ready()?;
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(watch_until_stopped(&cluster, began))?;
+    drop(cluster);
+    println!("Stopped. The data is kept for the next start.");
+    Ok(())
+}
+
+fn create_or_open(Arguments { shards, members, dir }: &Arguments) -> anyhow::Result<Cluster> {
+    if !Cluster::exists(dir) {
+        let plan = Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
+        return Ok(Cluster::create(dir, &plan)?);
+    }
+    let cluster = Cluster::open(dir)?;
+    let terms = cluster.charter().terms();
+    for (flag, wanted, found) in
+        [("--shards", shards, terms.shards.len()), ("--members", members, terms.members.len())]
+    {
+        ensure!(
+            wanted.is_none_or(|wanted| usize::from(wanted) == found),
+            "the cluster in {} was made with {flag} {found}: delete it, or choose another --dir",
+            dir.display(),
+        );
+    }
+    Ok(cluster)
+}
+
+/// A replica that dies is reported and left dead, since killing one is how people try Ledgerline.
+async fn watch_until_stopped(cluster: &Cluster, began: Instant) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    println!("The cluster is ready, after {:.1} s.", began.elapsed().as_secs_f64());
+    println!("  charter       {}", cluster.charter_path().display());
+    println!("  member keys   {} and so on", cluster.member_key_path(MemberId(0)).display());
+    println!("Press Ctrl-C to stop it.");
+
+    let mut reported = Vec::new();
+    loop {
+        tokio::select! {
+            _ = interrupt.recv() => return Ok(()),
+            _ = terminate.recv() => return Ok(()),
+            () = tokio::time::sleep(WATCH_EVERY) => {}
+        }
+        let dead = cluster.dead();
+        for replica in dead.iter().filter(|replica| !reported.contains(*replica)) {
+            println!("Replica {replica} has stopped: {}", cluster.last_words(*replica));
+        }
+        reported = dead;
+    }
+}

@@ -1,1 +1,0 @@
-//! The ledgerline command.

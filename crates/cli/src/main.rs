@@ -1,0 +1,72 @@
+//! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
+
+mod dev;
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded transactional database for organizations that do not trust each other.
+#[derive(Parser)]
+#[command(name = "ledgerline", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+
+    /// The id of the parent process, which this one must not outlive.
+    #[arg(long, global = true, hide = true)]
+    die_with: Option<u32>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a whole cluster on this machine, until Ctrl-C.
+    Dev(dev::Arguments),
+}
+
+fn main() -> ExitCode {
+    match run(Arguments::parse()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            // Unlike `eprintln!`, this does not panic when the error is that the disk is full.
+            let _ = writeln!(io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if let Some(parent) = arguments.die_with {
+        ledgerline_cluster::die_with(parent)?;
+    }
+    start_logging();
+    use_allowed_descriptors();
+    match arguments.command {
+        Command::Dev(arguments) => dev::run(arguments),
+    }
+}
+
+/// Logs to standard error. `LEDGERLINE_LOG=debug` shows more.
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| "info".into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false)
+        .init();
+}
+
+/// The usual soft limit of 1,024 is for programs that use `select`, and is less than a replica's
+/// connections and files. If it cannot be lifted to the hard limit, running out is reported later.
+fn use_allowed_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

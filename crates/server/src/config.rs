@@ -1,0 +1,24 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ledgerline_protocol::{Charter, Party, ReplicaId, SecretKey};
+
+pub struct Config {
+    pub charter: Arc<Charter>,
+    /// It alone says which of the charter's replicas this is.
+    pub key: SecretKey,
+    /// Holds the folders `log` and `store`. It is created if need be.
+    pub data_dir: PathBuf,
+    /// `host:port`, if not the address in the charter, as behind a forwarded port.
+    pub listen: Option<String>,
+}
+
+impl Config {
+    /// `None` if the key is not a replica's.
+    pub fn replica(&self) -> Option<ReplicaId> {
+        match self.charter.party(&self.key.public())? {
+            Party::Replica(replica) => Some(replica),
+            Party::Member(_) => None,
+        }
+    }
+}
