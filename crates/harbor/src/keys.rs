@@ -1,0 +1,93 @@
+//! What Harbor's records are called. Insurers, hospitals and regions go by their charter names.
+
+use ledgerline_client::Key;
+
+/// A patient's plan with one insurer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct CoverageId {
+    pub region: String,
+    pub patient: String,
+    pub payer: String,
+}
+
+impl CoverageId {
+    pub fn coverage_key(&self) -> Key {
+        self.key("coverage")
+    }
+
+    pub fn deductible_key(&self) -> Key {
+        self.key("deductible")
+    }
+
+    fn key(&self, table: &str) -> Key {
+        let CoverageId { region, patient, payer } = self;
+        format!("{table}/{region}/{patient}/{payer}").into()
+    }
+}
+
+/// The agreement between one insurer and one hospital.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ContractId {
+    pub payer: String,
+    pub provider: String,
+}
+
+impl ContractId {
+    pub fn key(&self) -> Key {
+        format!("contract/{}/{}", self.payer, self.provider).into()
+    }
+}
+
+/// One hospital's bill to one insurer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ClaimId {
+    pub region: String,
+    pub patient: String,
+    pub provider: String,
+    pub payer: String,
+    /// Chosen by the hospital.
+    pub id: u64,
+}
+
+impl ClaimId {
+    pub fn claim_key(&self) -> Key {
+        self.key("claim")
+    }
+
+    pub fn status_key(&self) -> Key {
+        self.key("status")
+    }
+
+    pub fn response_key(&self) -> Key {
+        self.key("response")
+    }
+
+    pub fn payment_key(&self) -> Key {
+        self.key("payment")
+    }
+
+    /// The secondary insurer comes early in the key, so that it can scan a patient's links to it.
+    pub fn link_key(&self, secondary: &str) -> Key {
+        let ClaimId { region, patient, provider, payer, id } = self;
+        format!("link/{region}/{patient}/{secondary}/{provider}/{payer}/{id}").into()
+    }
+
+    pub fn coverage(&self) -> CoverageId {
+        let (region, patient) = (self.region.clone(), self.patient.clone());
+        CoverageId { region, patient, payer: self.payer.clone() }
+    }
+
+    pub fn contract(&self) -> ContractId {
+        ContractId { payer: self.payer.clone(), provider: self.provider.clone() }
+    }
+
+    fn key(&self, table: &str) -> Key {
+        let ClaimId { region, patient, provider, payer, id } = self;
+        format!("{table}/{region}/{patient}/{provider}/{payer}/{id}").into()
+    }
+}
+
+/// A member's running balance with the exchange, in cents. All balances together sum to 0.
+pub fn account_key(member: &str) -> Key {
+    format!("account/{member}").into()
+}

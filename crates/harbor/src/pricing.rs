@@ -1,0 +1,64 @@
+//! Who owes what for a claim.
+
+use crate::{Cents, Deductible, FeeSchedule, Procedure, Ruling};
+
+/// What the primary insurer pays a secondary one for taking on a patient's balance.
+pub const CROSSOVER_FEE: Cents = 150;
+
+impl FeeSchedule {
+    /// The lesser of the bill and the contract's fee. `None` if the contract has no such fee.
+    pub fn allowed(&self, procedure: Procedure, billed: Cents) -> Option<Cents> {
+        self.fees.get(&procedure).map(|fee| billed.min(*fee))
+    }
+}
+
+impl Deductible {
+    /// Splits an allowed amount: the patient pays what is left of the deductible, which this
+    /// lowers, and then the coinsurance. Part of a cent falls to the insurer.
+    pub(crate) fn share(&mut self, allowed: Cents) -> Ruling {
+        let deducted = allowed.min(self.remaining);
+        self.remaining -= deducted;
+        let percent = u64::from(self.coinsurance_percent.min(100));
+        let coinsurance = u64::from(allowed - deducted) * percent / 100;
+        let patient_owes = deducted + coinsurance as Cents;
+        Ruling::Approved { insurer_owes: allowed - patient_owes, patient_owes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[track_caller]
+    fn check(allowed: Cents, (before, after): (Cents, Cents), percent: u8, patient_owes: Cents) {
+        let mut deductible =
+            Deductible { remaining: before, coinsurance_percent: percent, details: Vec::new() };
+        let insurer_owes = allowed - patient_owes;
+        assert_eq!(deductible.share(allowed), Ruling::Approved { insurer_owes, patient_owes });
+        assert_eq!(deductible.remaining, after);
+    }
+
+    #[test]
+    fn the_deductible_comes_first_and_then_the_coinsurance() {
+        check(10_000, (0, 0), 0, 0);
+        check(10_000, (0, 0), 20, 2_000);
+        check(10_000, (5_000, 0), 20, 6_000);
+        check(10_000, (25_000, 15_000), 20, 10_000);
+        check(99, (0, 0), 1, 0);
+    }
+
+    #[test]
+    fn extreme_terms_neither_overflow_nor_charge_more_than_was_allowed() {
+        check(Cents::MAX, (1, 0), u8::MAX, Cents::MAX);
+        check(Cents::MAX, (Cents::MAX, 0), 100, Cents::MAX);
+        check(0, (Cents::MAX, Cents::MAX), 50, 0);
+    }
+
+    #[test]
+    fn a_contract_caps_the_bill_and_never_raises_it() {
+        let schedule = FeeSchedule { fees: [(1, 500)].into() };
+        assert_eq!(schedule.allowed(1, 900), Some(500));
+        assert_eq!(schedule.allowed(1, 300), Some(300));
+        assert_eq!(schedule.allowed(2, 300), None);
+    }
+}
