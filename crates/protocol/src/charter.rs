@@ -112,6 +112,8 @@ pub enum CharterError {
     RepeatedName(String),
     #[error("the key of {0} is also someone else's")]
     RepeatedKey(String),
+    #[error("the key of {0} is one that anyone can sign for")]
+    WeakKey(String),
     #[error("replica {0} is run by \"{1}\", who is not a member")]
     UnknownOperator(ReplicaId, String),
     #[error("{1} has two seats in shard {0}, so one dishonest member would be two faults")]
@@ -181,8 +183,15 @@ impl Charter {
         if self.members.insert(member.name.clone(), id).is_some() {
             return Err(CharterError::RepeatedName(member.name.clone()));
         }
-        match self.parties.insert(member.key, Party::Member(id)) {
-            Some(_) => Err(CharterError::RepeatedKey(member.name.clone())),
+        self.add_key(member.key, Party::Member(id), &member.name)
+    }
+
+    fn add_key(&mut self, key: PublicKey, party: Party, name: &str) -> Result<(), CharterError> {
+        if key.is_weak() {
+            return Err(CharterError::WeakKey(name.to_owned()));
+        }
+        match self.parties.insert(key, party) {
+            Some(_) => Err(CharterError::RepeatedKey(name.to_owned())),
             None => Ok(()),
         }
     }
@@ -199,9 +208,7 @@ impl Charter {
             if !operators.insert(operator) {
                 return Err(CharterError::TwoSeats(id.0, operator.clone()));
             }
-            if self.parties.insert(*key, Party::Replica(replica)).is_some() {
-                return Err(CharterError::RepeatedKey(replica.to_string()));
-            }
+            self.add_key(*key, Party::Replica(replica), &replica.to_string())?;
         }
         self.shards.push(id);
         match self.regions.iter_mut().find(|(name, _)| *name == shard.region) {

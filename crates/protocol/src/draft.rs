@@ -89,6 +89,12 @@ impl Draft {
 }
 
 impl Submission {
+    /// Whether these are all the parts that the header names, and no others.
+    pub fn is_whole(&self) -> bool {
+        self.parts.iter().map(|(shard, _)| *shard).eq(self.header.shards())
+            && self.parts.iter().all(|(shard, part)| self.header.names(*shard, part))
+    }
+
     /// Checks every part as its shard will.
     pub fn check(&self, charter: &Charter) -> Result<(), Violation> {
         self.parts.iter().try_for_each(|(shard, part)| part.check(charter, &self.header, *shard))

@@ -147,11 +147,11 @@ impl Evidence {
         }
     }
 
-    /// Each certificate, with the shard that it claims to be from. The header must have passed
-    /// [`Header::check`].
+    /// Each certificate, with the shard that it claims to be from. The header may be unchecked.
     pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Certificate)> {
         match self {
             Evidence::Fast(votes) => votes.certificates(header),
+            Evidence::Slow { .. } if header.shards().len() == 0 => Vec::new(),
             Evidence::Slow { acks, .. } => vec![(header.log_shard(), acks)],
             Evidence::Vouched { shard, outcomes, .. } => vec![(*shard, outcomes)],
             Evidence::Sealed(receipt) => {

@@ -6,6 +6,7 @@
 mod charter;
 mod contradiction;
 mod draft;
+mod encoding;
 mod evidence;
 mod hash;
 mod identity;
@@ -29,14 +30,12 @@ mod verifier;
 pub use charter::{Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
+pub use encoding::{DecodeError, decode, encode};
 pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};
-pub use message::{
-    DecodeError, Health, Message, Phase, Reason, Refusal, Reply, Request, Subject, Tag, decode,
-    encode,
-};
+pub use message::{Health, Message, Phase, Reason, Refusal, Reply, Request, Subject, Tag};
 pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
 pub use proof::{Proof, ShardProof};
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};

@@ -15,7 +15,7 @@ pub const PART_KEYS: usize = 1_000;
 /// The most ranges that a transaction scans in one shard.
 pub const PART_SCANS: usize = 16;
 
-/// The most bytes of keys and values that a transaction sends to one shard.
+/// The most bytes that a transaction sends to one shard: its keys and values, as encoded.
 pub const PART_BYTES: usize = 8 << 20;
 
 /// The most rows in one scanned range.
@@ -30,3 +30,6 @@ pub const AMOUNT: i64 = 1_000_000_000_000_000;
 
 /// The largest message on the wire.
 pub const FRAME_BYTES: usize = PART_BYTES + (2 << 20);
+
+/// The most fields (numbers, hashes, texts and lengths of lists) in one message.
+pub const FRAME_FIELDS: usize = 1 << 19;

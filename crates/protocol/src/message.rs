@@ -220,17 +220,3 @@ pub struct Health {
     pub events: Vec<(String, u64)>,
     pub contradictions: Vec<Contradiction>,
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("malformed encoding: {0}")]
-pub struct DecodeError(#[from] std::io::Error);
-
-/// The canonical encoding, used on the wire, on disk and in proof files.
-pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into memory cannot fail")
-}
-
-/// Fails on anything that [`encode`] would not have produced, trailing bytes included.
-pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    Ok(borsh::from_slice(bytes)?)
-}

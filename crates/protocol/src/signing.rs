@@ -12,6 +12,25 @@ use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, Signed, Statement};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
+impl PublicKey {
+    /// Whether this is a point of small order, such as all zeros. Anyone can sign for one.
+    pub fn is_weak(&self) -> bool {
+        // Their y coordinates, with the two that have a second encoding past the modulus.
+        const SMALL_ORDER: [&str; 7] = [
+            "0000000000000000000000000000000000000000000000000000000000000000",
+            "0100000000000000000000000000000000000000000000000000000000000000",
+            "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+            "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+            "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        ];
+        let mut y = self.0;
+        y[31] &= 0x7f;
+        SMALL_ORDER.contains(&hex::encode(y).as_str())
+    }
+}
+
 /// An Ed25519 seed. It has no `Display`, and its `Debug` shows nothing.
 #[derive(Clone)]
 pub struct SecretKey([u8; 32]);
