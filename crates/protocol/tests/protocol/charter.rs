@@ -1,0 +1,159 @@
+//! Reading a charter, and placing keys by it.
+
+use std::collections::BTreeSet;
+
+use ledgerline_protocol::{
+    Charter, CharterError, Epoch, KeyRange, Kind, PublicKey, ShardId, TableTerms, Terms, Timestamp,
+    Violation,
+};
+use ledgerline_samples::{charter, replica, terms};
+
+#[track_caller]
+fn check(change: impl FnOnce(&mut Terms), expected: CharterError) {
+    let mut terms = terms();
+    change(&mut terms);
+    assert_eq!(Charter::new(terms).unwrap_err(), expected);
+}
+
+#[test]
+fn a_charter_survives_being_written_down() {
+    assert_eq!(*Charter::from_toml(&charter().to_toml()).unwrap().terms(), terms());
+}
+
+#[test]
+fn a_broken_file_is_an_error_that_points_at_the_problem() {
+    for (good, bad, hint) in [
+        ("epoch_ms", "epock_ms", "epock_ms"),
+        ("version = 1", "version = -1", "version"),
+        ("\"write-once\"", "\"write-twice\"", "write-twice"),
+        ("c0c0", "c0", "consortium"),
+        ("[timing]", "[timing", "line"),
+    ] {
+        let error = Charter::from_toml(&charter().to_toml().replacen(good, bad, 1)).unwrap_err();
+        assert!(matches!(&error, CharterError::Syntax(text) if text.contains(hint)), "{error}");
+    }
+}
+
+#[test]
+fn members_and_shards_must_be_distinct_and_plainly_named() {
+    use CharterError::*;
+    check(|terms| terms.members.clear(), Count("members"));
+    check(|terms| terms.shards.clear(), Count("shards"));
+    check(|terms| terms.members[0].name = "a/b".into(), Name("a/b".into()));
+    check(|terms| terms.members[0].role.clear(), Name(String::new()));
+    check(|terms| terms.shards[0].region = "far east".into(), Name("far east".into()));
+    check(|terms| terms.members[1].name = "m0".into(), RepeatedName("m0".into()));
+    check(|terms| terms.members[1].key = terms.members[0].key, RepeatedKey("m1".into()));
+    check(
+        |terms| terms.members[0].key = terms.shards[1].replicas[2].key,
+        RepeatedKey("s1-2".into()),
+    );
+    check(|terms| terms.shards[2].replicas[0].operator = "m5".into(), TwoSeats(2, "m5".into()));
+    let unknown = UnknownOperator(replica(0, 4), "m9".into());
+    check(|terms| terms.shards[0].replicas[4].operator = "m9".into(), unknown);
+}
+
+#[test]
+fn a_placeholder_of_zeros_is_not_a_key() {
+    let zeros = PublicKey([0; 32]);
+    check(|terms| terms.members[3].key = zeros, CharterError::WeakKey("m3".into()));
+    check(|terms| terms.shards[0].replicas[1].key = zeros, CharterError::WeakKey("s0-1".into()));
+}
+
+#[test]
+fn timing_must_leave_room_to_work() {
+    check(|terms| terms.timing.epoch_ms = 0, CharterError::Timing);
+    check(|terms| terms.timing.skew_ms = 0, CharterError::Timing);
+    check(|terms| terms.timing.retention_epochs = 0, CharterError::Timing);
+    check(|terms| terms.timing.grace_ms = terms.timing.close_after_ms, CharterError::Timing);
+}
+
+#[test]
+fn a_table_must_make_sense() {
+    let table = |pattern, group: &[&str]| TableTerms::new(pattern, Kind::Record, group);
+    let plain = || table("t/{a}/{b}", &["a"]);
+    let deep = format!("t/{{a}}{}", "/{b}".repeat(11));
+    for (table, why) in [
+        (table("t", &["a"]), "no segments"),
+        (table("t/a", &["a"]), "in braces"),
+        (table("/{a}", &["a"]), "plain word"),
+        (table(&deep, &["a"]), "too many segments"),
+        (table("t/{a}", &[]), "names no segment"),
+        (table("t/{a}", &["b"]), "exactly one segment {b}"),
+        (table("t/{a}/{a}", &["a"]), "exactly one segment {a}"),
+        (plain().in_region("c"), "exactly one segment {c}"),
+        (plain().read_by(&["{c}"]), "exactly one segment {c}"),
+        (plain().written_by(&["{a} {b}"]), "not a grant"),
+        (plain().created_by(&["insurer hospital"]), "not a grant"),
+        (table("note/{a}", &["a"]), "\"note\" twice"),
+        (table("request/{a}", &["a"]), "\"request\" twice"),
+    ] {
+        let mut terms = terms();
+        terms.tables.push(table);
+        let error = Charter::new(terms).unwrap_err().to_string();
+        assert!(error.contains(why), "{error}");
+    }
+}
+
+#[test]
+fn a_key_must_fit_its_table() {
+    use Violation::*;
+    let long = |bytes: usize| format!("note/r1/m0/{}", "x".repeat(bytes - 11));
+    for (key, expected) in [
+        ("note/r2/m0/é", Ok(ShardId(2))),
+        (&long(256), Ok(ShardId(1))),
+        (&long(257), Err(TooLarge)),
+        ("nope/r0/m0/1", Err(UnknownTable)),
+        ("note/r9/m0/1", Err(UnknownRegion)),
+        ("", Err(BadKey)),
+        ("note", Err(BadKey)),
+        ("note/r0/m0", Err(BadKey)),
+        ("note/r0/m0/", Err(BadKey)),
+        ("note/r0//1", Err(BadKey)),
+        ("note/r0/m0/1/2", Err(BadKey)),
+        ("note/r0/m0/1\0", Err(BadKey)),
+        (&"x/".repeat(50), Err(BadKey)),
+    ] {
+        assert_eq!(charter().locate(&key.into()).map(|found| found.shard), expected, "{key}");
+    }
+}
+
+#[test]
+fn a_range_must_stay_inside_one_group_of_records() {
+    let check = |range: KeyRange, expected| {
+        assert_eq!(charter().locate_range(&range).map(|found| found.shard), expected, "{range:?}");
+    };
+    check(KeyRange::prefix("note/r1/m0/"), Ok(ShardId(1)));
+    for prefix in ["note/r1/m0", "note/r1/", "note/", "/", "note/r1/m0/1/", "cash/r1/m0/"] {
+        check(KeyRange::prefix(prefix), Err(Violation::BadRange));
+    }
+    let after = Some("x".repeat(257).into());
+    check(KeyRange { after, ..KeyRange::prefix("note/r1/m0/") }, Err(Violation::BadRange));
+}
+
+#[test]
+fn groups_sit_together_across_tables_and_spread_over_their_region() {
+    let mut terms = terms();
+    terms.shards[2].region = "r1".into();
+    let charter = Charter::new(terms).unwrap();
+    let shard = |key: String| charter.locate(&key.into()).unwrap().shard.0;
+    let (mut regional, mut global) = (BTreeSet::new(), BTreeSet::new());
+    for owner in 0..50 {
+        assert_eq!(shard(format!("note/r1/{owner}/1")), shard(format!("deed/r1/{owner}/2")));
+        regional.insert(shard(format!("note/r1/{owner}/1")));
+        global.insert(shard(format!("rate/{owner}")));
+    }
+    assert_eq!((regional, global), ([1, 2].into(), [0, 1, 2].into()));
+}
+
+#[test]
+fn epochs_tile_time_without_overflowing() {
+    let charter = charter();
+    for epoch in [0, 1, 2, 1 << 40].map(Epoch) {
+        let end = charter.end_of(epoch);
+        assert_eq!(charter.epoch_of(Timestamp(end.0 - 1)), epoch);
+        assert_eq!(charter.epoch_of(end), epoch + 1);
+    }
+    assert_eq!(charter.end_of(charter.epoch_of(Timestamp::NEVER)), Timestamp::NEVER);
+    assert_eq!(charter.end_of(Epoch(u64::MAX)), Timestamp::NEVER);
+}

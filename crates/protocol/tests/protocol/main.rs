@@ -1,0 +1,9 @@
+//! The protocol's vocabulary, as an attacker would try it. `ledgerline_samples` has the charter.
+
+mod charter;
+mod evidence;
+mod limits;
+mod merkle;
+mod rules;
+mod signatures;
+mod wire;

@@ -1,0 +1,66 @@
+//! The encoding. Members upgrade at different times and keep proofs for years, so it must not drift.
+
+use std::sync::Arc;
+use std::{env, fs};
+
+use ledgerline_protocol::{
+    Item, Message, Part, Request, Stamp, Submission, Version, Write, decode, encode, limits,
+};
+use ledgerline_samples::{messages, payment, proofs};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/protocol/wire.txt");
+
+/// The samples hold ids, hashes and signatures, so this pins how those are computed too.
+#[test]
+fn the_format_is_the_one_in_the_fixtures() {
+    let messages = messages().into_iter().map(|(name, message)| (name, encode(&message)));
+    let proofs =
+        proofs().into_iter().map(|(name, proof)| (format!("proof-{name}"), encode(&proof)));
+    let samples = messages.chain(proofs).chain([("parts".into(), encode(&payment()))]);
+    let actual: String =
+        samples.map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes))).collect();
+    if env::var_os("UPDATE_FIXTURES").is_some() {
+        fs::write(FIXTURES, &actual).unwrap();
+    }
+    let expected = fs::read_to_string(FIXTURES).unwrap();
+    for (actual, expected) in actual.lines().zip(expected.lines()) {
+        assert_eq!(actual, expected, "if this change is meant, run with UPDATE_FIXTURES=1");
+    }
+    assert_eq!(actual.lines().count(), expected.lines().count());
+}
+
+#[test]
+fn a_message_decodes_whole_or_not_at_all() {
+    for (name, message) in messages() {
+        let bytes = encode(&message);
+        assert_eq!(decode::<Message>(&bytes).unwrap(), message);
+        assert!((0..bytes.len()).all(|end| decode::<Message>(&bytes[..end]).is_err()), "{name}");
+        assert!(decode::<Message>(&[bytes, vec![0]].concat()).is_err(), "{name}");
+    }
+}
+
+fn prepare(items: Vec<Item>) -> Vec<u8> {
+    let Submission { header, parts } = payment();
+    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    encode(&Message::Request(Request::Prepare { header, part }))
+}
+
+#[test]
+fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
+    let bytes = prepare(vec![Item { key: "".into(), read: None, write: None }; 200_000]);
+    assert!(bytes.len() < limits::FRAME_BYTES);
+    assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));
+}
+
+#[test]
+fn the_largest_part_fits_in_a_frame() {
+    let value = vec![0; limits::PART_BYTES / limits::PART_KEYS];
+    let item = Item {
+        key: "k".repeat(limits::KEY_BYTES).into(),
+        read: Some(Version::Written(Stamp::default())),
+        write: Some(Write::Put(value.into())),
+    };
+    let bytes = prepare(vec![item; limits::PART_KEYS]);
+    assert!(bytes.len() <= limits::FRAME_BYTES);
+    assert!(decode::<Message>(&bytes).is_ok());
+}

@@ -1,0 +1,116 @@
+//! The charter, and a transaction under it.
+
+use std::sync::{Arc, LazyLock};
+
+use ledgerline_protocol::{
+    Charter, ConsortiumId, Draft, Hasher, Kind, MemberId, MemberTerms, ReplicaId, ReplicaTerms,
+    Seat, SecretKey, ShardId, ShardTerms, Signer, Submission, TableTerms, Terms, Timestamp, Timing,
+    Verifier, Version, Write,
+};
+
+/// `m0`. `m1` is an insurer too.
+pub const INSURER: MemberId = MemberId(0);
+
+/// `m2`. So are `m3` to `m5`.
+pub const HOSPITAL: MemberId = MemberId(2);
+
+const FOUNDED: Timestamp = Timestamp(1_800_000_000_000_000);
+
+/// A time in epoch 3.
+pub const TS: Timestamp = Timestamp(FOUNDED.0 + 2_500_000);
+
+fn key(name: &str) -> SecretKey {
+    SecretKey::from_seed(Hasher::new("sample key").with(name).finish().0)
+}
+
+pub fn replica(shard: u16, seat: u64) -> ReplicaId {
+    ShardId(shard).replica(Seat::wrapping(seat))
+}
+
+/// Six members and three shards. Shard `n` is alone in region `r<n>`.
+pub fn terms() -> Terms {
+    let member = |number| {
+        let (name, role) = (format!("m{number}"), if number < 2 { "insurer" } else { "hospital" });
+        MemberTerms { key: key(&name).public(), name, role: role.into() }
+    };
+    let shard = |shard| ShardTerms {
+        region: format!("r{shard}"),
+        replicas: std::array::from_fn(|seat| ReplicaTerms {
+            operator: format!("m{seat}"),
+            key: key(&replica(shard, seat as u64).to_string()).public(),
+            address: format!("127.0.0.1:7{shard}0{seat}"),
+        }),
+    };
+    Terms {
+        consortium: ConsortiumId([0xc0; 16]),
+        version: 1,
+        founded: FOUNDED,
+        timing: Timing {
+            epoch_ms: 1_000,
+            close_after_ms: 2_000,
+            grace_ms: 200,
+            skew_ms: 250,
+            retention_epochs: 3_600,
+        },
+        tables: tables(),
+        shards: (0..3).map(shard).collect(),
+        members: (0..6).map(member).collect(),
+    }
+}
+
+fn tables() -> Vec<TableTerms> {
+    let owned = |pattern, kind| {
+        let table = TableTerms::new(pattern, kind, &["owner"]).in_region("region");
+        table.read_by(&["{owner}"]).written_by(&["{owner}"])
+    };
+    vec![
+        owned("note/{region}/{owner}/{id}", Kind::Record),
+        owned("deed/{region}/{owner}/{id}", Kind::WriteOnce),
+        owned("visits/{region}/{owner}", Kind::Counter),
+        owned("cash/{region}/{owner}", Kind::ZeroSum),
+        owned("points/{region}/{owner}", Kind::ZeroSum),
+        TableTerms::new("case/{region}/{payer}/{provider}/{id}", Kind::Record, &["payer"])
+            .in_region("region")
+            .read_by(&["{payer}", "{provider}"])
+            .written_by(&["insurer {payer}"])
+            .created_by(&["hospital {provider}"])
+            .created_as("open:"),
+        TableTerms::new("rate/{code}", Kind::Record, &["code"])
+            .read_by(&["anyone"])
+            .written_by(&["insurer"]),
+    ]
+}
+
+pub fn charter() -> &'static Arc<Charter> {
+    static CHARTER: LazyLock<Arc<Charter>> =
+        LazyLock::new(|| Arc::new(Charter::new(terms()).expect("the sample terms are valid")));
+    &CHARTER
+}
+
+pub fn verifier() -> Verifier {
+    Verifier::new(Arc::clone(charter()), [1; 32])
+}
+
+pub fn signer(replica: ReplicaId) -> Signer {
+    Signer::new(charter().consortium(), replica, &key(&replica.to_string()))
+}
+
+pub fn build(author: MemberId, draft: &Draft) -> Submission {
+    draft.build(charter(), author, TS, [2; 32]).expect("every key has a shard")
+}
+
+/// The insurer pays the hospital 100, across shards 0 and 1, with every kind of write.
+pub fn payment() -> Submission {
+    let writes = [
+        ("cash/r0/m0", Write::Add(-100)),
+        ("cash/r1/m2", Write::Add(100)),
+        ("deed/r0/m0/7", Write::Put("paid in full".into())),
+        ("note/r1/m0/7", Write::Delete),
+    ];
+    let draft = Draft {
+        reads: [("deed/r0/m0/7".into(), Version::Absent)].into(),
+        writes: writes.map(|(key, write)| (key.into(), write)).into(),
+        scans: Vec::new(),
+    };
+    build(INSURER, &draft)
+}

@@ -1,0 +1,73 @@
+//! Whatever the replicas could sign, true or not.
+
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Certificate, Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification,
+    Position, Proof, Receipt, ReplicaId, Seal, SealedIds, ShardId, ShardProof, Signed, Statement,
+    TransactionId, View,
+};
+
+use crate::{TS, charter, payment, replica, signer};
+
+/// Signs in a batch with other statements, so that the signature has a path.
+pub fn signed(replica: ReplicaId, statement: Statement) -> Signed {
+    let others = (0..2).map(|sequence| Statement::Position(Position { started: TS, sequence }));
+    signer(replica).sign([statement].into_iter().chain(others).collect()).remove(0)
+}
+
+/// The signatures of the shard's first `signers` seats.
+pub fn certificate(shard: ShardId, statement: Statement, signers: usize) -> Certificate {
+    shard.replicas().take(signers).map(|replica| signed(replica, statement).signature).collect()
+}
+
+pub fn votes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Certificate {
+    certificate(shard, Statement::Vote { stamp: header.stamp(), decision }, signers)
+}
+
+pub fn acks(header: &Header, view: View, decision: Decision, signers: usize) -> Evidence {
+    let ack = Statement::Ack { stamp: header.stamp(), view, decision };
+    Evidence::Slow { view, decision, acks: certificate(header.log_shard(), ack, signers) }
+}
+
+pub fn outcomes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Evidence {
+    let outcome = Statement::Outcome { stamp: header.stamp(), decision };
+    Evidence::Vouched { shard, decision, outcomes: certificate(shard, outcome, signers) }
+}
+
+/// From a seal of the header's epoch that holds a few other transactions.
+pub fn receipt(header: &Header, shard: ShardId, decision: Decision) -> Box<Receipt> {
+    let others = (0..4u8).map(|number| TransactionId(Hasher::new("other").with(&number).finish()));
+    let ids = SealedIds::new(others.chain((decision == Commit).then_some(header.id())));
+    let report = ids.report(shard, charter().epoch_of(header.ts()), Digest([3; 32]));
+    let seal = Seal { report, signatures: certificate(shard, Statement::Report(report), 4) };
+    Box::new(Receipt { seal, membership: ids.membership(header.id()) })
+}
+
+/// Replica s1-3 votes both ways on the [`payment`].
+pub fn contradiction() -> Contradiction {
+    let stamp = payment().header.stamp();
+    let [first, second] =
+        [Commit, Abort].map(|decision| signed(replica(1, 3), Statement::Vote { stamp, decision }));
+    Contradiction { shard: ShardId(1), first, second }
+}
+
+/// Every kind of proof of the [`payment`], by name.
+pub fn proofs() -> Vec<(&'static str, Proof)> {
+    let header = &payment().header;
+    let all_votes =
+        |signers| header.shards().map(move |shard| votes(header, shard, Commit, signers));
+    let voted = |signers| all_votes(signers).map(ShardProof::Votes).collect::<Vec<_>>();
+    let sealed = |shard| ShardProof::Receipt(receipt(header, ShardId(shard), Commit));
+    let proof = |shards, finality| Proof { header: header.clone(), shards, finality };
+    let unanimity = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
+    let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
+    vec![
+        ("unanimous", proof(voted(6), None)),
+        ("fast", proof(voted(4), Some(unanimity))),
+        ("slow", proof(voted(4), Some(acks(header, 2, Commit, 5)))),
+        ("vouched", proof(voted(5), Some(outcomes(header, ShardId(0), Commit, 2)))),
+        ("sealed", proof(voted(4), Some(seal))),
+        ("mixed", proof(vec![voted(4).remove(0), sealed(1)], None)),
+        ("receipts", proof(vec![sealed(0), sealed(1)], None)),
+    ]
+}

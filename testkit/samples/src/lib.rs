@@ -1,0 +1,13 @@
+//! A small consortium whose keys are all known, with a valid sample of every proof and message.
+//!
+//! Nothing here is random, so the samples serve as wire-format fixtures and as seeds for fuzzing.
+
+mod consortium;
+mod evidence;
+mod messages;
+
+pub use consortium::{
+    HOSPITAL, INSURER, TS, build, charter, payment, replica, signer, terms, verifier,
+};
+pub use evidence::{acks, certificate, contradiction, outcomes, proofs, receipt, signed, votes};
+pub use messages::messages;

@@ -1,0 +1,169 @@
+//! Every kind of message. Each is well-formed, though they tell no consistent story.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Answer, Beacon, Digest, Entry, Epoch, Evidence, HandOver, Header, Health, Item, Justification,
+    KeyRange, Listed, Message, Page, PageQuery, Part, Peer, Phase, Position, Query, Reason,
+    Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject,
+    Target, Version, Violation, Welcome,
+};
+
+use crate::{TS, acks, contradiction, outcomes, payment, receipt, replica, signed, votes};
+
+const POSITION: Position = Position { started: TS, sequence: 9 };
+
+type Named<T> = Vec<(&'static str, T)>;
+
+pub fn messages() -> Vec<(String, Message)> {
+    fn named<T: Into<Message>>(family: &str, samples: Named<T>) -> Vec<(String, Message)> {
+        let name = |(name, sample): (_, T)| (format!("{family}-{name}"), sample.into());
+        samples.into_iter().map(name).collect()
+    }
+    let peers = [on_transactions(), on_seals(), on_restarts()].concat();
+    [named("request", requests()), named("reply", replies()), named("peer", peers)].concat()
+}
+
+fn header() -> Header {
+    payment().header
+}
+
+/// The payment's first part, with every other kind of read added.
+fn part() -> Arc<Part> {
+    let mut part = Part::clone(&payment().parts[0].1);
+    let read = |key: &str, version| Item { key: key.into(), read: Some(version), write: None };
+    part.items.push(read("note/r0/m0/1", Version::Written(header().stamp())));
+    part.items.push(read("visits/r0/m0", Version::Adds(Digest([4; 32]))));
+    part.scans.push(Scan { range: range(), version: Digest([5; 32]) });
+    Arc::new(part)
+}
+
+fn range() -> KeyRange {
+    KeyRange { after: Some("note/r0/m0/1".into()), ..KeyRange::prefix("note/r0/m0/") }
+}
+
+fn seal() -> Seal {
+    receipt(&header(), ShardId(0), Commit).seal
+}
+
+fn said(statement: Statement) -> Signed {
+    signed(replica(0, 1), statement)
+}
+
+fn requests() -> Named<Request> {
+    let (header, shard) = (&header(), ShardId(0));
+    let read = |target, at| Request::Read { tag: 1, query: Query { target, at }, full: true };
+    let decide = |evidence| Request::Decide { header: header.clone(), evidence };
+    let abort =
+        |signers| Justification::Abort { shard, votes: votes(header, shard, Abort, signers) };
+    vec![
+        ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
+        ("read-range", read(Target::Range { range: range(), limit: 10 }, Some(Epoch(2)))),
+        ("prepare", Request::Prepare { header: header.clone(), part: part() }),
+        ("inquire", Request::Inquire { header: header.clone() }),
+        ("log", Request::Log { header: header.clone(), justification: abort(2) }),
+        ("decide-fast", decide(Evidence::Fast(abort(4)))),
+        ("decide-slow", decide(acks(header, 0, Commit, 5))),
+        ("decide-vouched", decide(outcomes(header, shard, Abort, 2))),
+        ("decide-sealed", decide(Evidence::Sealed(receipt(header, shard, Abort)))),
+        ("find-header", Request::FindHeader { tag: 2, stamp: header.stamp() }),
+        ("newest-seal", Request::NewestSeal { tag: 3 }),
+        ("health", Request::Health { tag: 4 }),
+        ("accuse", Request::Accuse(Box::new(contradiction()))),
+    ]
+}
+
+fn replies() -> Named<Reply> {
+    let (header, stamp) = (&header(), header().stamp());
+    let answer = |answer: Answer| Reply::Answer {
+        tag: 1,
+        digest: answer.digest(),
+        answer: Some(answer),
+        contended: false,
+    };
+    let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
+    let vote = said(Statement::Vote { stamp, decision: Abort });
+    let health = Health {
+        phase: Phase::Serving,
+        clock: TS,
+        closed: Epoch(2),
+        applied: Epoch(1),
+        transactions: 5,
+        undecided: 6,
+        verifications: 7,
+        events: vec![("sealed".into(), 8)],
+        contradictions: Vec::new(),
+    };
+    vec![
+        ("absent", answer(Answer::Entry(Entry::Absent))),
+        ("record", answer(Answer::Entry(Entry::Record { stamp, value: "text".into() }))),
+        ("counter", answer(Answer::Entry(Entry::Counter { total: -5, adds: Digest([4; 32]) }))),
+        ("rows", answer(Answer::Rows { rows, more: true })),
+        ("vote", Reply::Signed { signed: vote, reason: Some(Reason::Denied(Violation::Amount)) }),
+        ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
+        ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
+        ("header", Reply::Header { tag: 2, header: header.clone() }),
+        ("newest-seal", Reply::NewestSeal { tag: 3, seal: Some(Box::new(seal())) }),
+        ("health", Reply::Health { tag: 4, health: Box::new(health) }),
+        ("refused", Reply::Refused { subject: Subject::Tag(5), refusal: Refusal::NotKept }),
+    ]
+}
+
+fn on_transactions() -> Named<Peer> {
+    let stamp = header().stamp();
+    let outcome = said(Statement::Outcome { stamp, decision: Commit });
+    let change = said(Statement::ViewChange { stamp, view: 1, decision: Commit });
+    vec![
+        ("fetch", Peer::Fetch { stamp, with_part: true }),
+        ("outcome", Peer::Outcome { header: header(), outcome }),
+        ("part", Peer::Part { header: header(), part: part() }),
+        ("fallback", Peer::Fallback { header: header(), signed: change.clone() }),
+        ("propose", Peer::Propose { header: header(), view: 1, view_changes: vec![change] }),
+    ]
+}
+
+fn on_seals() -> Named<Peer> {
+    let epoch = Epoch(3);
+    let want = |selection| Peer::WantPage {
+        tag: 6,
+        query: PageQuery { at: epoch, selection },
+        full: false,
+    };
+    let page = Page { rows: vec![(vec![1], Some(vec![2])), (vec![3], None)], more: true };
+    vec![
+        ("report", Peer::Report(said(Statement::Report(seal().report)))),
+        ("seal", Peer::Seal(seal())),
+        ("list", Peer::List { epoch, after: Some(header().id()) }),
+        ("listing", Peer::Listing { epoch, committed: vec![header()], more: false }),
+        ("want-data", want(Selection::Data { after: Some("rate/1".into()) })),
+        ("want-keys", want(Selection::Keys(vec!["rate/1".into()]))),
+        ("want-history", want(Selection::History { epoch: Epoch(2), row: 7 })),
+        ("page", Peer::Page { tag: 6, digest: page.digest(), page: Some(page) }),
+        ("no-page", Peer::NoPage { tag: 6 }),
+    ]
+}
+
+fn on_restarts() -> Named<Peer> {
+    let position = said(Statement::Position(POSITION));
+    let welcome =
+        Welcome { nonce: 7, clock: TS, position: Some(position.clone()), stale: false, seal: None };
+    let beacon = Beacon { clock: TS, sealed: Epoch(3), applied: Epoch(2), oldest: Epoch(1) };
+    let hand_over = HandOver {
+        fence: TS,
+        after: None,
+        seal: None,
+        listed: vec![Listed { header: header(), part: part(), committed: true }],
+        more: false,
+        positions: vec![position.clone()],
+    };
+    vec![
+        ("hello", Peer::Hello { nonce: 7 }),
+        ("welcome", Peer::Welcome(welcome)),
+        ("position", Peer::Position(position)),
+        ("witnessed", Peer::Witnessed(POSITION)),
+        ("beacon", Peer::Beacon(beacon)),
+        ("want-hand-over", Peer::WantHandOver { fence: TS, after: Some(header().stamp()) }),
+        ("hand-over", Peer::HandOver(hand_over)),
+    ]
+}
