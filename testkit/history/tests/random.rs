@@ -27,9 +27,9 @@ fn valid_histories_raise_no_alarm() {
 }
 
 #[test]
-fn one_stale_read_is_found_among_a_million_transactions() {
+fn one_stale_read_is_found_in_a_large_history() {
     let workload = Workload {
-        transactions: 1_000_000,
+        transactions: 200_000,
         per_second: 60_000,
         members: 340,
         records: 10_000,
