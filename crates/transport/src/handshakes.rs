@@ -48,3 +48,22 @@ impl Handshakes {
         hosts.into_values().max().map(|(_, Reverse(oldest))| oldest)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_floods_the_port_pushes_out_only_its_own_handshakes() {
+        let (honest, flooder) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
+        let mut handshakes = Handshakes::default();
+        handshakes.begin(0, None);
+        handshakes.begin(1, Some(honest));
+        let mut pushed_out = Vec::new();
+        for id in 2..HANDSHAKES as u64 + 3 {
+            handshakes.begin(id, Some(flooder));
+            pushed_out.extend(handshakes.surplus().inspect(|surplus| handshakes.end(*surplus)));
+        }
+        assert_eq!(pushed_out, [2, 3, 4]);
+    }
+}

@@ -39,9 +39,13 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Credentials, Error> {
+        Credentials::claiming(key.public(), charter, key)
+    }
+
+    fn claiming(public: PublicKey, charter: Arc<Charter>, key: &SecretKey) -> Result<Self, Error> {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.expose_seed()].concat());
-        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.public().0].concat());
+        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &public.0].concat());
         let signing_key = provider.key_provider.load_private_key(secret.into())?;
         let identity = Arc::new(CertifiedKey::new(vec![public], signing_key));
         let check = Arc::new(CharterCheck { charter: charter.clone(), provider: provider.clone() });
@@ -183,4 +187,70 @@ impl ClientCertVerifier for CharterCheck {
     }
 
     verify_raw_ed25519!();
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{
+        ConsortiumId, MemberId, MemberTerms, ReplicaTerms, Seat, ShardId, ShardTerms, Terms,
+        Timestamp, Timing,
+    };
+    use rustls::Connection;
+
+    use super::*;
+
+    /// Members have the keys 0 to 5, and replicas 10 to 15.
+    fn key(number: usize) -> SecretKey {
+        SecretKey::from_seed([number as u8; 32])
+    }
+
+    /// Shows the public half of key `claimed`, and signs with key `held`.
+    fn credentials((claimed, held): (usize, usize)) -> Credentials {
+        let name = |number| format!("m{number}");
+        let member = |id| MemberTerms { name: name(id), role: "any".into(), key: key(id).public() };
+        let replicas = std::array::from_fn(|seat| ReplicaTerms {
+            operator: name(seat),
+            key: key(10 + seat).public(),
+            address: String::new(),
+        });
+        let charter = Charter::new(Terms {
+            consortium: ConsortiumId([0; 16]),
+            version: 1,
+            founded: Timestamp(0),
+            timing: Timing::default(),
+            tables: Vec::new(),
+            shards: vec![ShardTerms { region: "r0".into(), replicas }],
+            members: (0..6).map(member).collect(),
+        });
+        Credentials::claiming(key(claimed).public(), charter.unwrap().into(), &key(held)).unwrap()
+    }
+
+    fn pass(from: &mut Connection, to: &mut Connection) -> Result<(), Fault> {
+        let mut bytes = Vec::new();
+        from.write_tls(&mut bytes)?;
+        to.read_tls(&mut bytes.as_slice())?;
+        Ok(to.process_new_packets().map(drop)?)
+    }
+
+    /// Returns who the first replica takes its caller for.
+    fn shake_hands(dialler: (usize, usize), listener: (usize, usize)) -> Result<Party, Fault> {
+        let (first, listener) = (ShardId(0).replica(Seat::wrapping(0)), credentials(listener));
+        let mut dialling = credentials(dialler).dial(first)?.into();
+        let mut listening = listener.accept()?.into();
+        pass(&mut dialling, &mut listening)?;
+        pass(&mut listening, &mut dialling)?;
+        pass(&mut dialling, &mut listening)?;
+        listener.identify(&listening)
+    }
+
+    #[test]
+    fn showing_a_charter_key_is_worth_nothing_without_its_secret() {
+        assert_eq!(shake_hands((3, 3), (10, 10)).unwrap(), Party::Member(MemberId(3)));
+        for (dialler, listener) in [((3, 4), (10, 10)), ((3, 3), (10, 11))] {
+            let Err(Fault::Tls(error)) = shake_hands(dialler, listener) else {
+                panic!("{dialler:?} and {listener:?} got past the signature")
+            };
+            assert_eq!(error, CertificateError::BadSignature.into());
+        }
+    }
 }

@@ -13,7 +13,8 @@ use ledgerline_protocol::{
     Address, ConsortiumId, Key, MemberId, Message, Party, Peer, Query, Request, SecretKey, Target,
 };
 use ledgerline_transport::bounds::{
-    CONNECTION_OUTPUT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES, SHARE_BYTES,
+    CONNECTION_OUTPUT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES, REPLICA_CONNECTIONS,
+    SHARE_BYTES,
 };
 use ledgerline_transport::{Event, Frame, Inbox, Rejection, TransportError};
 
@@ -287,4 +288,28 @@ fn frames_are_the_same_wherever_the_stream_is_cut() {
         assert_eq!(frames, messages.clone().map(Frame::Message));
         assert_eq!(inbox.held_bytes(), 0);
     }
+}
+
+#[test]
+fn a_replica_that_stops_reading_is_found_dead() {
+    let mut server = Node::server();
+    let mut member = server.member(0);
+    introduce(&mut server, &mut member, 0);
+    (0..100).for_each(|tag| member.tell_server(&bulky(tag, 1 << 20)));
+    run(&mut [&mut member], |nodes| nodes[0].saw(Event::Down(replica(0))));
+}
+
+#[test]
+fn a_replicas_newest_connection_is_used_and_its_oldest_makes_room() {
+    let mut server = Node::server();
+    let mut lives = Vec::new();
+    for tag in 0..=REPLICA_CONNECTIONS as u64 {
+        lives.push(Node::new(&server.terms, &replica_key(1)));
+        introduce(&mut server, lives.last_mut().unwrap(), tag);
+    }
+    server.endpoint.send(Address::Replica(replica(1)), &health(100));
+    server.turn();
+    run(&mut [lives.last_mut().unwrap()], |nodes| nodes[0].sender_of(&health(100)).is_some());
+    run(&mut [&mut lives[0]], |nodes| nodes[0].saw(Event::Down(replica(0))));
+    assert!(!server.saw(Event::Down(replica(1))));
 }
