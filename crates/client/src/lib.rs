@@ -39,6 +39,7 @@ pub use ledgerline_protocol::{
     ReplicaId, SecretKey, ShardId, Submission, TableTerms, Timestamp, TransactionId, Value,
     Verified, Violation, limits,
 };
+pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use snapshot::Snapshot;
 pub use transact::{Options, Saved};
 pub use transaction::Transaction;

@@ -2,13 +2,18 @@
 
 #![allow(dead_code, reason = "each test file is its own crate, and uses only some of this")]
 
+pub mod direct;
+pub mod load;
+
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use ledgerline_client::{Client, Error};
 use ledgerline_cluster::{Cluster, Plan};
-use ledgerline_protocol::{ReplicaId, Seat, ShardId};
+use ledgerline_protocol::{MemberId, Phase, ReplicaId, Seat, ShardId};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline");
@@ -36,6 +41,25 @@ impl TestCluster {
         cluster.cluster.start(BINARY).unwrap();
         cluster.wait_ready().unwrap();
         cluster
+    }
+
+    /// A new client for the member with this number.
+    pub async fn client(&self, member: u16) -> Client {
+        Client::connect(self.charter().clone(), self.member_key(MemberId(member))).await.unwrap()
+    }
+
+    /// Waits until every running replica serves, with all that has been sent so far in its store.
+    pub fn wait_until_sealed(&self) {
+        let mut running = self.replicas();
+        running.retain(|replica| self.pid(*replica).is_some());
+        self.wait_until_sealed_by(&running);
+    }
+
+    pub fn wait_until_sealed_by(&self, replicas: &[ReplicaId]) {
+        let latest = SystemTime::now() + self.charter().timing().horizon();
+        let epoch = self.charter().epoch_of(latest.into());
+        self.wait_for(replicas, |health| health.phase == Phase::Serving && health.applied >= epoch)
+            .unwrap();
     }
 
     pub fn log(&self, replica: ReplicaId) -> String {
@@ -95,4 +119,26 @@ pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Repeats a call that had no effect because it ran out of time, as it can on a busy machine.
+pub async fn patiently<T, Call>(mut call: impl FnMut() -> Call) -> Result<T, Error>
+where
+    Call: Future<Output = Result<T, Error>>,
+{
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match call().await {
+            Err(Error::Unavailable(_) | Error::Conflict) if Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Every file under `dir`, however deep.
+pub fn files_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

@@ -1,0 +1,18 @@
+use ledgerline_client::{Client, Error, Transaction, read_charter, read_key};
+
+/// Start `ledgerline dev`, and then from the same folder: `cargo run --release --example transfer`.
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let charter = read_charter("cluster/charter.toml")?;
+    let client = Client::connect(charter.into(), &read_key("cluster/keys/m0.key")?).await?;
+    let pay = |transaction: Transaction| async move {
+        let balance = transaction.counter("acct/m0/main").await?;
+        transaction.add("acct/m0/main", -120);
+        transaction.add("acct/m5/main", 120);
+        transaction.put("rec/r0/invoices/17", "paid");
+        Ok::<_, Error>(balance - 120)
+    };
+    let saved = client.transact(pay).await?;
+    println!("balance {}, with a proof of transaction {}", saved.value, saved.proof.header.id());
+    Ok(())
+}
