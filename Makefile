@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --workspace --locked
 # Where scripts/setup.sh puts what it installs.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build test lint demo setup
+.PHONY: fuzz build test lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -20,6 +20,16 @@ lint:
 
 test: lint build
 	cargo test $(CARGO_FLAGS) --no-fail-fast
+
+# Needs a nightly toolchain and `cargo install --locked cargo-fuzz`. `make test` runs the same targets
+# on the stable one, without the guidance of coverage.
+FUZZ_SECONDS ?= 60
+fuzz:
+	cargo build $(CARGO_FLAGS)
+	target/release/ledgerline-fuzz-seeds fuzz/corpus
+	set -e; for target in $$(cargo +nightly fuzz list); do \
+		cargo +nightly fuzz run $$target -- -max_total_time=$(FUZZ_SECONDS) -malloc_limit_mb=64; \
+	done
 
 setup:
 	scripts/setup.sh

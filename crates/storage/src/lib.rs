@@ -3,7 +3,9 @@
 
 mod directory;
 mod log;
+#[cfg(feature = "store")]
 mod store;
 
 pub use log::{Condition, VoteLog};
+#[cfg(feature = "store")]
 pub use store::RocksStore;
