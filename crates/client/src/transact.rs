@@ -200,6 +200,7 @@ impl Setback {
             (Some(Reason::Denied(violation)), _) => violation.into(),
             (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
             (_, Some(refusal)) => refusal.into(),
+            (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
         };
         Setback { error, reason }

@@ -168,6 +168,8 @@ pub enum Reason {
     Overtaken,
     #[error("its author did not deliver it in time")]
     Abandoned,
+    #[error("its author has lately kept others waiting, and it wants a key that they waited for")]
+    Throttled,
 }
 
 /// Why a replica did not take a request.

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp,
-    TransactionId, View,
+    Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -52,10 +51,10 @@ pub enum Peer {
     /// A signed report.
     Report(Signed),
     Seal(Seal),
-    /// "Your report differs from mine. What has committed in this epoch, after this id?"
+    /// "Your report differs from mine. What has committed in this epoch, after this one?"
     List {
         epoch: Epoch,
-        after: Option<TransactionId>,
+        after: Option<Stamp>,
     },
     Listing {
         epoch: Epoch,

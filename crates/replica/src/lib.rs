@@ -1,5 +1,54 @@
 //! The replica's state machine: voting, deciding, sealing and rejoining.
+//!
+//! It has no sockets, files, threads or clock. Whoever drives it goes round one loop, a *tick*:
+//!
+//! 1. [`Replica::receive`] everything that has arrived;
+//! 2. [`Replica::step`], which does the work and returns the [`Effects`];
+//! 3. [`Effects::persist`] them in the [`Log`], which is the only way to get a [`Durable`];
+//! 4. [`Durable::sign`], and send the messages. Those addressed to the replica go back to step 1.
+//!
+//! A [`Recovery`] makes a replica from what is on its disk.
 
+// The life of a transaction.
+mod deciding;
+mod fallback;
+mod fetching;
+mod finishing;
+mod reading;
+mod requests;
+mod voting;
+
+// The life of an epoch.
+mod applying;
+mod history;
+mod sealing;
+mod spilling;
+
+// The life of a replica.
+mod catching_up;
+mod hand_over;
+mod pages;
+mod recovery;
+mod scrubbing;
+mod starting;
+mod witnessing;
+
+// What they keep their state in.
+mod alarms;
+mod budgets;
+mod claims;
 mod disk;
+mod effects;
+mod events;
+mod ledger;
+mod peers;
+mod record;
+mod replica;
+mod rows;
+mod transaction;
 
 pub use disk::{Change, Log, Store, StoreError, Visit};
+pub use effects::{Durable, Effects};
+pub use events::{Event, Events};
+pub use recovery::Recovery;
+pub use replica::Replica;

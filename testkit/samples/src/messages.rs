@@ -134,7 +134,7 @@ fn on_seals() -> Named<Peer> {
     vec![
         ("report", Peer::Report(said(Statement::Report(seal().report)))),
         ("seal", Peer::Seal(seal())),
-        ("list", Peer::List { epoch, after: Some(header().id()) }),
+        ("list", Peer::List { epoch, after: Some(header().stamp()) }),
         ("listing", Peer::Listing { epoch, committed: vec![header()], more: false }),
         ("want-data", want(Selection::Data { after: Some("rate/1".into()) })),
         ("want-keys", want(Selection::Keys(vec!["rate/1".into()]))),

@@ -1,0 +1,141 @@
+//! Moving a sealed epoch from memory into the store, a slice in each tick so that voting goes on.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
+
+use crate::claims::Hold;
+use crate::rows::{self, History, Stored};
+use crate::{Change, Event, Replica, Store};
+
+/// A slice ends once it has reached any of these. They shape the history, which every replica must
+/// write alike.
+const SLICE_TRANSACTIONS: usize = 256;
+const SLICE_WRITES: usize = 1_024;
+const SLICE_BYTES: usize = 2 << 20;
+
+pub(crate) struct Applying {
+    seal: Seal,
+    next_row: u32,
+}
+
+impl Applying {
+    pub fn epoch(&self) -> Epoch {
+        self.seal.report.epoch
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Applies one slice if there is a seal to apply, and says whether there was.
+    pub(crate) fn apply_seals(&mut self) -> bool {
+        if self.applying.is_none() {
+            self.begin_applying();
+        }
+        let Some(mut applying) = self.applying.take() else { return false };
+        let slice = self.next_slice(applying.epoch());
+        if slice.is_empty() {
+            self.events.note(Event::EpochApplied);
+            self.reach(applying.seal);
+        } else {
+            self.apply_slice(&slice, rows::history(applying.epoch(), applying.next_row));
+            applying.next_row += 1;
+            self.applying = Some(applying);
+        }
+        self.wake_by(self.now);
+        true
+    }
+
+    /// Begins on the next epoch if it is sealed, and we hold all that committed in it.
+    fn begin_applying(&mut self) {
+        let epoch = self.ledger.applied() + 1;
+        let mark = &self.ledger.mark;
+        let copy_is_ahead = mark.copying.is_some() || mark.frontier > epoch || mark.base >= epoch;
+        if copy_is_ahead || !self.sealing.seals.contains_key(&epoch) {
+            return;
+        }
+        let ids = self.tally();
+        let mut unsettled = self.unsettled.range(self.stamps(epoch, epoch));
+        let lacks_a_part = unsettled.any(|stamp| self.transactions[stamp].lacks_committed_part());
+        let seal = &self.sealing.seals[&epoch];
+        if lacks_a_part || !ids.matches(&seal.report) {
+            return;
+        }
+        let seal = seal.clone();
+        self.catching_up.cancel();
+        self.archive.remember(seal.clone(), ids);
+        self.ledger.mark.frontier = epoch;
+        self.ledger.write(vec![rows::put(rows::history(epoch, 0), &History::Seal(seal.clone()))]);
+        self.applying = Some(Applying { seal, next_row: 1 });
+    }
+
+    fn next_slice(&self, epoch: Epoch) -> Vec<Stamp> {
+        let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
+        for (stamp, transaction) in self.transactions.range(self.stamps(epoch, epoch)) {
+            let (Some(Decision::Commit), Some(part)) = (transaction.outcome, &transaction.part)
+            else {
+                continue;
+            };
+            slice.push(*stamp);
+            writes += part.writes().count();
+            bytes += part.bytes();
+            if slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES || bytes >= SLICE_BYTES {
+                break;
+            }
+        }
+        slice
+    }
+
+    fn apply_slice(&mut self, slice: &[Stamp], history_row: Vec<u8>) {
+        let mut headers = Vec::with_capacity(slice.len());
+        let mut changed = BTreeMap::<Key, Option<Stored>>::new();
+        for stamp in slice {
+            let transaction = self.evict(*stamp);
+            for (key, write) in transaction.part.iter().flat_map(|part| part.writes()) {
+                let before = match changed.remove(key) {
+                    Some(before) => before,
+                    None if matches!(write, Write::Add(_)) => self.ledger.stored(None, key),
+                    None => None,
+                };
+                changed.insert(key.clone(), Stored::after(before, *stamp, write));
+            }
+            headers.push(transaction.header);
+        }
+        let change = |(key, stored): (&Key, &Option<Stored>)| {
+            let key = rows::keyed(rows::DATA, key.as_str());
+            match stored {
+                Some(stored) => rows::put(key, stored),
+                None => Change::Delete { key },
+            }
+        };
+        let mut batch: Vec<Change> = changed.iter().map(change).collect();
+        batch.push(rows::put(
+            history_row,
+            &History::Slice { headers, keys: changed.into_keys().collect() },
+        ));
+        self.ledger.write(batch);
+    }
+
+    /// The store now holds exactly the state at `seal`. Whatever is left of its epochs has aborted,
+    /// or is in the store already.
+    pub(crate) fn reach(&mut self, seal: Seal) {
+        let epoch = seal.report.epoch;
+        self.drop_spilled_through(epoch);
+        let end = self.stamps(epoch, epoch).end;
+        while let Some(stamp) =
+            self.transactions.keys().copied().next().filter(|first| *first < end)
+        {
+            if self.transactions[&stamp].hold != Hold::Committed {
+                self.send_receipts(stamp);
+            }
+            self.evict(stamp);
+        }
+        self.fetches = self.fetches.split_off(&end);
+        self.due = self.due.split_off(&end);
+
+        let mark = &mut self.ledger.mark;
+        (mark.seal, mark.base, mark.frontier) = (Some(seal.clone()), epoch, epoch);
+        self.ledger.write(Vec::new());
+        self.ledger.pin();
+        self.keep_seal(seal);
+    }
+}

@@ -1,0 +1,187 @@
+//! Limits on what one party can make a replica hold, do or wait for.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_protocol::{Header, Key, MemberId, Part, Party, ShardId, Timestamp};
+
+/// What an undecided transaction costs beyond its part.
+const OVERHEAD_BYTES: usize = 2 << 10;
+
+/// One member's undecided bytes that involve any one other shard.
+const UNDECIDED_BYTES: usize = 24 << 20;
+
+/// Once all the parts in memory come to this, large ones are refused; at half as much again, all.
+const HELD_BYTES: usize = 320 << 20;
+const LARGE_PART_BYTES: usize = 32 << 10;
+
+/// The bytes of reading that one party may ask for in a second, and at once.
+const WORK_BYTES_PER_S: u64 = 160 << 20;
+const WORK_BURST: Duration = Duration::from_millis(200);
+
+/// Unknown headers that a party may have us vote on in a second, and at once. Replicas get more,
+/// because they finish transactions for everyone.
+const MEMBER_UNKNOWNS_PER_S: u64 = 200;
+const REPLICA_UNKNOWNS_PER_S: u64 = 2_000;
+const UNKNOWNS_BURST: Duration = Duration::from_secs(5);
+
+/// A member is in debt when it owes this much of other members' time, and never owes more than the cap.
+const DEBT_TOLERATED: Duration = Duration::from_millis(250);
+const DEBT_CAP: Duration = Duration::from_secs(1);
+
+/// A debt decays by one part in this many of the time that passes.
+const DEBT_DECAY: u32 = 100;
+
+/// Each prompt transaction repays this much more, at most once in every interval.
+const REPAYMENT: Duration = Duration::from_millis(5);
+const REPAYMENT_INTERVAL: Duration = Duration::from_millis(25);
+
+/// A transaction that took this long was held up by a shard without its quorum, not by its author,
+/// for replicas would have finished it.
+const BEYOND_BLAME: Duration = Duration::from_secs(2);
+
+/// How long a key stays sore, and how many can be.
+const SORE_FOR: Duration = Duration::from_secs(10);
+const SORE_KEYS: usize = 1 << 16;
+
+/// A rate limit, kept as the time by which all that was spent will have been earned.
+#[derive(Clone, Copy, Default)]
+struct Allowance(Timestamp);
+
+impl Allowance {
+    fn is_open(self, now: Timestamp, burst: Duration) -> bool {
+        self.0 <= now + burst
+    }
+
+    fn spend(&mut self, now: Timestamp, amount: u64, per_s: u64) {
+        self.0 = self.0.max(now) + Duration::from_micros(amount * 1_000_000 / per_s);
+    }
+}
+
+#[derive(Default)]
+struct Debt {
+    owed: Duration,
+    as_of: Timestamp,
+    /// Stalls that overlap are charged once, so that one crash costs a member little.
+    charged_through: Timestamp,
+    repaid_at: Timestamp,
+}
+
+impl Debt {
+    fn owed(&self, now: Timestamp) -> Duration {
+        self.owed.saturating_sub(now.since(self.as_of) / DEBT_DECAY)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Budgets {
+    /// The size of every part in memory.
+    pub held_bytes: usize,
+    undecided_bytes: BTreeMap<(MemberId, ShardId), usize>,
+    work: BTreeMap<Party, Allowance>,
+    unknowns: BTreeMap<Party, Allowance>,
+    debts: BTreeMap<MemberId, Debt>,
+    /// Keys that a slow transaction held while others waited, how it held them, and when.
+    sore: BTreeMap<(Key, u8), Timestamp>,
+}
+
+/// The shards whose health decides how long a transaction stays undecided here.
+fn accounts(header: &Header, here: ShardId) -> impl Iterator<Item = (MemberId, ShardId)> + Clone {
+    let alone = header.shards().len() == 1;
+    let shards = header.shards().filter(move |shard| alone || *shard != here);
+    shards.map(|shard| (header.author(), shard))
+}
+
+fn sore_spots(part: &Part) -> impl Iterator<Item = (Key, u8)> {
+    part.items.iter().map(|item| (item.key.clone(), item.access() as u8))
+}
+
+impl Budgets {
+    /// Charges an author for a part, if there is room for it.
+    pub fn charge(&mut self, header: &Header, here: ShardId, part: &Part) -> bool {
+        let bytes = part.bytes();
+        let room = if bytes > LARGE_PART_BYTES { HELD_BYTES } else { HELD_BYTES * 3 / 2 };
+        let is_full = |account| self.undecided_bytes.get(&account) >= Some(&UNDECIDED_BYTES);
+        if self.held_bytes > room || accounts(header, here).any(is_full) {
+            return false;
+        }
+        for account in accounts(header, here) {
+            *self.undecided_bytes.entry(account).or_default() += bytes + OVERHEAD_BYTES;
+        }
+        true
+    }
+
+    pub fn refund(&mut self, header: &Header, here: ShardId, part: &Part) {
+        let bytes = part.bytes() + OVERHEAD_BYTES;
+        for account in accounts(header, here) {
+            *self.undecided_bytes.get_mut(&account).expect("it was charged") -= bytes;
+        }
+    }
+
+    pub fn may_ask_for_work(&self, party: Party, now: Timestamp) -> bool {
+        self.work.get(&party).is_none_or(|allowance| allowance.is_open(now, WORK_BURST))
+    }
+
+    pub fn spend_work(&mut self, party: Party, now: Timestamp, bytes: usize) {
+        self.work.entry(party).or_default().spend(now, bytes as u64, WORK_BYTES_PER_S);
+    }
+
+    /// Charges a header that we have never seen to whoever asks about it, if it can pay.
+    pub fn charge_unknown(&mut self, party: Party, now: Timestamp) -> bool {
+        let per_s = match party {
+            Party::Member(_) => MEMBER_UNKNOWNS_PER_S,
+            Party::Replica(_) => REPLICA_UNKNOWNS_PER_S,
+        };
+        let allowance = self.unknowns.entry(party).or_default();
+        let open = allowance.is_open(now, UNKNOWNS_BURST);
+        if open {
+            allowance.spend(now, 1, per_s);
+        }
+        open
+    }
+
+    pub fn is_in_debt(&self, member: MemberId, now: Timestamp) -> bool {
+        self.debts.get(&member).is_some_and(|debt| debt.owed(now) > DEBT_TOLERATED)
+    }
+
+    /// Blames a member for a slow transaction that has been in others' way `since` some time.
+    pub fn blame(&mut self, member: MemberId, part: &Part, since: Timestamp, now: Timestamp) {
+        if now.since(since) > BEYOND_BLAME {
+            return;
+        }
+        let debt = self.debts.entry(member).or_default();
+        let owed = debt.owed(now) + now.since(since.max(debt.charged_through));
+        (debt.owed, debt.as_of, debt.charged_through) = (owed.min(DEBT_CAP), now, now);
+        if self.sore.len() < SORE_KEYS {
+            self.sore.extend(sore_spots(part).map(|spot| (spot, now)));
+        }
+    }
+
+    /// Credits a member for a transaction that was decided promptly.
+    pub fn repay(&mut self, member: MemberId, now: Timestamp) {
+        let Some(debt) = self.debts.get_mut(&member) else { return };
+        if now.since(debt.repaid_at) >= REPAYMENT_INTERVAL {
+            debt.owed = debt.owed.saturating_sub(REPAYMENT);
+            debt.repaid_at = now;
+        }
+    }
+
+    /// Whether a member in debt wants a range, or a sore key. A key stays sore while they try.
+    pub fn bars(&mut self, member: MemberId, part: &Part, now: Timestamp) -> bool {
+        if !self.is_in_debt(member, now) {
+            return false;
+        }
+        let mut barred = !part.scans.is_empty();
+        for spot in sore_spots(part) {
+            if let Some(since) = self.sore.get_mut(&spot) {
+                (*since, barred) = (now, true);
+            }
+        }
+        barred
+    }
+
+    pub fn forget_the_past(&mut self, now: Timestamp) {
+        self.sore.retain(|_, since| now.since(*since) < SORE_FOR);
+        self.debts.retain(|_, debt| !debt.owed(now).is_zero());
+    }
+}

@@ -1,0 +1,363 @@
+//! Copying from peers the sealed epochs that we cannot apply ourselves. Section 6 of the protocol.
+//!
+//! We copy the history since our own last epoch, and the value of every key that it names. Pages
+//! come from a snapshot for as long as peers keep it, and then from a newer one. A key is therefore
+//! never older than the last change that we have replayed, and once the history has been replayed
+//! through the newest snapshot used, the store is exact.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::{
+    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seat, Selection, Tag, Timestamp,
+};
+
+use crate::pages::{self, PAGE_ROWS};
+use crate::peers::BySeat;
+use crate::rows::{self, History, Mark};
+use crate::{Change, Event, Replica, Store};
+
+/// How long we wait for a missing transaction or seal to turn up before we copy its epoch.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+/// How long the two chosen peers get before every peer is asked, and how long they all get. A page
+/// that times out gets longer next time, in case the network is just that slow.
+const WIDEN_AFTER: Duration = Duration::from_millis(300);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+/// The delay that counts against a peer for a page that it did not supply.
+const PENALTY: Duration = Duration::from_secs(2);
+
+/// An empty store copies the data outright, unless there are only this many epochs to replay.
+const WORTH_REPLAYING_EPOCHS: u64 = 4;
+
+const DURABILITY_POLL: Duration = Duration::from_millis(20);
+
+pub(crate) struct CatchingUp {
+    replay: Option<Replay>,
+    /// Since when this applied epoch has been behind the newest seal.
+    stuck: Option<(Epoch, Timestamp)>,
+    /// How long each peer took over its last page.
+    delays: BySeat<Duration>,
+    next_tag: Tag,
+    /// An epoch that we copied, and that the log cannot rebuild if the store should lose it.
+    not_yet_durable: Option<Epoch>,
+}
+
+struct Replay {
+    /// The snapshot that we are reading, while it works.
+    at: Option<Epoch>,
+    /// The next row of history.
+    epoch: Epoch,
+    row: u32,
+    /// The history has been copied to its end in this snapshot.
+    complete_at: Option<Epoch>,
+    /// Named by the history so far, and still to be copied.
+    keys: BTreeSet<Key>,
+    request: Option<PageRequest>,
+    failures: u32,
+    retry_at: Timestamp,
+}
+
+struct PageRequest {
+    tag: Tag,
+    query: PageQuery,
+    sent_at: Timestamp,
+    /// Who has been asked for the page itself.
+    asked_in_full: BySeat<bool>,
+    widened: bool,
+    /// Each answer's digest, or `None` for a peer that does not have the page.
+    answers: BySeat<Option<Option<Digest>>>,
+    pages: BySeat<Option<Page>>,
+}
+
+impl PageRequest {
+    fn vouched_digest(&self) -> Option<Digest> {
+        let digests = self.answers.present().flatten();
+        digests
+            .clone()
+            .copied()
+            .find(|it| digests.clone().filter(|other| *other == it).count() >= VOUCH)
+    }
+}
+
+impl CatchingUp {
+    pub fn new(seed: u64) -> CatchingUp {
+        let (replay, stuck, delays, not_yet_durable) = Default::default();
+        CatchingUp { replay, stuck, delays, next_tag: seed, not_yet_durable }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.replay.is_some()
+    }
+
+    pub fn cancel(&mut self) {
+        self.replay = None;
+    }
+
+    /// A tag for a page. They start at random, so that an answer to an earlier start is not mistaken.
+    pub fn fresh_tag(&mut self) -> Tag {
+        self.next_tag = self.next_tag.wrapping_add(1);
+        self.next_tag
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Whether this replica could rebuild all that it has applied from its own disk. Until then it
+    /// must not report, or after a power loss there might be a seal that no two replicas can serve.
+    pub(crate) fn catch_up_is_durable(&mut self) -> bool {
+        let durable = self.ledger.store.durable();
+        self.catching_up.not_yet_durable.take_if(|copied| durable >= Some(*copied));
+        if self.catching_up.not_yet_durable.is_some() {
+            self.wake_by(self.now + DURABILITY_POLL);
+        }
+        self.catching_up.not_yet_durable.is_none()
+    }
+
+    pub(crate) fn catch_up(&mut self) {
+        let Some(mut replay) = self.catching_up.replay.take().or_else(|| self.begin_replay())
+        else {
+            return;
+        };
+        if let Some(request) = replay.request.take() {
+            self.await_page(&mut replay, request);
+        }
+        let done = replay.keys.is_empty() && replay.complete_at >= Some(self.ledger.mark.frontier);
+        if let (true, Some(epoch)) = (done, replay.complete_at) {
+            return self.end_replay(epoch);
+        }
+        if replay.request.is_none() {
+            self.request_page(&mut replay);
+        }
+        let patience = |request: &PageRequest| {
+            if request.widened { give_up_after(replay.failures) } else { WIDEN_AFTER }
+        };
+        self.wake_by(
+            replay.request.as_ref().map_or(replay.retry_at, |it| it.sent_at + patience(it)),
+        );
+        self.catching_up.replay = Some(replay);
+    }
+
+    fn begin_replay(&mut self) -> Option<Replay> {
+        let applied = self.ledger.applied();
+        if self.applying.is_some() || self.standing().sealed <= applied {
+            return None;
+        }
+        let stuck = &mut self.catching_up.stuck;
+        let (_, since) =
+            *stuck.insert(stuck.filter(|it| it.0 == applied).unwrap_or((applied, self.now)));
+        let may_turn_up =
+            applied >= self.resume_at || self.sealing.seals.contains_key(&(applied + 1));
+        if may_turn_up && self.now < since + PATIENCE {
+            self.wake_by(since + PATIENCE);
+            return None;
+        }
+        Some(Replay {
+            at: None,
+            epoch: (applied + 1).max(self.ledger.mark.oldest),
+            row: 0,
+            complete_at: None,
+            keys: BTreeSet::new(),
+            request: None,
+            failures: 0,
+            retry_at: self.now,
+        })
+    }
+
+    fn end_replay(&mut self, epoch: Epoch) {
+        let Some(seal) = self.sealed_with(epoch) else {
+            return self.ledger.condemn("the history that was copied has no last seal");
+        };
+        self.events.note(Event::CaughtUp);
+        self.reach(seal);
+        self.rely_on_store();
+        self.wake_by(self.now);
+    }
+
+    /// The log cannot rebuild what has been applied, so the store has to make it durable.
+    pub(crate) fn rely_on_store(&mut self) {
+        self.catching_up.not_yet_durable = Some(self.ledger.applied());
+        self.ledger.store.flush();
+    }
+
+    fn request_page(&mut self, replay: &mut Replay) {
+        if self.now < replay.retry_at {
+            return;
+        }
+        replay.at = replay.at.or_else(|| self.choose_snapshot(replay.failures));
+        let Some(at) = replay.at else {
+            replay.retry_at = self.now + RETRY_AFTER;
+            return;
+        };
+        let query = PageQuery { at, selection: self.next_selection(replay, at) };
+        let tag = self.catching_up.fresh_tag();
+        let mut asked_in_full = BySeat::<bool>::default();
+        let has_it =
+            |peer: &ReplicaId| self.peers.beacons[peer.seat].is_some_and(|it| it.applied >= at);
+        let mut peers: Vec<ReplicaId> = self.me.peers().filter(has_it).collect();
+        peers.sort_by_key(|peer| self.catching_up.delays[peer.seat]);
+        for (number, peer) in peers.into_iter().take(VOUCH).enumerate() {
+            asked_in_full[peer.seat] = number == 0;
+            self.catching_up.delays[peer.seat] += PENALTY;
+            self.effects
+                .tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
+        }
+        let (widened, answers, pages) = Default::default();
+        replay.request = Some(PageRequest {
+            tag,
+            query,
+            sent_at: self.now,
+            asked_in_full,
+            widened,
+            answers,
+            pages,
+        });
+    }
+
+    /// An epoch that enough peers say they have reached. They may not all have kept its snapshot, so
+    /// each failure moves on to another.
+    fn choose_snapshot(&self, failures: u32) -> Option<Epoch> {
+        let least = self.ledger.mark.frontier.max(self.ledger.applied() + 1);
+        let reached = (VOUCH..REPLICAS).filter_map(|count| self.peers.applied_by(count));
+        let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
+        usable.get((1 + failures as usize) % usable.len().max(1)).copied()
+    }
+
+    fn next_selection(&mut self, replay: &mut Replay, at: Epoch) -> Selection {
+        let (kept, mark) = (self.peers.oldest_kept(), &self.ledger.mark);
+        let is_empty = mark.frontier == Epoch(0);
+        let history_is_gone = replay.epoch < kept && mark.base + 1 < kept;
+        if (history_is_gone && kept <= at) || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
+            self.begin_full_copy(replay, at);
+        }
+        if let Some(rest) = &self.ledger.mark.copying {
+            return rest.clone();
+        }
+        if !replay.keys.is_empty() {
+            return Selection::Keys(replay.keys.iter().take(PAGE_ROWS).cloned().collect());
+        }
+        // After a full copy, the history from before it is only wanted as far as it is still kept.
+        if replay.epoch < kept && kept <= self.ledger.mark.base + 1 {
+            self.drop_history_before(kept);
+            (replay.epoch, replay.row) = (kept, 0);
+        }
+        Selection::History { epoch: replay.epoch, row: replay.row }
+    }
+
+    fn begin_full_copy(&mut self, replay: &mut Replay, at: Epoch) {
+        self.events.note(Event::FullCopy);
+        self.resume_at = self.resume_at.max(self.standing().sealed);
+        let copying = Some(Selection::Data { after: None });
+        self.ledger.empty(Mark { base: at, frontier: at, copying, ..Mark::default() });
+        (replay.epoch, replay.row, replay.complete_at) = (Epoch(1), 0, None);
+        replay.keys.clear();
+    }
+
+    pub(crate) fn on_page(
+        &mut self,
+        peer: ReplicaId,
+        tag: Tag,
+        digest: Option<Digest>,
+        page: Option<Page>,
+    ) {
+        let request = self.catching_up.replay.as_mut().and_then(|replay| replay.request.as_mut());
+        let Some(request) = request.filter(|it| it.tag == tag && it.pages[peer.seat].is_none())
+        else {
+            return;
+        };
+        let mut seal_holds = |(key, value): &(Vec<u8>, Option<Vec<u8>>)| {
+            let seal = value.as_deref().and_then(|value| pages::seal_in(key, value));
+            seal.is_none_or(|seal| seal.verify(&mut self.verifier).is_ok())
+        };
+        let page = page.filter(|page| {
+            request.asked_in_full[peer.seat]
+                && Some(pages::digest(page)) == digest
+                && page.rows.iter().all(&mut seal_holds)
+        });
+        // A peer that was asked for the page and sent only its digest has not really answered.
+        if digest.is_some() && (page.is_some() || !request.asked_in_full[peer.seat]) {
+            self.catching_up.delays[peer.seat] = self.now.since(request.sent_at);
+        }
+        request.answers[peer.seat] = Some(digest);
+        request.pages[peer.seat] = page;
+    }
+
+    /// Stores the page if it is in and vouched for. Otherwise asks more widely, waits, or gives up.
+    fn await_page(&mut self, replay: &mut Replay, mut request: PageRequest) {
+        let vouched = request.vouched_digest();
+        let agrees = |seat: Seat| vouched.is_some() && request.answers[seat] == Some(vouched);
+        if let Some(source) =
+            Seat::all().find(|seat| agrees(*seat) && request.pages[*seat].is_some())
+        {
+            for seat in Seat::all()
+                .filter(|seat| matches!(request.answers[*seat], Some(Some(_))) && !agrees(*seat))
+            {
+                self.events.note(Event::PageDisputed);
+                self.catching_up.delays[seat] += PENALTY;
+            }
+            replay.failures = 0;
+            let page = request.pages[source].take().expect("it has the page");
+            return self.store_page(replay, &request.query, page);
+        }
+        let (answers, waited) =
+            (request.answers.present().count(), self.now.since(request.sent_at));
+        if !request.widened && (answers >= VOUCH || waited >= WIDEN_AFTER) {
+            for peer in self.me.peers().filter(|peer| request.pages[peer.seat].is_none()) {
+                (request.asked_in_full[peer.seat], request.answers[peer.seat]) = (true, None);
+                let query = request.query.clone();
+                self.effects.tell(peer, Peer::WantPage { tag: request.tag, query, full: true });
+            }
+            request.widened = true;
+        } else if request.widened
+            && (answers == REPLICAS - 1 || waited >= give_up_after(replay.failures))
+        {
+            (replay.at, replay.failures) = (None, replay.failures.saturating_add(1));
+            replay.retry_at = self.now + RETRY_AFTER;
+            return;
+        }
+        replay.request = Some(request);
+    }
+
+    fn store_page(&mut self, replay: &mut Replay, query: &PageQuery, page: Page) {
+        let rest = pages::continuation(&page);
+        match &query.selection {
+            Selection::Data { .. } => self.ledger.mark.copying = rest.filter(|_| page.more),
+            Selection::Keys(keys) => keys.iter().zip(&page.rows).for_each(|(key, _)| {
+                replay.keys.remove(key);
+            }),
+            Selection::History { .. } => {
+                if let Some(Selection::History { epoch, row }) = rest {
+                    (replay.epoch, replay.row) = (epoch, row);
+                }
+                replay.complete_at = (!page.more).then_some(query.at);
+                replay.keys.extend(self.keys_changed_in(&page));
+            }
+        }
+        self.ledger.mark.frontier = query.at;
+        let change = |(key, value)| match value {
+            Some(value) => Change::Put { key, value },
+            None => Change::Delete { key },
+        };
+        self.ledger.write(page.rows.into_iter().map(change).collect());
+    }
+
+    /// The keys that a page of history changed after the epoch that all our data has reached.
+    fn keys_changed_in(&self, page: &Page) -> Vec<Key> {
+        let mut changed = Vec::new();
+        for (row, value) in &page.rows {
+            if rows::history_place(row).is_some_and(|(epoch, _)| epoch > self.ledger.mark.base)
+                && let Some(History::Slice { keys, .. }) =
+                    value.as_ref().and_then(|it| self.ledger.parse(it))
+            {
+                changed.extend(keys);
+            }
+        }
+        changed
+    }
+}
+
+fn give_up_after(failures: u32) -> Duration {
+    GIVE_UP_AFTER * (1 + failures.min(4))
+}

@@ -1,0 +1,132 @@
+//! Who has a claim on which keys: voting rules 4 and 5.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp};
+
+/// How firmly a transaction claims its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Hold {
+    #[default]
+    None,
+    /// It is waiting its turn. Later ones queue behind it, and earlier ones pass it.
+    Queued,
+    /// We voted commit, and it is undecided.
+    Prepared,
+    /// Nothing that comes before it may commit any more.
+    Committed,
+}
+
+/// What stands in a transaction's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Obstacle {
+    /// It must wait for this one.
+    Earlier(Stamp),
+    /// It must be refused.
+    Later(Stamp),
+}
+
+fn obstacle(mine: Stamp, other: Stamp, hold: Hold) -> Option<Obstacle> {
+    match hold {
+        Hold::Queued | Hold::Prepared if other < mine => Some(Obstacle::Earlier(other)),
+        Hold::Prepared | Hold::Committed if other > mine => Some(Obstacle::Later(other)),
+        _ => None,
+    }
+}
+
+const ACCESSES: [Access; 3] = [Access::Read, Access::Add, Access::Write];
+
+/// The claims of one kind on one key. Keeping the kinds apart is what lets thousands of adds, or
+/// of reads, share a key without ever looking at each other.
+#[derive(Default)]
+struct Claimants {
+    newest_committed: Option<Stamp>,
+    undecided: Vec<(Stamp, Hold)>,
+}
+
+impl Claimants {
+    fn worst_obstacle(&self, mine: Stamp) -> Option<Obstacle> {
+        let committed = self.newest_committed.map(|stamp| (stamp, Hold::Committed));
+        let all = self.undecided.iter().copied().chain(committed);
+        all.filter_map(|(other, hold)| obstacle(mine, other, hold)).max()
+    }
+
+    fn change(&mut self, stamp: Stamp, before: Hold, after: Hold) {
+        match before {
+            Hold::None => {}
+            Hold::Queued | Hold::Prepared => self.undecided.retain(|(other, _)| *other != stamp),
+            Hold::Committed => drop(self.newest_committed.take_if(|newest| *newest == stamp)),
+        }
+        match after {
+            Hold::None => {}
+            Hold::Queued | Hold::Prepared => self.undecided.push((stamp, after)),
+            Hold::Committed => self.newest_committed = self.newest_committed.max(Some(stamp)),
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.newest_committed.is_none() && self.undecided.is_empty()
+    }
+}
+
+/// A committed claim may be given up once its epoch is closed, because rule 2 then refuses
+/// everything that it would have.
+#[derive(Default)]
+pub(crate) struct Claims {
+    keys: BTreeMap<Key, Box<[Claimants; 3]>>,
+    /// By their prefix.
+    ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Hold)>>,
+}
+
+impl Claims {
+    pub fn change(&mut self, stamp: Stamp, part: &Part, before: Hold, after: Hold) {
+        for item in &part.items {
+            let claimants = self.keys.entry(item.key.clone()).or_default();
+            claimants[item.access() as usize].change(stamp, before, after);
+            if claimants.iter().all(Claimants::is_empty) {
+                self.keys.remove(&item.key);
+            }
+        }
+        for scan in &part.scans {
+            let claims = self.ranges.entry(scan.range.prefix.clone()).or_default();
+            claims.retain(|(range, other, _)| (range, *other) != (&scan.range, stamp));
+            if after != Hold::None {
+                claims.push((scan.range.clone(), stamp, after));
+            } else if claims.is_empty() {
+                self.ranges.remove(&scan.range.prefix);
+            }
+        }
+    }
+
+    /// A later conflicting transaction if there is one, and otherwise the last of the earlier ones.
+    pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
+        let on_keys = part
+            .items
+            .iter()
+            .filter_map(|item| conflicting(self.keys.get(&item.key)?, item.access(), stamp));
+        let in_my_ranges = part.scans.iter().flat_map(|scan| {
+            let from = self.keys.range::<str, _>((scan.range.start(), Bound::Unbounded));
+            let within = from.take_while(|(key, _)| scan.range.contains(key.as_str()));
+            within.filter_map(|(_, claimants)| conflicting(claimants, Access::Read, stamp))
+        });
+        let in_their_ranges =
+            part.writes().filter(|_| !self.ranges.is_empty()).flat_map(|(key, _)| {
+                let claims = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
+                let covering = claims.filter(|(range, ..)| range.contains(key.as_str()));
+                covering.filter_map(|(_, other, hold)| obstacle(stamp, *other, *hold))
+            });
+        on_keys.chain(in_my_ranges).chain(in_their_ranges).max()
+    }
+
+    /// A prepared transaction that would change `key` in this way.
+    pub fn prepared(&self, key: &Key, access: Access) -> Option<Stamp> {
+        let undecided = &self.keys.get(key)?[access as usize].undecided;
+        undecided.iter().find(|(_, hold)| *hold == Hold::Prepared).map(|(stamp, _)| *stamp)
+    }
+}
+
+fn conflicting(claimants: &[Claimants; 3], mine: Access, stamp: Stamp) -> Option<Obstacle> {
+    let rivals = ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs));
+    rivals.filter_map(|theirs| claimants[theirs as usize].worst_obstacle(stamp)).max()
+}

@@ -1,0 +1,190 @@
+//! Deciding: the log shard's first ack, and learning outcomes. Section 4 of the protocol.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Address, Contradiction, Decision, Evidence, Header, Justification, Part, Party, Phase, Refusal,
+    Signed, Statement,
+};
+
+use crate::record::Fact;
+use crate::transaction::{Pending, Stance, add_asker};
+use crate::{Event, Replica, Store, rows};
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn on_log(
+        &mut self,
+        from: Address,
+        header: &Header,
+        justification: Justification,
+    ) -> Result<(), Refusal> {
+        if header.log_shard() != self.me.shard {
+            return Err(Refusal::Invalid);
+        }
+        let stamp = header.stamp();
+        let known = self.find(stamp);
+        let outcome = known.as_ref().and_then(|known| known.outcome_statement());
+        let stance = known.and_then(|known| known.stance);
+        self.send_statement(from, outcome);
+        if let Some(stance) = stance {
+            self.send_statement(from, stance.ack(stamp));
+            self.look_for_equivocation(header, &justification);
+            if outcome.is_none() {
+                add_asker(&mut self.find_or_add(header).pending.ack_askers, from);
+                self.suspect_split(stamp);
+            }
+            return Ok(());
+        }
+
+        let justified =
+            justification.verify(header, &mut self.verifier).or(Err(Refusal::Invalid))?;
+        let from_author = from.party() == Party::Member(header.author());
+        if justified.decision() == Decision::Abort && !from_author && !self.is_past_grace(header) {
+            self.events.note(Event::AbortWithinGrace);
+            return Err(Refusal::WithinGrace);
+        }
+        let pending = &mut self.find_or_add(header).pending;
+        pending.justification.get_or_insert(justification);
+        add_asker(&mut pending.ack_askers, from);
+        self.due.insert(stamp);
+        Ok(())
+    }
+
+    /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
+    pub(crate) fn ack_if_justified(&mut self, header: &Header) {
+        let transaction = self.find_or_add(header);
+        if let (None, Some(justification)) =
+            (transaction.stance, &transaction.pending.justification)
+        {
+            let decision = justification.decision();
+            self.take_stance(
+                header,
+                Stance { view: 0, entered_with: decision, acked: Some(decision) },
+            );
+        }
+        self.advance_fallback(header);
+    }
+
+    /// Records a new stance, and tells everyone who is waiting to hear of it.
+    pub(crate) fn take_stance(&mut self, header: &Header, stance: Stance) {
+        self.record(header, Fact::Stance(stance));
+        if let Some(ack) = stance.ack(header.stamp()) {
+            for asker in std::mem::take(&mut self.find_or_add(header).pending.ack_askers) {
+                self.send_statement(asker, Some(ack));
+            }
+        }
+        self.announce_stance(header.stamp());
+    }
+
+    /// Whether evidence about this transaction would be worth checking. While we are not serving,
+    /// catching up brings the news more cheaply, except about what we already hold.
+    pub(crate) fn wants_outcome(&self, header: &Header) -> bool {
+        self.may_learn_of(header)
+            && match self.transactions.get(&header.stamp()) {
+                Some(known) => known.outcome.is_none(),
+                None => self.phase() == Phase::Serving,
+            }
+    }
+
+    pub(crate) fn on_decide(&mut self, header: &Header, evidence: &Evidence) {
+        if self.wants_outcome(header)
+            && let Ok(outcome) = evidence.verify(header, &mut self.verifier)
+        {
+            self.learn(header, outcome.decision());
+        }
+    }
+
+    /// Takes in a final decision, which the caller has made sure of.
+    pub(crate) fn learn(&mut self, header: &Header, decision: Decision) {
+        let stamp = header.stamp();
+        if !self.may_learn_of(header) || self.find_or_add(header).outcome.is_some() {
+            return;
+        }
+        self.account_for_delay(stamp);
+        self.discharge(stamp);
+        self.stop_chasing(stamp);
+        if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
+            self.keep_part(header, part);
+        }
+        self.record(header, Fact::Outcome(decision));
+
+        let transaction = self.find_or_add(header);
+        let (outcome, lacks_part) =
+            (transaction.outcome_statement(), transaction.lacks_committed_part());
+        let Pending { vote_askers, ack_askers, justification, .. } =
+            std::mem::take(&mut transaction.pending);
+        // A request that came in this tick is still owed its vote or its ack.
+        transaction.pending.vote_askers = vote_askers.clone();
+        if transaction.stance.is_none() {
+            transaction.pending.justification = justification;
+            transaction.pending.ack_askers = ack_askers.clone();
+        }
+        if !vote_askers.is_empty() {
+            self.due.insert(stamp);
+        }
+        for asker in vote_askers.into_iter().chain(ack_askers) {
+            self.send_statement(asker, outcome);
+        }
+        if lacks_part {
+            self.fetch(stamp);
+        }
+    }
+
+    /// Takes the part, which matches the header, of a transaction that we know to be committed.
+    pub(crate) fn take_committed_part(&mut self, header: &Header, part: Arc<Part>) {
+        self.keep_part(header, part);
+        self.record(header, Fact::Outcome(Decision::Commit));
+        self.fetches.remove(&header.stamp());
+        if !self.find_or_add(header).pending.vote_askers.is_empty() {
+            self.due.insert(header.stamp());
+        }
+    }
+
+    /// If both decisions are justified, someone may have voted for both.
+    fn look_for_equivocation(&mut self, header: &Header, second: &Justification) {
+        let first = self.find_or_add(header).pending.justification.as_ref();
+        let Some(first) = first.filter(|first| first.decision() != second.decision()) else {
+            return;
+        };
+        let votes = |justification: &Justification| -> Vec<_> {
+            let statement =
+                Statement::Vote { stamp: header.stamp(), decision: justification.decision() };
+            let certificates = justification.certificates(header).into_iter();
+            let signatures = certificates.flat_map(|(shard, certificate)| {
+                certificate.signatures().map(move |signature| (shard, signature.clone()))
+            });
+            signatures.map(|(shard, signature)| (shard, Signed { statement, signature })).collect()
+        };
+        let (firsts, seconds) = (votes(first), votes(second));
+        for (shard, first) in &firsts {
+            for (_, second) in seconds.iter().filter(|(other, _)| other == shard) {
+                if let Some(contradiction) = Contradiction::between(*shard, first, second) {
+                    self.keep_contradiction(contradiction);
+                }
+            }
+        }
+    }
+
+    /// Keeps one contradiction for each liar, which is enough to convict it.
+    pub(crate) fn keep_contradiction(&mut self, contradiction: Contradiction) {
+        let row = rows::contradiction(contradiction.accused());
+        if self.ledger.store.get(None, &row).is_none()
+            && contradiction.verify(&mut self.verifier).is_ok()
+        {
+            self.events.note(Event::ContradictionKept);
+            self.ledger.write(vec![rows::put(row, &contradiction)]);
+            self.ledger.store.flush();
+        }
+    }
+
+    pub(crate) fn contradictions(&self) -> Vec<Contradiction> {
+        let (from, before) = (rows::start(rows::CONTRADICTIONS), rows::end(rows::CONTRADICTIONS));
+        let mut contradictions = Vec::new();
+        self.ledger.store.scan(None, &from, &before, &mut |_, row| {
+            contradictions.extend(self.ledger.parse::<Contradiction>(row));
+            ControlFlow::Continue(())
+        });
+        contradictions
+    }
+}

@@ -1,0 +1,139 @@
+//! What a tick asks its driver to do, in types that allow only one order: store, then send.
+
+use std::io;
+
+use ledgerline_protocol::{
+    Address, Epoch, Message, Peer, ReplicaId, Reply, Signed, Signer, Statement, encode,
+};
+
+use crate::Log;
+use crate::record::Record;
+
+type Messages = Vec<(Address, Message)>;
+
+/// Makes the messages that carry a statement, once it has been signed.
+type Envelope = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
+
+/// The result of one [`step`](crate::Replica::step).
+#[derive(Default)]
+#[must_use]
+pub struct Effects {
+    immediate: Messages,
+    clear_log: bool,
+    records: Vec<(Epoch, Vec<u8>)>,
+    prune_through: Option<Epoch>,
+    after_sync: Durable,
+}
+
+/// Messages whose grounds are on disk.
+#[derive(Default)]
+#[must_use]
+pub struct Durable {
+    unsigned: Messages,
+    statements: Vec<(Statement, Envelope)>,
+}
+
+fn from_peer(peer: Peer) -> Message {
+    Message::Peer(Box::new(peer))
+}
+
+impl Effects {
+    /// The messages that promise nothing, and so need not wait for the disk.
+    pub fn take_immediate(&mut self) -> Vec<(Address, Message)> {
+        std::mem::take(&mut self.immediate)
+    }
+
+    /// Appends the tick's records, and syncs them if any message depends on the log.
+    pub fn persist(self, log: &mut impl Log) -> io::Result<Durable> {
+        let mut durable = self.after_sync;
+        if self.clear_log {
+            log.clear()?;
+        }
+        for (epoch, record) in &self.records {
+            log.append(*epoch, record)?;
+        }
+        if !durable.statements.is_empty() || !durable.unsigned.is_empty() {
+            log.sync()?;
+            if let Some(epoch) = self.prune_through {
+                log.prune(epoch)?;
+            }
+        }
+        durable.unsigned.extend(self.immediate);
+        Ok(durable)
+    }
+
+    pub(crate) fn log(&mut self, needed_through: Epoch, record: &Record) {
+        self.records.push((needed_through, encode(record)));
+    }
+
+    pub(crate) fn clear_log(&mut self) {
+        self.clear_log = true;
+        self.records.clear();
+    }
+
+    pub(crate) fn prune_log(&mut self, through: Option<Epoch>) {
+        self.prune_through = through;
+    }
+
+    pub(crate) fn send(&mut self, to: Address, message: Message) {
+        self.immediate.push((to, message));
+    }
+
+    pub(crate) fn reply(&mut self, to: Address, reply: Reply) {
+        self.send(to, Message::Reply(reply));
+    }
+
+    pub(crate) fn tell(&mut self, peer: ReplicaId, message: Peer) {
+        self.send(Address::Replica(peer), from_peer(message));
+    }
+
+    pub(crate) fn tell_after_sync(&mut self, peer: ReplicaId, message: Peer) {
+        self.after_sync.unsigned.push((Address::Replica(peer), from_peer(message)));
+    }
+
+    pub(crate) fn reply_signed(
+        &mut self,
+        to: Address,
+        statement: Statement,
+        reply: impl FnOnce(Signed) -> Reply + Send + 'static,
+    ) {
+        let envelope = move |signed, messages: &mut Messages| {
+            messages.push((to, Message::Reply(reply(signed))));
+        };
+        self.after_sync.statements.push((statement, Box::new(envelope)));
+    }
+
+    pub(crate) fn tell_signed(
+        &mut self,
+        peers: impl IntoIterator<Item = ReplicaId> + Send + 'static,
+        statement: Statement,
+        message: impl FnOnce(Signed) -> Peer + Send + 'static,
+    ) {
+        let envelope = move |signed, messages: &mut Messages| {
+            let message = from_peer(message(signed));
+            messages
+                .extend(peers.into_iter().map(|peer| (Address::Replica(peer), message.clone())));
+        };
+        self.after_sync.statements.push((statement, Box::new(envelope)));
+    }
+
+    /// Drops the statements that may not be signed, and says whether there were any.
+    pub(crate) fn withhold_unless(&mut self, allowed: impl Fn(&Statement) -> bool) -> bool {
+        let statements = &mut self.after_sync.statements;
+        let before = statements.len();
+        statements.retain(|(statement, _)| allowed(statement));
+        statements.len() < before
+    }
+}
+
+impl Durable {
+    /// Signs all of the tick's statements under one root.
+    pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
+        let mut messages = self.unsigned;
+        let (statements, envelopes): (Vec<_>, Vec<_>) = self.statements.into_iter().unzip();
+        for (signed, envelope) in signer.sign(statements).into_iter().zip(envelopes) {
+            envelope(signed, &mut messages);
+        }
+        messages
+    }
+}

@@ -1,0 +1,81 @@
+//! Counts of notable events, for monitoring and to show that tests reach the rare paths.
+
+macro_rules! events {
+    ($($(#[$doc:meta])* $variant:ident $name:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Event {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Event {
+            pub const ALL: &[Event] = &[$(Event::$variant,)*];
+
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Event::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+events! {
+    VotedCommit "voted_commit",
+    VotedAbort "voted_abort",
+    /// A transaction waited for an earlier one.
+    Waited "waited",
+    /// A transaction had read a version that was not here yet.
+    Behind "behind",
+    /// Voted abort on a transaction whose part never came.
+    Abandoned "abandoned",
+    /// Voted abort on a member in debt.
+    Throttled "throttled",
+    ReadParked "read_parked",
+    AbortWithinGrace "abort_within_grace",
+    FinisherStarted "finisher_started",
+    PartFetched "part_fetched",
+    OutcomeFetched "outcome_fetched",
+    FallbackView1 "fallback_view_1",
+    FallbackView2 "fallback_view_2_or_later",
+    /// Took a first decision from peers' fallback messages.
+    DecisionAdopted "decision_adopted",
+    ProposalAcked "proposal_acked",
+    ContradictionKept "contradiction_kept",
+    ReportMismatch "report_mismatch",
+    ReportedAgain "reported_again",
+    EpochApplied "epoch_applied",
+    AnsweredFromSeal "answered_from_seal",
+    HistoryPruned "history_pruned",
+    Spilled "spilled",
+    Restored "restored",
+    CaughtUp "caught_up",
+    FullCopy "full_copy",
+    /// A peer's page, or its digest, was not the one that others vouched for.
+    PageDisputed "page_disputed",
+    PageScrubbed "page_scrubbed",
+    /// Held back a signature for want of witnesses, or because of the fence.
+    SignatureWithheld "signature_withheld",
+    FoundStale "found_stale",
+    /// Took a transaction from a hand-over.
+    HandedOver "handed_over",
+    Rejoined "rejoined",
+}
+
+#[derive(Clone, Debug)]
+pub struct Events([u64; Event::ALL.len()]);
+
+impl Default for Events {
+    fn default() -> Self {
+        Events([0; Event::ALL.len()])
+    }
+}
+
+impl Events {
+    pub fn count(&self, event: Event) -> u64 {
+        self.0[event as usize]
+    }
+
+    pub(crate) fn note(&mut self, event: Event) {
+        self.0[event as usize] += 1;
+    }
+}

@@ -1,0 +1,296 @@
+//! The fallback: a leader for one transaction whose acks are split. Section 5 of the protocol.
+
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
+use ledgerline_protocol::{
+    Contradiction, Decision, Header, Party, Peer, ReplicaId, Seat, Signed, Stamp, Statement,
+    Timestamp, Verified, View,
+};
+
+use crate::alarms::Alarm;
+use crate::peers::{BySeat, reached_by};
+use crate::transaction::Stance;
+use crate::{Event, Replica, Store};
+
+/// How long view 0 is given once it is known to be slow. Each later view gets twice as long.
+const FIRST_VIEW_TIMEOUT: Duration = Duration::from_millis(50);
+const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How often a replica repeats its stance while it knows no outcome.
+const REPEAT_EVERY: Duration = Duration::from_millis(300);
+
+/// The newest ack and view change of each replica, our own included.
+#[derive(Default)]
+pub(crate) struct Fallback {
+    acks: BySeat<Option<Verified<Signed>>>,
+    view_changes: BySeat<Option<Verified<Signed>>>,
+    /// Our own proposal in the last view that we led.
+    proposed: Option<(View, Vec<Signed>)>,
+    /// When we last answered each peer's stance with ours.
+    helped_at: BySeat<Timestamp>,
+}
+
+fn view_and_decision(signed: &Signed) -> Option<(View, Decision)> {
+    match signed.statement {
+        Statement::Ack { view, decision, .. } | Statement::ViewChange { view, decision, .. } => {
+            Some((view, decision))
+        }
+        _ => None,
+    }
+}
+
+impl Fallback {
+    /// The view that each replica was last heard in, and the decision that it held.
+    fn latest(&self) -> impl Iterator<Item = (View, Decision)> + Clone {
+        Seat::all().filter_map(|seat| {
+            let heard = self.view_changes[seat].iter().chain(&self.acks[seat]);
+            heard.filter_map(|signed| view_and_decision(signed)).max_by_key(|(view, _)| *view)
+        })
+    }
+
+    /// A decision that an honest replica holds, and so one that was justified.
+    fn vouched_decision(&self) -> Option<Decision> {
+        let holders = |wanted: &Decision| self.latest().filter(|(_, held)| held == wanted).count();
+        [Decision::Commit, Decision::Abort].into_iter().find(|decision| holders(decision) >= VOUCH)
+    }
+
+    fn decided(&self) -> Option<Decision> {
+        let acks = self.acks.present().filter_map(|ack| view_and_decision(ack));
+        let enough = |ack: &(View, Decision)| {
+            acks.clone().filter(|other| other == ack).count() >= RESPONSIVE
+        };
+        acks.clone().find(enough).map(|(_, decision)| decision)
+    }
+
+    fn view_changes_for(&self, view: View) -> Vec<Signed> {
+        let in_view =
+            |signed: &&Verified<Signed>| view_and_decision(signed).is_some_and(|it| it.0 == view);
+        let changes = self.view_changes.present().filter(in_view).take(RESPONSIVE);
+        changes.map(|signed| signed.clone().into_inner()).collect()
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Starts telling our peers our stance. That alone moves no one to another view.
+    pub(crate) fn suspect_split(&mut self, stamp: Stamp) {
+        let has_stance = self.transactions.get(&stamp).is_some_and(|known| known.stance.is_some());
+        if has_stance && !self.fallbacks.contains_key(&stamp) {
+            self.fallbacks.insert(stamp, Box::default());
+            self.announce_stance(stamp);
+        }
+    }
+
+    /// Broadcasts our stance, to ourselves as well, if the transaction is in the fallback.
+    pub(crate) fn announce_stance(&mut self, stamp: Stamp) {
+        if self.fallbacks.contains_key(&stamp) {
+            self.send_stance(stamp, self.me.shard.replicas().collect());
+            self.alarms.set(stamp, Alarm::Fallback, self.now + REPEAT_EVERY);
+        }
+    }
+
+    pub(crate) fn repeat_stance(&mut self, stamp: Stamp) {
+        let undecided = self.transactions.get(&stamp).is_some_and(|known| known.outcome.is_none());
+        if undecided && self.epoch_of(stamp) > self.standing().sealed {
+            self.announce_stance(stamp);
+        }
+    }
+
+    fn send_stance(&mut self, stamp: Stamp, to: Vec<ReplicaId>) {
+        let transaction = &self.transactions[&stamp];
+        let Some(stance) = transaction.stance else { return };
+        for statement in stance.view_change(stamp).into_iter().chain(stance.ack(stamp)) {
+            let header = transaction.header.clone();
+            self.effects
+                .tell_signed(to.clone(), statement, |signed| Peer::Fallback { header, signed });
+        }
+        if let Some((view, view_changes)) = &self.fallbacks[&stamp].proposed
+            && *view == stance.view
+        {
+            for peer in to {
+                let (header, view_changes) = (transaction.header.clone(), view_changes.clone());
+                self.effects.tell(peer, Peer::Propose { header, view: *view, view_changes });
+            }
+        }
+    }
+
+    /// Whether we take part in this transaction's fallback, on the word of `peer`.
+    fn joins_fallback(&mut self, peer: ReplicaId, header: &Header) -> bool {
+        let joins = self.may_speak_on(header)
+            && header.log_shard() == self.me.shard
+            && header.ts() <= self.clock
+            && (self.find(header.stamp()).is_some()
+                || self.budgets.charge_unknown(Party::Replica(peer), self.now));
+        if joins {
+            self.find_or_add(header);
+            self.suspect_split(header.stamp());
+            self.fallbacks.entry(header.stamp()).or_default();
+        }
+        joins
+    }
+
+    pub(crate) fn on_fallback(&mut self, peer: ReplicaId, header: &Header, signed: Signed) {
+        let stamp = header.stamp();
+        let Some((view, _)) = view_and_decision(&signed) else { return };
+        let on_topic = signed.statement.about().is_some_and(|(about, _)| about == stamp);
+        if !on_topic || !self.joins_fallback(peer, header) {
+            return;
+        }
+        let Ok(signed) = self.verifier.verify(peer, signed) else { return };
+        let fallback = self.fallbacks.get_mut(&stamp).expect("we have joined");
+        let slot = match signed.statement {
+            Statement::Ack { .. } => &mut fallback.acks[peer.seat],
+            _ => &mut fallback.view_changes[peer.seat],
+        };
+        let contradiction =
+            slot.as_ref().and_then(|old| Contradiction::between(peer.shard, old, &signed));
+        let is_news =
+            slot.as_ref().and_then(|old| view_and_decision(old)).is_none_or(|old| old.0 < view);
+        if is_news {
+            *slot = Some(signed);
+        }
+        if let Some(contradiction) = contradiction {
+            self.keep_contradiction(contradiction);
+        }
+        if self.transactions[&stamp].outcome.is_some() && peer != self.me {
+            self.help_to_decide(peer, stamp);
+        }
+        self.advance_fallback(header);
+    }
+
+    /// We know the outcome and a peer may not. If no other replica knows it, our word is not enough,
+    /// and the peer needs our stance, which we no longer repeat unasked. The pause between answers
+    /// ends the exchange between two replicas that both know.
+    fn help_to_decide(&mut self, peer: ReplicaId, stamp: Stamp) {
+        let helped_at =
+            &mut self.fallbacks.get_mut(&stamp).expect("we have joined").helped_at[peer.seat];
+        if self.now.since(*helped_at) >= REPEAT_EVERY / 2 {
+            *helped_at = self.now;
+            self.on_fetch(peer, stamp, false);
+            self.send_stance(stamp, vec![peer, self.me]);
+        }
+    }
+
+    /// Takes whatever step the messages heard so far call for. The clock has reached `ts`.
+    pub(crate) fn advance_fallback(&mut self, header: &Header) {
+        let stamp = header.stamp();
+        let Some(fallback) = self.fallbacks.get(&stamp) else { return };
+        let views = fallback.latest().map(|(view, _)| view);
+        let (ahead, gathered) = (reached_by(VOUCH, views.clone()), reached_by(RESPONSIVE, views));
+        let (vouched, decided) = (fallback.vouched_decision(), fallback.decided());
+        if let Some(decision) = decided {
+            self.learn(header, decision);
+        }
+        let transaction = &self.transactions[&stamp];
+        let undecided = transaction.outcome.is_none();
+        let stance = match (transaction.stance, transaction.outcome.or(vouched)) {
+            (Some(stance), _) => stance,
+            (None, None) => return,
+            (None, Some(decision)) => {
+                self.events.note(Event::DecisionAdopted);
+                let stance = Stance { view: 0, entered_with: decision, acked: Some(decision) };
+                self.take_stance(header, stance);
+                stance
+            }
+        };
+        if let Some(view) = ahead.filter(|view| *view > stance.view) {
+            return self.enter_view(header, view, stance.decision(), None);
+        }
+        if undecided && gathered >= Some(stance.view) {
+            let timeout = FIRST_VIEW_TIMEOUT * (1 << stance.view.min(16));
+            self.alarms.set(stamp, Alarm::NextView, self.now + timeout.min(LONGEST_VIEW_TIMEOUT));
+        }
+        self.propose_if_leader(header, stance.view);
+    }
+
+    pub(crate) fn leave_view(&mut self, stamp: Stamp) {
+        let Some(known) = self.transactions.get(&stamp).filter(|it| it.outcome.is_none()) else {
+            return;
+        };
+        if let (header, Some(stance)) = (known.header.clone(), known.stance)
+            && self.may_speak_on(&header)
+        {
+            self.enter_view(&header, stance.view.saturating_add(1), stance.decision(), None);
+        }
+    }
+
+    fn enter_view(
+        &mut self,
+        header: &Header,
+        view: View,
+        entered_with: Decision,
+        acked: Option<Decision>,
+    ) {
+        self.events.note(if view == 1 { Event::FallbackView1 } else { Event::FallbackView2 });
+        self.alarms.cancel(header.stamp(), Alarm::NextView);
+        self.take_stance(header, Stance { view, entered_with, acked });
+    }
+
+    fn propose_if_leader(&mut self, header: &Header, view: View) {
+        let fallback = self.fallbacks.get_mut(&header.stamp()).expect("we have joined");
+        let proposed = fallback.proposed.as_ref().is_some_and(|(led, _)| *led == view);
+        if proposed || header.id().leader(view) != self.me.seat {
+            return;
+        }
+        let view_changes = fallback.view_changes_for(view);
+        if view_changes.len() == RESPONSIVE {
+            fallback.proposed = Some((view, view_changes));
+            self.announce_stance(header.stamp());
+        }
+    }
+
+    pub(crate) fn on_proposal(
+        &mut self,
+        leader: ReplicaId,
+        header: &Header,
+        view: View,
+        view_changes: Vec<Signed>,
+    ) {
+        if view == 0
+            || leader.seat != header.id().leader(view)
+            || !self.joins_fallback(leader, header)
+        {
+            return;
+        }
+        let stance = self.transactions[&header.stamp()].stance;
+        if stance.is_some_and(|it| it.view > view || (it.view == view && it.acked.is_some())) {
+            return;
+        }
+        let Some(proposal) = self.majority(header.stamp(), view, view_changes) else { return };
+        self.events.note(Event::ProposalAcked);
+        match stance {
+            Some(stance) if stance.view == view => {
+                self.take_stance(header, Stance { acked: Some(proposal), ..stance });
+            }
+            _ => self.enter_view(
+                header,
+                view,
+                stance.map_or(proposal, Stance::decision),
+                Some(proposal),
+            ),
+        }
+    }
+
+    /// The decision that most of the view changes hold, if they are a valid set for `view`.
+    fn majority(
+        &mut self,
+        stamp: Stamp,
+        view: View,
+        view_changes: Vec<Signed>,
+    ) -> Option<Decision> {
+        let distinct = view_changes.is_sorted_by(|a, b| a.signature.seat < b.signature.seat);
+        if view_changes.len() != RESPONSIVE || !distinct {
+            return None;
+        }
+        let mut commits = 0;
+        for signed in view_changes {
+            let (_, decision) = signed.statement.about()?;
+            if signed.statement != (Statement::ViewChange { stamp, view, decision }) {
+                return None;
+            }
+            self.verifier.verify(self.me.shard.replica(signed.signature.seat), signed).ok()?;
+            commits += usize::from(decision == Decision::Commit);
+        }
+        Some(if 2 * commits > RESPONSIVE { Decision::Commit } else { Decision::Abort })
+    }
+}

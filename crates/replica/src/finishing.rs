@@ -1,0 +1,184 @@
+//! Finishing transactions that their authors left undecided, and blaming those authors.
+//! Section 5 of the protocol.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_commit::{Done, Goal, Session};
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    Address, Charter, Decision, Header, MemberId, Message, ReplicaId, Reply, Stamp, Tag, Timestamp,
+};
+
+use crate::alarms::Alarm;
+use crate::claims::Hold;
+use crate::{Event, Replica, Store};
+
+/// Bounds on what counts as the usual time from our vote to the outcome.
+const SHORTEST_USUAL: Duration = Duration::from_millis(5);
+const LONGEST_USUAL: Duration = Duration::from_millis(250);
+
+/// In multiples of the usual time: when a transaction is finished if someone is waiting for it, when
+/// its author is blamed for that, and when it is finished even if no one is.
+const HASTEN_AFTER: u32 = 2;
+const BLAME_AFTER: u32 = 4;
+const IDLE_AFTER: u32 = 6;
+
+/// With no one waiting there is no hurry, and so time for one finisher to spare the rest the work.
+const IDLE_PATIENCE: Duration = Duration::from_millis(400);
+const IDLE_STAGGER: Duration = Duration::from_millis(50);
+
+/// A finisher that gets nowhere makes way for others, and is tried again after a rest.
+const FINISHERS: usize = 512;
+const FINISHER_LIFE: Duration = Duration::from_millis(1_500);
+const FINISHER_REST: Duration = Duration::from_millis(250);
+
+pub(crate) struct Finishing {
+    session: Session,
+    tags: BTreeMap<Stamp, Tag>,
+    headers: BTreeMap<Tag, Header>,
+    /// A running estimate of the median time from our vote to the outcome.
+    usual: Duration,
+}
+
+impl Finishing {
+    pub fn new(charter: Arc<Charter>, seed: u64) -> Finishing {
+        let (tags, headers) = Default::default();
+        Finishing { session: Session::new(charter, seed), tags, headers, usual: 4 * SHORTEST_USUAL }
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        self.session.next_wake()
+    }
+
+    fn observe(&mut self, took: Duration) {
+        let step = self.usual / 32;
+        let usual = if took > self.usual { self.usual + step } else { self.usual - step };
+        self.usual = usual.clamp(SHORTEST_USUAL, LONGEST_USUAL);
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Our place in the order in which this shard's replicas set about finishing a transaction.
+    fn turn(&self, stamp: Stamp) -> u32 {
+        ((self.me.seat.index() + REPLICAS - stamp.id.leader(0).index()) % REPLICAS) as u32
+    }
+
+    /// Starts the clock on a transaction that has just become prepared.
+    pub(crate) fn watch(&mut self, stamp: Stamp) {
+        let transaction = self.transactions.get_mut(&stamp).expect("it is prepared");
+        transaction.pending.prepared_at = Some(self.now);
+        let log_shard_goes_first =
+            if transaction.header.log_shard() == self.me.shard { 0 } else { 3 };
+        let patience = IDLE_PATIENCE.max(self.finishing.usual * IDLE_AFTER)
+            + IDLE_STAGGER * (self.turn(stamp) + log_shard_goes_first);
+        self.alarms.set(stamp, Alarm::Finish, self.now + patience);
+
+        let waiters = self.waiters_of(stamp).filter_map(|waiter| self.transactions.get(&waiter));
+        for member in Vec::from_iter(waiters.map(|waiter| waiter.header.author())) {
+            self.hasten(stamp, Some(member));
+        }
+    }
+
+    /// Someone is waiting for a prepared transaction: a reader, or a transaction of the `victim`'s.
+    pub(crate) fn hasten(&mut self, stamp: Stamp, victim: Option<MemberId>) {
+        let delay = self.finishing.usual * (HASTEN_AFTER + self.turn(stamp));
+        let Some(transaction) = self.transactions.get_mut(&stamp) else { return };
+        let Some(prepared_at) = transaction.pending.prepared_at else { return };
+        let is_wronged = |victim: MemberId| {
+            victim != transaction.header.author() && !self.budgets.is_in_debt(victim, self.now)
+        };
+        if victim.is_some_and(is_wronged) {
+            transaction.pending.blocking_since.get_or_insert(self.now);
+        }
+        self.alarms.set(stamp, Alarm::Finish, prepared_at + delay);
+    }
+
+    pub(crate) fn finish_if_unsettled(&mut self, stamp: Stamp) {
+        let Some(known) = self.transactions.get(&stamp).filter(|it| it.hold == Hold::Prepared)
+        else {
+            return;
+        };
+        if self.finishing.tags.len() >= FINISHERS {
+            return self.alarms.set(stamp, Alarm::Finish, self.now + FINISHER_REST);
+        }
+        self.finish(known.header.clone());
+    }
+
+    pub(crate) fn finish(&mut self, header: Header) {
+        let Finishing { session, tags, headers, .. } = &mut self.finishing;
+        tags.entry(header.stamp()).or_insert_with(|| {
+            self.events.note(Event::FinisherStarted);
+            let tag = session.finish(header.clone(), Goal::Outcome, self.now + FINISHER_LIFE);
+            headers.insert(tag, header);
+            tag
+        });
+    }
+
+    pub(crate) fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
+        match reply {
+            Reply::NewestSeal { seal: Some(seal), .. } => self.on_foreign_seal(*seal),
+            reply => self.finishing.session.receive(from, reply),
+        }
+    }
+
+    pub(crate) fn step_finishers(&mut self) {
+        let step = self.finishing.session.step(self.now, &mut self.verifier);
+        for (to, request) in step.requests {
+            self.effects.send(Address::Replica(to), Message::Request(request));
+        }
+        for (tag, done) in step.done {
+            let Some(header) = self.finishing.headers.remove(&tag) else { continue };
+            let stamp = header.stamp();
+            self.finishing.tags.remove(&stamp);
+            match done {
+                Done::Committed { .. } => self.learn(&header, Decision::Commit),
+                Done::Aborted { .. } => self.learn(&header, Decision::Abort),
+                _ => {
+                    let rest = FINISHER_REST * (1 + self.turn(stamp));
+                    self.alarms.set(stamp, Alarm::Finish, self.now + rest);
+                }
+            }
+        }
+    }
+
+    /// Stops all our own efforts to get a transaction decided.
+    pub(crate) fn stop_chasing(&mut self, stamp: Stamp) {
+        self.alarms.cancel(stamp, Alarm::Finish);
+        if let Some(tag) = self.finishing.tags.remove(&stamp) {
+            self.finishing.headers.remove(&tag);
+            self.finishing.session.cancel(tag);
+        }
+    }
+
+    /// Blames or credits the author of a transaction whose outcome we have just learned.
+    pub(crate) fn account_for_delay(&mut self, stamp: Stamp) {
+        let transaction = &self.transactions[&stamp];
+        let pending = &transaction.pending;
+        // Only a part that came from the author is certainly the author's doing.
+        let (Some(prepared_at), Some(part), true) =
+            (pending.prepared_at, &transaction.part, pending.charged)
+        else {
+            return;
+        };
+        let (author, took) = (transaction.header.author(), self.now.since(prepared_at));
+        let slow = took > self.finishing.usual * BLAME_AFTER;
+        self.finishing.observe(took);
+        match (slow, pending.blocking_since) {
+            (true, Some(since)) => self.budgets.blame(author, part, since, self.now),
+            (true, None) => {}
+            (false, _) => self.budgets.repay(author, self.now),
+        }
+    }
+
+    /// Gives an author back what a transaction took of its budget.
+    pub(crate) fn discharge(&mut self, stamp: Stamp) {
+        let transaction = self.transactions.get_mut(&stamp).expect("only a known one is charged");
+        if let (true, Some(part)) =
+            (std::mem::take(&mut transaction.pending.charged), &transaction.part)
+        {
+            self.budgets.refund(&transaction.header, self.me.shard, part);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! What is kept of sealed epochs: answering from it, and pruning it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Address, Decision, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds,
+    Seat, ShardId, Stamp, Tag,
+};
+
+use crate::rows::{self, History};
+use crate::{Change, Event, Replica, Store};
+
+/// Epochs whose Merkle trees are kept in memory.
+const REMEMBERED_EPOCHS: usize = 8;
+
+/// What it costs to read and hash one header, in bytes of reading.
+const HEADER_WORK_BYTES: usize = 512;
+
+/// History is pruned in steps of this fraction of the retention period.
+const PRUNING_STEPS: u64 = 16;
+
+#[derive(Default)]
+pub(crate) struct Archive {
+    remembered: VecDeque<(Seal, Arc<SealedIds>)>,
+    /// The newest seal that we have seen of each other shard.
+    sealed_elsewhere: BTreeMap<ShardId, Epoch>,
+    /// The epoch that we are waiting for other shards to seal, in order to prune.
+    awaited: Epoch,
+}
+
+impl Archive {
+    pub fn remember(&mut self, seal: Seal, ids: Arc<SealedIds>) {
+        self.remembered.truncate(REMEMBERED_EPOCHS - 1);
+        self.remembered.push_front((seal, ids));
+    }
+
+    fn receipt(&self, epoch: Epoch, header: &Header) -> Option<Reply> {
+        let (seal, ids) = self.remembered.iter().find(|(seal, _)| seal.report.epoch == epoch)?;
+        let receipt = Receipt { seal: seal.clone(), membership: ids.membership(header.id()) };
+        Some(Reply::Sealed { id: header.id(), receipt: Box::new(receipt) })
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn answer_from_seal(
+        &mut self,
+        from: Address,
+        header: &Header,
+    ) -> Result<(), Refusal> {
+        let epoch = self.epoch_of(header.stamp());
+        let mut reply = self.archive.receipt(epoch, header);
+        if reply.is_none() {
+            let headers = self.sealed_headers(from, epoch)?;
+            let seal = self.sealed_with(epoch).ok_or(Refusal::NotKept)?;
+            let ids = SealedIds::new(headers.iter().map(Header::id));
+            if !ids.matches(&seal.report) {
+                self.ledger.condemn("an epoch's headers do not match its seal");
+            }
+            self.archive.remember(seal, Arc::new(ids));
+            reply = self.archive.receipt(epoch, header);
+        }
+        self.events.note(Event::AnsweredFromSeal);
+        self.effects.reply(from, reply.expect("it was just remembered"));
+        Ok(())
+    }
+
+    /// Tells whoever is still waiting on a transaction what its seal says.
+    pub(crate) fn send_receipts(&mut self, stamp: Stamp) {
+        let transaction = &self.transactions[&stamp];
+        for asker in transaction.pending.vote_askers.iter().chain(&transaction.pending.ack_askers) {
+            if let Some(reply) =
+                self.archive.receipt(self.charter.epoch_of(stamp.ts), &transaction.header)
+            {
+                self.effects.reply(*asker, reply);
+            }
+        }
+    }
+
+    pub(crate) fn on_find_header(
+        &mut self,
+        from: Address,
+        tag: Tag,
+        stamp: Stamp,
+    ) -> Result<(), Refusal> {
+        let header = match self.find(stamp) {
+            Some(known) if known.outcome == Some(Decision::Commit) => known.header.clone(),
+            _ => {
+                let mut headers = self.sealed_headers(from, self.epoch_of(stamp))?.into_iter();
+                headers.find(|header| header.stamp() == stamp).ok_or(Refusal::NotKept)?
+            }
+        };
+        self.effects.reply(from, Reply::Header { tag, header });
+        Ok(())
+    }
+
+    /// The seal of an epoch that is in the history.
+    pub(crate) fn sealed_with(&self, epoch: Epoch) -> Option<Seal> {
+        match self.ledger.get(None, &rows::history(epoch, 0))? {
+            History::Seal(seal) => Some(seal),
+            History::Slice { .. } => None,
+        }
+    }
+
+    fn sealed_headers(&mut self, from: Address, epoch: Epoch) -> Result<Vec<Header>, Refusal> {
+        if epoch > self.ledger.applied() {
+            return Err(Refusal::NotReady);
+        }
+        if epoch < self.ledger.mark.oldest {
+            return Err(Refusal::NotKept);
+        }
+        self.require_work_budget(from)?;
+        let mut all = Vec::new();
+        let (first, before) = (rows::history(epoch, 1), rows::history(epoch + 1, 0));
+        self.ledger.store.scan(None, &first, &before, &mut |_, row| {
+            if let Some(History::Slice { headers, .. }) = self.ledger.parse(row) {
+                all.extend(headers);
+            }
+            ControlFlow::Continue(())
+        });
+        self.budgets.spend_work(from.party(), self.now, (1 + all.len()) * HEADER_WORK_BYTES);
+        Ok(all)
+    }
+
+    /// Prunes what is past the retention period. Another shard may need our receipts to decide its
+    /// own transactions, so we first make sure that every shard has sealed those epochs.
+    pub(crate) fn prune_history(&mut self) {
+        let retention = u64::from(self.charter.timing().retention_epochs);
+        let (oldest, expired) = (self.ledger.mark.oldest, self.ledger.applied() - retention);
+        if self.archive.awaited < oldest.max(Epoch(1)) {
+            if expired < oldest + retention / PRUNING_STEPS || expired == Epoch(0) {
+                return;
+            }
+            self.archive.awaited = expired;
+        }
+        let through = self.archive.awaited;
+        let is_behind = |shard: &ShardId| {
+            *shard != self.me.shard && self.archive.sealed_elsewhere.get(shard) < Some(&through)
+        };
+        let behind: Vec<ShardId> = self.charter.shards().filter(is_behind).collect();
+        if behind.is_empty() && through <= expired {
+            self.events.note(Event::HistoryPruned);
+            self.drop_history_before(through + 1);
+        }
+        let seat = Seat::wrapping(self.standing().position.sequence);
+        for shard in behind {
+            let request = Message::Request(Request::NewestSeal { tag: 0 });
+            self.effects.send(Address::Replica(shard.replica(seat)), request);
+        }
+    }
+
+    pub(crate) fn drop_history_before(&mut self, oldest: Epoch) {
+        self.ledger.mark.oldest = oldest;
+        let (from, before) = (rows::start(rows::HISTORY), rows::history(oldest, 0));
+        self.ledger.write(vec![Change::DeleteRange { from, before }]);
+    }
+
+    pub(crate) fn on_foreign_seal(&mut self, seal: Seal) {
+        let (shard, epoch) = (seal.report.shard, seal.report.epoch);
+        let known = self.archive.sealed_elsewhere.get(&shard);
+        let is_news = known < Some(&epoch.min(self.archive.awaited));
+        if is_news && seal.verify(&mut self.verifier).is_ok() {
+            self.archive.sealed_elsewhere.insert(shard, epoch);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Committed data: the store, which holds what is sealed, under the writes that committed since.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Bound, ControlFlow};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use ledgerline_protocol::{
+    Digest, Entry, Epoch, Key, KeyRange, Part, Row, Stamp, Timestamp, TransactionId, Version,
+    Write, decode, limits,
+};
+
+use crate::rows::{self, Mark, Stored};
+use crate::{Change, Store, StoreError};
+
+/// For how long, and for at most how many epochs, a seal's snapshot can be read.
+const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
+const SNAPSHOTS: usize = 1_000;
+
+/// Keys that a scan looks ahead at a time.
+const SCAN_STRIDE: usize = 128;
+
+const FIRST: Stamp = Stamp { ts: Timestamp(0), id: TransactionId(Digest([0; 32])) };
+const LAST: Stamp = Stamp { ts: Timestamp::NEVER, id: TransactionId(Digest([0xff; 32])) };
+
+pub(crate) struct Ledger<S> {
+    pub store: S,
+    pub mark: Mark,
+    /// Committed writes that are not in the store's data yet, unless they have been spilled.
+    recent: BTreeMap<(Key, Stamp), Write>,
+    /// No transaction after this epoch is spilled. `None` if none is.
+    pub spilled_through: Option<Epoch>,
+    snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
+    damage: OnceCell<String>,
+}
+
+impl<S: Store> Ledger<S> {
+    pub fn open(store: S) -> Ledger<S> {
+        let (mark, recent, spilled_through, snapshots, damage) = Default::default();
+        let mut ledger = Ledger { store, mark, recent, spilled_through, snapshots, damage };
+        ledger.mark = ledger.get(None, &rows::start(rows::MARK)).unwrap_or_default();
+        // The log has all that was spilled, and replaying it will spill again.
+        ledger.clear_spill();
+        if ledger.mark.frontier == ledger.applied() && ledger.mark.copying.is_none() {
+            ledger.pin();
+        }
+        ledger
+    }
+
+    pub fn applied(&self) -> Epoch {
+        self.mark.applied()
+    }
+
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.store.check()?;
+        self.damage.get().map_or(Ok(()), |damage| Err(StoreError::Damaged(damage.clone())))
+    }
+
+    /// Makes [`check`](Self::check) fail, and so gets the store emptied and refilled.
+    pub fn condemn(&self, why: &str) {
+        self.damage.get_or_init(|| why.to_owned());
+    }
+
+    pub fn parse<T: BorshDeserialize>(&self, row: &[u8]) -> Option<T> {
+        decode(row).inspect_err(|_| self.condemn("a row does not decode")).ok()
+    }
+
+    pub fn get<T: BorshDeserialize>(&self, at: Option<Epoch>, key: &[u8]) -> Option<T> {
+        self.parse(&self.store.get(at, key)?)
+    }
+
+    /// Writes the batch together with the mark.
+    pub fn write(&mut self, mut batch: Vec<Change>) {
+        if self.damage.get().is_none() {
+            batch.push(rows::put(rows::start(rows::MARK), &self.mark));
+            self.store.write(batch);
+        }
+    }
+
+    pub fn clear_spill(&mut self) {
+        self.spilled_through = None;
+        self.store.write(vec![rows::clear(rows::SPILLED), rows::clear(rows::SPILLED_WRITES)]);
+    }
+
+    pub fn insert(&mut self, stamp: Stamp, part: &Part) {
+        self.recent.extend(part.writes().map(|(key, write)| ((key.clone(), stamp), write.clone())));
+    }
+
+    pub fn remove(&mut self, stamp: Stamp, part: &Part) {
+        for (key, _) in part.writes() {
+            self.recent.remove(&(key.clone(), stamp));
+        }
+    }
+
+    /// Keeps the present state as the snapshot of the applied epoch.
+    pub fn pin(&mut self) {
+        self.store.pin(self.applied());
+        self.snapshots.push_back((self.applied(), None));
+        if self.snapshots.len() > SNAPSHOTS {
+            self.unpin_oldest();
+        }
+    }
+
+    pub fn has_snapshot(&self, epoch: Epoch) -> bool {
+        self.snapshots.binary_search_by_key(&epoch, |(pinned, _)| *pinned).is_ok()
+    }
+
+    /// Lets go of old snapshots, but never of the newest.
+    pub fn age_snapshots(&mut self, now: Timestamp) {
+        for (_, since) in self.snapshots.iter_mut().rev().take_while(|(_, since)| since.is_none()) {
+            *since = Some(now);
+        }
+        while self.snapshots.get(1).is_some_and(|(_, since)| *since < Some(now - SNAPSHOT_LIFE)) {
+            self.unpin_oldest();
+        }
+    }
+
+    fn unpin_oldest(&mut self) {
+        if let Some((epoch, _)) = self.snapshots.pop_front() {
+            self.store.unpin(epoch);
+        }
+    }
+
+    /// Drops all data and history, to make way for a copy.
+    pub fn empty(&mut self, mark: Mark) {
+        while !self.snapshots.is_empty() {
+            self.unpin_oldest();
+        }
+        self.mark = mark;
+        self.write(vec![rows::clear(rows::DATA), rows::clear(rows::HISTORY)]);
+        // What was durable is being destroyed, and the store must stop claiming it.
+        self.store.pin(Epoch(0));
+        self.store.unpin(Epoch(0));
+    }
+
+    /// What the store's data holds for a key.
+    pub fn stored(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
+        self.get(at, &rows::keyed(rows::DATA, key.as_str()))
+    }
+
+    /// What a key holds in a snapshot, or now; and how many unsealed writes it took to find out.
+    pub fn entry(&self, at: Option<Epoch>, key: &Key) -> (Entry, usize) {
+        let (stored, writes) =
+            if at.is_some() { (self.stored(at, key), 0) } else { self.newest(key) };
+        (stored.map_or(Entry::Absent, Entry::from), writes)
+    }
+
+    pub fn version(&self, key: &Key) -> Version {
+        self.newest(key).0.map_or(Version::Absent, |stored| stored.version())
+    }
+
+    /// The store is asked even where a recent write seems to settle the matter, if a catch-up may
+    /// have put something newer there.
+    fn newest(&self, key: &Key) -> (Option<Stored>, usize) {
+        let writes = self.unsealed_writes(key);
+        let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
+        let exact = self.mark.frontier == self.mark.base;
+        let stored = if overwritten && exact { None } else { self.stored(None, key) };
+        let apply = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
+        (writes.iter().fold(stored, apply), writes.len())
+    }
+
+    /// In serial order: all of a counter's adds, but only the last of a record's writes.
+    fn unsealed_writes(&self, key: &Key) -> Vec<(Stamp, Write)> {
+        let mut writes = Vec::new();
+        let mut take = |stamp: Stamp, write: Write| {
+            let earlier_ones_count = matches!(write, Write::Add(_));
+            writes.push((stamp, write));
+            if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let mut newest_first = self.recent.range((key.clone(), FIRST)..=(key.clone(), LAST)).rev();
+        let _ = newest_first.try_for_each(|((_, stamp), write)| take(*stamp, write.clone()));
+        if self.spilled_through.is_some() {
+            let from = rows::keyed(rows::SPILLED_WRITES, key.as_str());
+            let before = rows::after_keyed(rows::SPILLED_WRITES, key.as_str());
+            self.store.scan(None, &from, &before, &mut |_, row| match self.parse(row) {
+                Some((stamp, write)) => take(stamp, write),
+                None => ControlFlow::Break(()),
+            });
+        }
+        writes.sort_unstable_by_key(|(stamp, _)| *stamp);
+        writes
+    }
+
+    /// The first records in a range, within the scan limits, and whether there are more.
+    pub fn scan(&self, at: Option<Epoch>, range: &KeyRange, limit: usize) -> (Vec<Row>, bool) {
+        let limit = limit.clamp(1, limits::SCAN_ROWS);
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        let mut rest = range.clone();
+        loop {
+            let keys = self.next_keys(at, &rest);
+            let Some(last) = keys.last() else { return (found, false) };
+            rest.after = Some(last.clone());
+            for key in keys {
+                let (Entry::Record { stamp, value }, _) = self.entry(at, &key) else { continue };
+                if found.len() == limit || bytes > limits::SCAN_BYTES {
+                    return (found, true);
+                }
+                bytes += value.len();
+                found.push(Row { key, stamp, value });
+            }
+        }
+    }
+
+    /// The first keys in a range that have been written, whether or not they still exist.
+    fn next_keys(&self, at: Option<Epoch>, range: &KeyRange) -> Vec<Key> {
+        let mut keys = self.stored_keys(at, rows::DATA, range);
+        if at.is_none() {
+            let start = match range.start() {
+                Bound::Excluded(after) => (Key::from(after), LAST),
+                _ => (range.prefix.clone(), FIRST),
+            };
+            let mut recent = BTreeSet::new();
+            for ((key, _), _) in self.recent.range(start..) {
+                if recent.len() == SCAN_STRIDE || !range.contains(key.as_str()) {
+                    break;
+                }
+                recent.insert(key.clone());
+            }
+            keys.append(&mut recent);
+            if self.spilled_through.is_some() {
+                keys.append(&mut self.stored_keys(None, rows::SPILLED_WRITES, range));
+            }
+        }
+        keys.into_iter().take(SCAN_STRIDE).collect()
+    }
+
+    fn stored_keys(&self, at: Option<Epoch>, space: u8, range: &KeyRange) -> BTreeSet<Key> {
+        let from = match range.start() {
+            Bound::Excluded(after) => rows::after_keyed(space, after),
+            _ => rows::keyed(space, range.prefix.as_str()),
+        };
+        // No text holds this byte, so it is past every key with the prefix.
+        let before = [rows::keyed(space, range.prefix.as_str()), vec![0xff]].concat();
+        let mut keys = BTreeSet::new();
+        if from < before {
+            self.store.scan(at, &from, &before, &mut |row, _| {
+                keys.extend(rows::key_of(row).filter(|key| range.contains(key.as_str())));
+                let within = rows::key_of(row).is_some_and(|key| keys.contains(&key));
+                let go_on = within && keys.len() < SCAN_STRIDE;
+                if go_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        }
+        keys
+    }
+}

@@ -1,0 +1,105 @@
+//! Pages of the store as it was at a seal, which every honest replica cuts alike.
+
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::{
+    Digest, Page, PageQuery, Party, Peer, ReplicaId, Seal, Selection, Tag, decode, encode,
+};
+
+use crate::rows::{self, History};
+use crate::{Replica, Store};
+
+/// A page ends with the row that takes it to either limit.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
+pub(crate) const PAGE_ROWS: usize = 2_048;
+
+/// Fewer, because each seal among them takes verifying.
+const HISTORY_PAGE_ROWS: usize = 128;
+
+/// What it costs to find one row, in bytes of reading.
+const ROW_WORK_BYTES: usize = 128;
+
+/// The seal in a row, if it is a seal's row.
+pub(crate) fn seal_in(key: &[u8], value: &[u8]) -> Option<Seal> {
+    rows::history_place(key).filter(|(_, row)| *row == 0)?;
+    match decode(value) {
+        Ok(History::Seal(seal)) => Some(seal),
+        _ => None,
+    }
+}
+
+/// It covers a seal's report but not its signatures, which differ between honest replicas.
+pub(crate) fn digest(page: &Page) -> Digest {
+    if page.rows.first().is_none_or(|(key, _)| rows::history_place(key).is_none()) {
+        return page.digest();
+    }
+    let mut unsigned = page.clone();
+    for (key, value) in &mut unsigned.rows {
+        if let Some(seal) = value.as_deref().and_then(|value| seal_in(key, value)) {
+            *value = Some(encode(&History::Seal(Seal { signatures: Default::default(), ..seal })));
+        }
+    }
+    unsigned.digest()
+}
+
+/// What comes after a page of data or of history.
+pub(crate) fn continuation(page: &Page) -> Option<Selection> {
+    let (last, _) = page.rows.last()?;
+    match rows::history_place(last) {
+        Some((epoch, row)) => Some(Selection::History { epoch, row: row.checked_add(1)? }),
+        None => Some(Selection::Data { after: Some(rows::key_of(last)?) }),
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn on_want_page(
+        &mut self,
+        peer: ReplicaId,
+        tag: Tag,
+        query: &PageQuery,
+        full: bool,
+    ) {
+        let party = Party::Replica(peer);
+        let page =
+            self.budgets.may_ask_for_work(party, self.now).then(|| self.page(query)).flatten();
+        let Some(page) = page else { return self.effects.tell(peer, Peer::NoPage { tag }) };
+        let row_bytes =
+            |(_, value): &(_, Option<Vec<u8>>)| ROW_WORK_BYTES + value.as_ref().map_or(0, Vec::len);
+        self.budgets.spend_work(party, self.now, page.rows.iter().map(row_bytes).sum());
+        self.effects
+            .tell(peer, Peer::Page { tag, digest: digest(&page), page: full.then_some(page) });
+    }
+
+    pub(crate) fn page(&self, query: &PageQuery) -> Option<Page> {
+        let at = Some(query.at).filter(|epoch| self.ledger.has_snapshot(*epoch))?;
+        let is_history = matches!(query.selection, Selection::History { .. });
+        let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
+        let (mut page, mut bytes) = (Page::default(), 0);
+        let mut add = |key: &[u8], value: Option<Vec<u8>>| {
+            bytes += key.len() + value.as_ref().map_or(0, Vec::len);
+            page.rows.push((key.to_vec(), value));
+            page.more = page.rows.len() >= most_rows || bytes >= PAGE_BYTES;
+            if page.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        let store = &self.ledger.store;
+        let (from, before) = match &query.selection {
+            Selection::Keys(keys) => {
+                let mut rows = keys.iter().map(|key| rows::keyed(rows::DATA, key.as_str()));
+                let _ = rows.try_for_each(|row| add(&row, store.get(Some(at), &row)));
+                return Some(page);
+            }
+            Selection::Data { after: None } => (rows::start(rows::DATA), rows::end(rows::DATA)),
+            Selection::Data { after: Some(key) } => {
+                (rows::after_keyed(rows::DATA, key.as_str()), rows::end(rows::DATA))
+            }
+            Selection::History { epoch, .. } if *epoch < self.ledger.mark.oldest => return None,
+            Selection::History { epoch, row } => {
+                (rows::history(*epoch, *row), rows::history(at + 1, 0))
+            }
+        };
+        if from < before {
+            store.scan(Some(at), &from, &before, &mut |key, value| add(key, Some(value.to_vec())));
+        }
+        Some(page)
+    }
+}

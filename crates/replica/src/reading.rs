@@ -1,0 +1,126 @@
+//! Reading: section 2 of the protocol.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Access, Address, Answer, Entry, Phase, Query, Refusal, Reply, Stamp, Subject, Tag, Target,
+    Violation,
+};
+
+use crate::alarms::Alarm;
+use crate::{Event, Replica, Store};
+
+/// How long a read waits for the outcome of a prepared write, and how many reads may.
+const PARK_FOR: Duration = Duration::from_millis(40);
+const PARKED_READS: usize = 16_384;
+
+/// What it costs to look at one row or one unsealed write, in bytes of reading.
+const ROW_WORK_BYTES: usize = 512;
+const WRITE_WORK_BYTES: usize = 32;
+
+struct Read {
+    from: Address,
+    tag: Tag,
+    query: Query,
+    full: bool,
+}
+
+/// Reads of a value that is about to change. Answering at once would only earn their readers an abort.
+#[derive(Default)]
+pub(crate) struct ParkedReads {
+    by_writer: BTreeMap<Stamp, Vec<Read>>,
+    released: Vec<Read>,
+    count: usize,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn on_read(
+        &mut self,
+        from: Address,
+        tag: Tag,
+        query: Query,
+        full: bool,
+    ) -> Result<(), Refusal> {
+        let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+        let location = query.target.locate(&self.charter).map_err(Refusal::Denied)?;
+        if location.shard != self.me.shard {
+            return Err(Refusal::Invalid);
+        }
+        if !location.may_read(self.charter.member(member)) {
+            return Err(Refusal::Denied(Violation::MayNotRead));
+        }
+        let writer = match &query {
+            Query { target: Target::Key(key), at: None } => {
+                self.claims.prepared(key, Access::Write)
+            }
+            _ => None,
+        };
+        let read = Read { from, tag, query, full };
+        match writer.filter(|_| self.parked.count < PARKED_READS && self.phase() == Phase::Serving)
+        {
+            None => self.answer(&read),
+            Some(writer) => {
+                self.events.note(Event::ReadParked);
+                self.parked.count += 1;
+                self.parked.by_writer.entry(writer).or_default().push(read);
+                self.alarms.set(writer, Alarm::Reads, self.now + PARK_FOR);
+                self.hasten(writer, None);
+                Ok(())
+            }
+        }
+    }
+
+    pub(crate) fn release_reads(&mut self, writer: Stamp) {
+        if let Some(reads) = self.parked.by_writer.remove(&writer) {
+            self.alarms.cancel(writer, Alarm::Reads);
+            self.parked.released.extend(reads);
+        }
+    }
+
+    /// Runs last in the tick, when the writers that the reads waited for are fully applied.
+    pub(crate) fn answer_released_reads(&mut self) {
+        for read in std::mem::take(&mut self.parked.released) {
+            self.parked.count -= 1;
+            if let Err(refusal) = self.answer(&read) {
+                self.effects
+                    .reply(read.from, Reply::Refused { subject: Subject::Tag(read.tag), refusal });
+            }
+        }
+    }
+
+    fn answer(&mut self, read: &Read) -> Result<(), Refusal> {
+        let Query { ref target, at } = read.query;
+        if self.phase() != Phase::Serving {
+            return Err(Refusal::NotReady);
+        }
+        if let Some(epoch) = at.filter(|epoch| !self.ledger.has_snapshot(*epoch)) {
+            return Err(if epoch > self.ledger.applied() {
+                Refusal::NotReady
+            } else {
+                Refusal::NotKept
+            });
+        }
+        self.require_work_budget(read.from)?;
+        let (answer, contended, work_bytes) = match target {
+            Target::Key(key) => {
+                let (entry, writes) = self.ledger.entry(at, key);
+                let changes = |access| self.claims.prepared(key, access).is_some();
+                let contended = at.is_none() && (changes(Access::Write) || changes(Access::Add));
+                let bytes = if let Entry::Record { value, .. } = &entry { value.len() } else { 0 };
+                (Answer::Entry(entry), contended, bytes + writes * WRITE_WORK_BYTES)
+            }
+            Target::Range { range, limit } => {
+                let (rows, more) = self.ledger.scan(at, range, *limit as usize);
+                let bytes = rows.iter().map(|row| row.value.len() + ROW_WORK_BYTES).sum();
+                // Only a vote can confirm a range.
+                (Answer::Rows { rows, more }, at.is_none(), bytes)
+            }
+        };
+        self.budgets.spend_work(read.from.party(), self.now, ROW_WORK_BYTES + work_bytes);
+        let (tag, digest) = (read.tag, answer.digest());
+        let answer = read.full.then_some(answer);
+        self.effects.reply(read.from, Reply::Answer { tag, digest, answer, contended });
+        Ok(())
+    }
+}

@@ -1,0 +1,47 @@
+//! What goes into the vote log.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{Decision, Epoch, Header, Part, Position, Seal, Signed, Timestamp};
+
+use crate::peers::BySeat;
+use crate::transaction::{Stance, Vote};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Record {
+    /// The part rides with the first fact that needs it.
+    Transaction {
+        header: Header,
+        part: Option<Arc<Part>>,
+        fact: Fact,
+    },
+    Sealed(Seal),
+    Standing(Box<Standing>),
+}
+
+/// One step in a transaction's life at this replica.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Fact {
+    Voted(Vote),
+    HandedOver,
+    Stance(Stance),
+    Outcome(Decision),
+}
+
+/// All that a replica must remember apart from transactions. It is logged whole whenever any of it
+/// changes, so that pruning can drop every earlier copy.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Standing {
+    pub position: Position,
+    /// It will never again vote commit in this epoch, or before.
+    pub closed: Epoch,
+    /// It has seen this epoch's seal, and so may have pruned its votes up to here.
+    pub sealed: Epoch,
+    /// It signs nothing about this time, or before.
+    pub fence: Timestamp,
+    /// It has found its disk stale, and has not rejoined yet.
+    pub stale: bool,
+    /// Each peer's newest position.
+    pub witnessed: BySeat<Option<Signed>>,
+}

@@ -1,0 +1,62 @@
+//! Rebuilding a replica from its disk.
+
+use ledgerline_protocol::{ReplicaId, Timestamp, Verifier, decode};
+
+use crate::record::{Record, Standing};
+use crate::replica::Stage;
+use crate::{Effects, Replica, Store};
+
+/// A replica that is reading its log.
+pub struct Recovery<S>(Replica<S>);
+
+impl<S: Store> Recovery<S> {
+    /// The `seed` must be different at every start.
+    pub fn new(me: ReplicaId, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
+        let mut replica = Replica::new(me, verifier, store, seed);
+        if let Some(seal) = replica.ledger.mark.seal.clone() {
+            replica.keep_seal(seal);
+        }
+        Recovery(replica)
+    }
+
+    /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
+    /// length fits in memory.
+    pub fn replay(&mut self, record: &[u8]) {
+        let replica = &mut self.0;
+        match decode(record) {
+            Err(_) => self.log_is_damaged(),
+            Ok(Record::Transaction { header, part, fact }) => {
+                if replica.epoch_of(header.stamp()) > replica.ledger.applied() {
+                    if let Some(part) = part {
+                        replica.keep_part(&header, part);
+                        replica.find_or_add(&header).part_logged = true;
+                    }
+                    replica.absorb(&header, fact);
+                }
+            }
+            Ok(Record::Sealed(seal)) => replica.keep_seal(seal),
+            Ok(Record::Standing(logged)) => {
+                // The store, or a seal earlier in the log, may already have shown us more.
+                let Standing { closed, sealed, .. } = *replica.standing();
+                let (closed, sealed) = (closed.max(logged.closed), sealed.max(logged.sealed));
+                *replica.standing_mut() = Standing { closed, sealed, ..*logged };
+                while replica.apply_seals() || replica.spill() {}
+            }
+        }
+    }
+
+    /// The log cannot be trusted, so the replica will rejoin as one with a stale disk.
+    pub fn log_is_damaged(&mut self) {
+        if let Stage::Starting(starting) = &mut self.0.stage {
+            starting.log_is_damaged = true;
+        }
+    }
+
+    pub fn start(self, now: Timestamp) -> Replica<S> {
+        let mut replica = self.0;
+        replica.now = now;
+        replica.effects = Effects::default();
+        replica.due.clear();
+        replica
+    }
+}

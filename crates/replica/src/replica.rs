@@ -1,0 +1,313 @@
+//! The replica's state, and its tick.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Address, Charter, Epoch, Health, Message, Peer, Phase, ReplicaId, Stamp, Timestamp, Verifier,
+};
+
+use crate::alarms::{Alarm, Alarms};
+use crate::applying::Applying;
+use crate::budgets::Budgets;
+use crate::catching_up::CatchingUp;
+use crate::claims::Claims;
+use crate::fallback::Fallback;
+use crate::fetching::Fetch;
+use crate::finishing::Finishing;
+use crate::hand_over::Rejoining;
+use crate::history::Archive;
+use crate::ledger::Ledger;
+use crate::peers::Peers;
+use crate::reading::ParkedReads;
+use crate::record::{Record, Standing};
+use crate::scrubbing::Scrubbing;
+use crate::sealing::Sealing;
+use crate::starting::Starting;
+use crate::transaction::Transaction;
+use crate::witnessing::Lease;
+use crate::{Effects, Event, Events, Store, StoreError};
+
+/// A replica that is catching up goes on serving while it is no more than this many epochs behind.
+const TOLERATED_LAG_EPOCHS: u64 = 4;
+
+pub(crate) enum Stage {
+    /// It does not know yet whether its disk is current, and must not write to its log.
+    Starting(Box<Starting>),
+    Rejoining(Box<Rejoining>),
+    Running,
+}
+
+/// One replica of one shard. See the [crate] for how to drive it.
+pub struct Replica<S> {
+    pub(crate) me: ReplicaId,
+    pub(crate) charter: Arc<Charter>,
+    pub(crate) verifier: Verifier,
+    inbox: Vec<(Address, Message)>,
+    pub(crate) effects: Effects,
+    pub(crate) events: Events,
+    /// Our own clock, for timers.
+    pub(crate) now: Timestamp,
+    /// The shard's clock, for judging timestamps.
+    pub(crate) clock: Timestamp,
+    /// When some background task next wants a tick. Each sets it anew in every tick.
+    background_wake: Timestamp,
+
+    pub(crate) stage: Stage,
+    standing: Standing,
+    standing_changed: bool,
+    /// It may not serve until the store has reached this epoch.
+    pub(crate) resume_at: Epoch,
+    pub(crate) peers: Peers,
+    pub(crate) lease: Lease,
+
+    pub(crate) ledger: Ledger<S>,
+    pub(crate) transactions: BTreeMap<Stamp, Box<Transaction>>,
+    /// Those that hold up a report: prepared and undecided, or committed with no part here.
+    pub(crate) unsettled: BTreeSet<Stamp>,
+    pub(crate) claims: Claims,
+    /// Those to vote on or ack, in this order, as soon as the clock has reached them.
+    pub(crate) due: BTreeSet<Stamp>,
+    /// Pairs of a transaction and one that is waiting for it.
+    pub(crate) waiters: BTreeSet<(Stamp, Stamp)>,
+    pub(crate) parked: ParkedReads,
+    pub(crate) alarms: Alarms,
+    pub(crate) budgets: Budgets,
+    pub(crate) fallbacks: BTreeMap<Stamp, Box<Fallback>>,
+    pub(crate) fetches: BTreeMap<Stamp, Box<Fetch>>,
+    pub(crate) finishing: Finishing,
+
+    pub(crate) sealing: Sealing,
+    pub(crate) applying: Option<Applying>,
+    /// Every closed epoch through this one has been looked at for spilling.
+    pub(crate) swept_through: Epoch,
+    pub(crate) archive: Archive,
+    pub(crate) catching_up: CatchingUp,
+    pub(crate) scrubbing: Scrubbing,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn new(me: ReplicaId, verifier: Verifier, store: S, seed: u64) -> Replica<S> {
+        let charter = verifier.charter().clone();
+        Replica {
+            me,
+            verifier,
+            inbox: Vec::new(),
+            effects: Effects::default(),
+            events: Events::default(),
+            now: Timestamp::default(),
+            clock: Timestamp::default(),
+            background_wake: Timestamp::default(),
+            stage: Stage::Starting(Box::new(Starting::new(seed))),
+            standing: Standing::default(),
+            standing_changed: false,
+            resume_at: Epoch(0),
+            peers: Peers::default(),
+            lease: Lease::default(),
+            ledger: Ledger::open(store),
+            transactions: BTreeMap::new(),
+            unsettled: BTreeSet::new(),
+            claims: Claims::default(),
+            due: BTreeSet::new(),
+            waiters: BTreeSet::new(),
+            parked: ParkedReads::default(),
+            alarms: Alarms::default(),
+            budgets: Budgets::default(),
+            fallbacks: BTreeMap::new(),
+            fetches: BTreeMap::new(),
+            finishing: Finishing::new(charter.clone(), seed),
+            sealing: Sealing::default(),
+            applying: None,
+            swept_through: Epoch(0),
+            archive: Archive::default(),
+            catching_up: CatchingUp::new(seed),
+            scrubbing: Scrubbing::default(),
+            charter,
+        }
+    }
+
+    /// Queues a message for the next [`step`](Self::step).
+    pub fn receive(&mut self, from: Address, message: Message) {
+        self.inbox.push((from, message));
+    }
+
+    /// Does all that is due. After an error the replica must not be used again.
+    pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
+        self.now = self.now.max(now);
+        self.background_wake = Timestamp::NEVER;
+        self.read_clock();
+        self.handle_inbox();
+        self.beat();
+        if matches!(self.stage, Stage::Starting(_)) {
+            self.start_up();
+        }
+        if !matches!(self.stage, Stage::Starting(_)) {
+            self.ring_alarms();
+            self.step_finishers();
+            self.close_epochs();
+            self.apply_seals();
+            self.catch_up();
+            self.rejoin();
+            self.settle_due();
+            self.report();
+            self.spill();
+            self.scrub();
+        }
+        self.answer_released_reads();
+        self.end_tick()
+    }
+
+    /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
+    pub fn next_wake(&self) -> Timestamp {
+        let mut wake = self.background_wake;
+        if !matches!(self.stage, Stage::Starting(_)) {
+            wake = wake.min(self.alarms.next()).min(self.finishing.next_wake());
+        }
+        if self.inbox.is_empty() { wake } else { self.now }
+    }
+
+    pub fn health(&self) -> Health {
+        let event = |event: &Event| (event.name().to_owned(), self.events.count(*event));
+        Health {
+            phase: self.phase(),
+            clock: self.now,
+            closed: self.standing.closed,
+            applied: self.ledger.applied(),
+            transactions: self.transactions.len() as u64,
+            undecided: self.unsettled.len() as u64,
+            verifications: self.verifier.verifications(),
+            events: Event::ALL.iter().map(event).collect(),
+            contradictions: self.contradictions(),
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        let applied = self.ledger.applied();
+        let far_behind =
+            self.catching_up.is_active() && self.standing.sealed > applied + TOLERATED_LAG_EPOCHS;
+        match self.stage {
+            Stage::Starting(_) => Phase::Starting,
+            Stage::Rejoining(_) => Phase::Rejoining,
+            Stage::Running if applied < self.resume_at || far_behind => Phase::CatchingUp,
+            Stage::Running if !self.lease.holds(self.now) => Phase::Isolated,
+            Stage::Running => Phase::Serving,
+        }
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.events
+    }
+
+    pub fn store(&self) -> &S {
+        &self.ledger.store
+    }
+
+    pub fn into_store(self) -> S {
+        self.ledger.store
+    }
+
+    pub(crate) fn standing(&self) -> &Standing {
+        &self.standing
+    }
+
+    /// A change is logged in this tick, before anything that depends on it is sent.
+    pub(crate) fn standing_mut(&mut self) -> &mut Standing {
+        self.standing_changed = true;
+        &mut self.standing
+    }
+
+    pub(crate) fn wake_by(&mut self, time: Timestamp) {
+        self.background_wake = self.background_wake.min(time);
+    }
+
+    pub(crate) fn read_clock(&mut self) {
+        self.clock = self.peers.shard_clock(self.now, self.charter.timing().skew());
+    }
+
+    fn handle_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        for (from, message) in &inbox {
+            if let Message::Request(request) = message {
+                self.expect_signatures(from.party(), request);
+            }
+        }
+        self.verifier.verify_expected();
+        for (from, message) in inbox.drain(..) {
+            match (from, message) {
+                (_, Message::Request(request)) => self.on_request(from, request),
+                (Address::Replica(sender), Message::Reply(reply)) => self.on_reply(sender, reply),
+                (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.me.shard => {
+                    self.on_peer(peer, *message);
+                }
+                _ => {}
+            }
+        }
+        self.inbox = inbox;
+    }
+
+    fn on_peer(&mut self, peer: ReplicaId, message: Peer) {
+        match message {
+            Peer::Hello { nonce } => self.on_hello(peer, nonce),
+            Peer::Welcome(welcome) => self.on_welcome(peer, welcome),
+            Peer::Beacon(beacon) => self.on_beacon(peer, beacon),
+            Peer::WantPage { tag, query, full } => self.on_want_page(peer, tag, &query, full),
+            _ if matches!(self.stage, Stage::Starting(_)) => {}
+            Peer::Position(signed) => self.on_position(peer, signed),
+            Peer::Witnessed(position) => self.lease.acknowledge(peer.seat, position),
+            Peer::Fetch { stamp, with_part } => self.on_fetch(peer, stamp, with_part),
+            Peer::Outcome { header, outcome } => self.on_outcome(peer, &header, outcome),
+            Peer::Part { header, part } => self.on_part(&header, part),
+            Peer::Fallback { header, signed } => self.on_fallback(peer, &header, signed),
+            Peer::Propose { header, view, view_changes } => {
+                self.on_proposal(peer, &header, view, view_changes);
+            }
+            Peer::Report(signed) => self.on_report(peer, signed),
+            Peer::Seal(seal) => drop(self.offer_seal(seal)),
+            Peer::List { epoch, after } => self.on_list(peer, epoch, after),
+            Peer::Listing { epoch, committed, more } => {
+                self.on_listing(peer, epoch, committed, more)
+            }
+            Peer::Page { tag, digest, page } => {
+                self.on_scrub_answer(peer, tag, Some(digest));
+                self.on_page(peer, tag, Some(digest), page);
+            }
+            Peer::NoPage { tag } => {
+                self.on_scrub_answer(peer, tag, None);
+                self.on_page(peer, tag, None, None);
+            }
+            Peer::WantHandOver { fence, after } => self.on_want_hand_over(peer, fence, after),
+            Peer::HandOver(hand_over) => self.on_hand_over(peer, hand_over),
+        }
+    }
+
+    fn ring_alarms(&mut self) {
+        while let Some((stamp, alarm)) = self.alarms.pop_due(self.now) {
+            match alarm {
+                Alarm::Vote => drop(self.due.insert(stamp)),
+                Alarm::Reads => self.release_reads(stamp),
+                Alarm::Finish => self.finish_if_unsettled(stamp),
+                Alarm::Fetch => self.fetch_again(stamp),
+                Alarm::Fallback => self.repeat_stance(stamp),
+                Alarm::NextView => self.leave_view(stamp),
+            }
+        }
+    }
+
+    /// The one way out for all that a tick has produced.
+    fn end_tick(&mut self) -> Result<Effects, StoreError> {
+        self.ledger.check()?;
+        let mut effects = std::mem::take(&mut self.effects);
+        if !matches!(self.stage, Stage::Starting(_)) {
+            if std::mem::take(&mut self.standing_changed) {
+                // The store is never past `sealed`, so the newest copy is never pruned.
+                let record = Record::Standing(Box::new(self.standing.clone()));
+                effects.log(self.standing.sealed + 1, &record);
+            }
+            effects.prune_log(self.ledger.store.durable());
+        }
+        if effects.withhold_unless(|statement| self.may_sign(statement)) {
+            self.events.note(Event::SignatureWithheld);
+        }
+        Ok(effects)
+    }
+}

@@ -1,0 +1,253 @@
+//! Closing epochs, reporting on them, and gathering seals. Section 6 of the protocol.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{
+    Decision, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Signed, Stamp,
+    Statement, Timestamp, Verified,
+};
+
+use crate::peers::BySeat;
+use crate::record::Record;
+use crate::replica::Stage;
+use crate::{Event, Replica, Store};
+
+/// How long a report may go without a seal before it is repeated, and compared with the others.
+const REPORT_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Seals further ahead of the store than this are not kept, except for the newest.
+const SEALS_AHEAD: u64 = 64;
+
+const LISTING_HEADERS: usize = 4_096;
+const HEADER_WORK_BYTES: usize = 256;
+
+/// Of the transactions that one listing offers, how many are fetched and how many finished. The
+/// peer may have made them up, and the next round takes the rest.
+const FETCHED_PER_LISTING: usize = 1_024;
+const FINISHED_PER_LISTING: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Sealing {
+    /// Seals of epochs that are not applied yet.
+    pub seals: BTreeMap<Epoch, Seal>,
+    /// The ids that we know to have committed in the next epoch to apply.
+    tally: Option<(Epoch, Arc<SealedIds>)>,
+    /// Each replica's latest report, our own included.
+    reports: BySeat<Option<(Report, Verified<Signed>)>>,
+    round: Option<Round>,
+}
+
+/// Our attempt to get one epoch sealed.
+struct Round {
+    report: Report,
+    repeat_at: Timestamp,
+    repeats: u32,
+    /// Whom we are waiting on for a listing.
+    listing: BySeat<bool>,
+}
+
+impl Sealing {
+    /// Another transaction has committed in `epoch`.
+    pub fn recount(&mut self, epoch: Epoch) {
+        self.tally.take_if(|(counted, _)| *counted == epoch);
+    }
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn close_epochs(&mut self) {
+        let close_after = self.charter.timing().close_after();
+        let ripe = self.charter.epoch_of(self.clock - close_after) - 1;
+        if ripe > self.standing().closed {
+            self.close_through(ripe);
+        }
+        let next = self.charter.end_of(self.standing().closed + 1) + close_after;
+        self.wake_by(self.now + next.since(self.clock));
+    }
+
+    fn close_through(&mut self, epoch: Epoch) {
+        self.standing_mut().closed = epoch;
+        // Its waiters are refused. A waiter always comes after what it waits for.
+        let end = self.stamps(epoch, epoch).end;
+        let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);
+        self.due.extend(refused.map(|(_, waiter)| waiter));
+    }
+
+    /// The ids that we know to have committed in the epoch after the applied one.
+    pub(crate) fn tally(&mut self) -> Arc<SealedIds> {
+        let epoch = self.ledger.applied() + 1;
+        if let Some((_, ids)) = self.sealing.tally.as_ref().filter(|(counted, _)| *counted == epoch)
+        {
+            return ids.clone();
+        }
+        self.restore_epoch(epoch);
+        let ids = Arc::new(SealedIds::new(self.committed_in(epoch, None).map(Header::id)));
+        self.sealing.tally = Some((epoch, ids.clone()));
+        ids
+    }
+
+    fn committed_in(&self, epoch: Epoch, after: Option<Stamp>) -> impl Iterator<Item = &Header> {
+        let stamps = self.stamps(epoch, epoch);
+        let start = after
+            .filter(|it| stamps.contains(it))
+            .map_or(Bound::Included(stamps.start), Bound::Excluded);
+        let transactions = self.transactions.range((start, Bound::Excluded(stamps.end)));
+        transactions
+            .filter(|(_, it)| it.outcome == Some(Decision::Commit))
+            .map(|(_, it)| &it.header)
+    }
+
+    /// Reports on the next epoch once we can vouch for all of it, and keeps at it until it is sealed.
+    pub(crate) fn report(&mut self) {
+        let epoch = self.ledger.applied() + 1;
+        if !self.may_report(epoch) {
+            return;
+        }
+        let previous = self.ledger.mark.seal.as_ref().map(|seal| seal.report.digest());
+        let report = self.tally().report(self.me.shard, epoch, previous.unwrap_or_default());
+        let repeat_at = self.now + REPORT_PATIENCE;
+        match &mut self.sealing.round {
+            Some(round) if round.report == report && self.now < round.repeat_at => {
+                let repeat_at = round.repeat_at;
+                return self.wake_by(repeat_at);
+            }
+            Some(round) if round.report == report => {
+                (round.repeat_at, round.repeats) = (repeat_at, round.repeats + 1);
+                self.ask_for_listings();
+            }
+            Some(round) if round.report.epoch == epoch => {
+                self.events.note(Event::ReportedAgain);
+                round.report = report;
+            }
+            round => {
+                *round = Some(Round { report, repeat_at, repeats: 0, listing: BySeat::default() })
+            }
+        }
+        self.effects.tell_signed(self.me.shard.replicas(), Statement::Report(report), Peer::Report);
+        self.wake_by(repeat_at);
+    }
+
+    fn may_report(&mut self, epoch: Epoch) -> bool {
+        let settled = self.unsettled.first().is_none_or(|first| self.epoch_of(*first) > epoch);
+        matches!(self.stage, Stage::Running)
+            && epoch > self.standing().sealed
+            && epoch <= self.standing().closed
+            && self.charter.end_of(epoch - 1) > self.standing().fence
+            && settled
+            && self.catch_up_is_durable()
+    }
+
+    pub(crate) fn on_report(&mut self, peer: ReplicaId, signed: Signed) {
+        let Statement::Report(report) = signed.statement else { return };
+        if report.shard != self.me.shard || report.epoch <= self.standing().sealed {
+            return;
+        }
+        let Ok(signed) = self.verifier.verify(peer, signed) else { return };
+        self.sealing.reports[peer.seat] = Some((report, signed));
+        let matching = self.sealing.reports.present().filter(|(other, _)| *other == report);
+        if matching.clone().count() >= OVERLAP {
+            let signatures = matching.take(OVERLAP).map(|(_, it)| it.signature.clone()).collect();
+            self.offer_seal(Seal { report, signatures });
+        }
+    }
+
+    /// Takes in a seal of this shard if it is news, and says whether its epoch is now known sealed.
+    pub(crate) fn offer_seal(&mut self, seal: Seal) -> bool {
+        let (epoch, applied) = (seal.report.epoch, self.ledger.applied());
+        if seal.report.shard != self.me.shard {
+            return false;
+        }
+        let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;
+        let is_newest = self.newest_seal().is_none_or(|newest| epoch > newest.report.epoch);
+        if (is_near || is_newest)
+            && !self.sealing.seals.contains_key(&epoch)
+            && let Ok(seal) = seal.verify(&mut self.verifier)
+        {
+            self.effects.log(epoch, &Record::Sealed(seal.clone().into_inner()));
+            self.keep_seal(seal.into_inner());
+        }
+        epoch <= self.standing().sealed
+    }
+
+    /// Keeps a seal that is verified, or is being replayed from our own log.
+    pub(crate) fn keep_seal(&mut self, seal: Seal) {
+        let (epoch, applied) = (seal.report.epoch, self.ledger.applied());
+        self.sealing.seals.insert(epoch, seal);
+        if epoch > self.standing().sealed {
+            self.standing_mut().sealed = epoch;
+        }
+        if epoch > self.standing().closed {
+            self.close_through(epoch);
+        }
+        let newest = self.sealing.seals.keys().copied().next_back();
+        let is_wanted =
+            |it: Epoch| it > applied && (it <= applied + SEALS_AHEAD || Some(it) == newest);
+        self.sealing.seals.retain(|kept, _| is_wanted(*kept));
+    }
+
+    pub(crate) fn newest_seal(&self) -> Option<&Seal> {
+        self.sealing.seals.values().next_back().or(self.ledger.mark.seal.as_ref())
+    }
+
+    fn ask_for_listings(&mut self) {
+        let Some(round) = &mut self.sealing.round else { return };
+        for peer in self.me.peers() {
+            let differs = |(theirs, _): &(Report, _)| {
+                theirs.epoch == round.report.epoch && *theirs != round.report
+            };
+            round.listing[peer.seat] =
+                self.sealing.reports[peer.seat].as_ref().is_some_and(differs);
+            if round.listing[peer.seat] {
+                self.events.note(Event::ReportMismatch);
+                self.effects.tell(peer, Peer::List { epoch: round.report.epoch, after: None });
+            }
+        }
+    }
+
+    pub(crate) fn on_list(&mut self, peer: ReplicaId, epoch: Epoch, after: Option<Stamp>) {
+        let party = Party::Replica(peer);
+        if epoch != self.ledger.applied() + 1 || !self.budgets.may_ask_for_work(party, self.now) {
+            return;
+        }
+        let committed: Vec<Header> =
+            self.committed_in(epoch, after).take(LISTING_HEADERS).cloned().collect();
+        self.budgets.spend_work(party, self.now, committed.len() * HEADER_WORK_BYTES);
+        let more = committed.len() == LISTING_HEADERS;
+        self.effects.tell(peer, Peer::Listing { epoch, committed, more });
+    }
+
+    pub(crate) fn on_listing(
+        &mut self,
+        peer: ReplicaId,
+        epoch: Epoch,
+        committed: Vec<Header>,
+        more: bool,
+    ) {
+        let Some(round) = self.sealing.round.as_mut().filter(|it| it.report.epoch == epoch) else {
+            return;
+        };
+        if !std::mem::take(&mut round.listing[peer.seat]) {
+            return;
+        }
+        // Fetching is cheaper, and is enough wherever two peers know the outcome.
+        let to_finish = if round.repeats > 1 { FINISHED_PER_LISTING } else { 0 };
+        let after = committed.last().map(Header::stamp);
+        let is_news =
+            |header: &Header| self.epoch_of(header.stamp()) == epoch && self.wants_outcome(header);
+        let news: Vec<Header> =
+            committed.into_iter().filter(is_news).take(FETCHED_PER_LISTING).collect();
+        if let (true, true, Some(round)) = (more, news.is_empty(), &mut self.sealing.round) {
+            round.listing[peer.seat] = true;
+            self.effects.tell(peer, Peer::List { epoch, after });
+        }
+        for (number, header) in news.into_iter().enumerate() {
+            self.fetch(header.stamp());
+            if number < to_finish {
+                self.finish(header);
+            }
+        }
+    }
+}

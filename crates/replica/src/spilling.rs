@@ -1,0 +1,137 @@
+//! Keeping memory bounded while seals are held up, by moving old transactions to the store.
+//!
+//! A spilled transaction is only a cache of the log. It comes back when anyone asks about it, and
+//! when its epoch is the next to be sealed.
+
+use std::ops::{ControlFlow, Range};
+
+use ledgerline_protocol::{Decision, Epoch, Stamp};
+
+use crate::claims::Hold;
+use crate::transaction::Transaction;
+use crate::{Change, Event, Replica, Store, rows};
+
+/// Closed epochs that may wait in memory for their seals.
+const EPOCHS_IN_MEMORY: u64 = 3;
+
+/// Transactions moved at a time.
+const BATCH: usize = 512;
+
+/// The rows that hold a spilled transaction's committed writes, where reads find them.
+fn write_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
+    let stamp = transaction.header.stamp();
+    let part = transaction.part.iter().filter(|_| transaction.outcome == Some(Decision::Commit));
+    let writes = part.flat_map(|part| part.writes());
+    writes.map(move |(key, write)| rows::put(rows::spilled_write(key, stamp), &(stamp, write)))
+}
+
+fn all_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
+    write_rows(transaction)
+        .chain([rows::put(rows::spilled(transaction.header.stamp()), transaction)])
+}
+
+fn undo(change: Change) -> Change {
+    match change {
+        Change::Put { key, .. } => Change::Delete { key },
+        other => other,
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Spills a batch if seals are held up, and says whether there may be more to spill.
+    pub(crate) fn spill(&mut self) -> bool {
+        let (first, last) = (self.ledger.applied() + 1 + EPOCHS_IN_MEMORY, self.standing().closed);
+        if last < first || last <= self.swept_through {
+            return false;
+        }
+        let is_idle = |stamp: &Stamp| !self.unsettled.contains(stamp) && !self.due.contains(stamp);
+        let old = self.transactions.range(self.stamps(first, last)).map(|(stamp, _)| *stamp);
+        let stamps: Vec<Stamp> = old.filter(is_idle).take(BATCH).collect();
+        if stamps.is_empty() {
+            self.swept_through = last;
+            return false;
+        }
+        self.events.note(Event::Spilled);
+        let mut batch = Vec::new();
+        for stamp in stamps {
+            let mut transaction = self.evict(stamp);
+            if transaction.outcome != Some(Decision::Commit) {
+                (transaction.part, transaction.part_logged) = (None, false);
+            }
+            batch.extend(all_rows(&transaction));
+        }
+        self.ledger.spilled_through = self.ledger.spilled_through.max(Some(last));
+        self.ledger.write(batch);
+        self.wake_by(self.now);
+        true
+    }
+
+    fn may_be_spilled(&self, epoch: Epoch) -> bool {
+        self.ledger.spilled_through >= Some(epoch)
+    }
+
+    pub(crate) fn restore(&mut self, stamp: Stamp) {
+        if self.ledger.spilled_through.is_some()
+            && self.may_be_spilled(self.epoch_of(stamp))
+            && !self.transactions.contains_key(&stamp)
+            && let Some(transaction) = self.ledger.get(None, &rows::spilled(stamp))
+        {
+            self.bring_back(vec![transaction]);
+        }
+    }
+
+    pub(crate) fn restore_epoch(&mut self, epoch: Epoch) {
+        while self.may_be_spilled(epoch) {
+            let transactions = self.spilled_in(self.stamps(epoch, epoch));
+            if transactions.is_empty() {
+                break;
+            }
+            self.bring_back(transactions);
+        }
+    }
+
+    fn bring_back(&mut self, transactions: Vec<Transaction>) {
+        self.events.note(Event::Restored);
+        self.delete_spilled(&transactions);
+        for transaction in transactions {
+            let (stamp, hold) = (transaction.header.stamp(), transaction.due_hold());
+            debug_assert_ne!(hold, Hold::Prepared, "what is prepared is never spilled");
+            self.budgets.held_bytes += transaction.part.as_ref().map_or(0, |part| part.bytes());
+            self.transactions.insert(stamp, Box::new(transaction));
+            self.set_hold(stamp, hold);
+        }
+    }
+
+    pub(crate) fn drop_spilled_through(&mut self, epoch: Epoch) {
+        match self.ledger.spilled_through {
+            None => {}
+            Some(through) if through <= epoch => self.ledger.clear_spill(),
+            Some(_) => loop {
+                let transactions = self.spilled_in(self.stamps(self.ledger.applied() + 1, epoch));
+                if transactions.is_empty() || self.ledger.check().is_err() {
+                    break;
+                }
+                self.delete_spilled(&transactions);
+            },
+        }
+    }
+
+    fn delete_spilled(&mut self, transactions: &[Transaction]) {
+        self.ledger.store.write(transactions.iter().flat_map(all_rows).map(undo).collect());
+    }
+
+    /// The first batch of the spilled transactions in a range.
+    pub(crate) fn spilled_in(&self, stamps: Range<Stamp>) -> Vec<Transaction> {
+        let (mut transactions, mut bytes) = (Vec::new(), 0);
+        if self.ledger.spilled_through.is_some() && !stamps.is_empty() {
+            let (from, before) = (rows::spilled(stamps.start), rows::spilled(stamps.end));
+            self.ledger.store.scan(None, &from, &before, &mut |_, row| {
+                transactions.extend(self.ledger.parse::<Transaction>(row));
+                bytes += row.len();
+                let full = transactions.len() >= BATCH || bytes >= crate::pages::PAGE_BYTES;
+                if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        transactions
+    }
+}

@@ -1,0 +1,250 @@
+//! Voting: section 3 of the protocol.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Reply, Stamp, Version, limits,
+    scan_version,
+};
+
+use crate::alarms::Alarm;
+use crate::claims::{Hold, Obstacle};
+use crate::record::Fact;
+use crate::transaction::{Vote, add_asker};
+use crate::{Event, Replica, Store};
+
+/// How long a replica that is behind waits for its peers to supply a version.
+const VERSION_PATIENCE: Duration = Duration::from_millis(100);
+
+enum Verdict {
+    Vote(Vote),
+    /// Refuse it for this later transaction.
+    Overtaken(Stamp),
+    WaitFor(Stamp),
+    /// It read this transaction's write, which we do not have.
+    Behind(Stamp),
+}
+
+/// How a part's reads compare with the newest committed versions, from best to worst.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reads {
+    Current,
+    /// It read a record that is newer than ours, and so written by this transaction.
+    Ahead(Stamp),
+    /// A counter, a range or an absence differs. A transaction that is prepared may yet explain it.
+    Different,
+    Stale,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn on_prepare(
+        &mut self,
+        from: Address,
+        header: &Header,
+        part: Arc<Part>,
+    ) -> Result<(), Refusal> {
+        // The author's connection stands in for its signature.
+        if from.party() != Party::Member(header.author()) || !header.names(self.me.shard, &part) {
+            return Err(Refusal::Invalid);
+        }
+        match self.find(header.stamp()) {
+            Some(known) if known.lacks_committed_part() => self.take_committed_part(header, part),
+            Some(known)
+                if known.part.is_some() || known.vote.is_some() || known.outcome.is_some() => {}
+            _ => {
+                if !self.budgets.charge(header, self.me.shard, &part) {
+                    return Err(Refusal::Throttled);
+                }
+                self.keep_part(header, part);
+                self.find_or_add(header).pending.charged = true;
+                self.due.insert(header.stamp());
+            }
+        }
+        self.answer_with_vote(from, header);
+        Ok(())
+    }
+
+    pub(crate) fn on_inquire(&mut self, from: Address, header: &Header) -> Result<(), Refusal> {
+        let grace_is_over = self.is_past_grace(header);
+        let known = self.find(header.stamp());
+        let ack = known.as_ref().and_then(|known| known.stance?.ack(header.stamp()));
+        let abandoned = grace_is_over
+            && known
+                .as_ref()
+                .is_none_or(|it| it.part.is_none() && it.vote.is_none() && it.outcome.is_none());
+        if known.is_none() && !abandoned {
+            return Ok(());
+        }
+        if known.is_none() && !self.budgets.charge_unknown(from.party(), self.now) {
+            return Err(Refusal::Throttled);
+        }
+        if abandoned {
+            self.events.note(Event::Abandoned);
+            self.cast(header, Vote::Abort(Reason::Abandoned));
+        }
+        self.answer_with_vote(from, header);
+        self.send_statement(from, ack);
+        Ok(())
+    }
+
+    pub(crate) fn is_past_grace(&self, header: &Header) -> bool {
+        self.clock > header.ts() + self.charter.timing().grace()
+    }
+
+    /// Sends our vote now, or when there is one, and the outcome if we know it.
+    fn answer_with_vote(&mut self, to: Address, header: &Header) {
+        let transaction = self.find_or_add(header);
+        let (vote, outcome) = (transaction.vote, transaction.outcome_statement());
+        match vote {
+            Some(vote) => self.send_vote(to, header, vote),
+            None => add_asker(&mut transaction.pending.vote_askers, to),
+        }
+        if vote.is_none() && outcome.is_some() {
+            self.due.insert(header.stamp());
+        }
+        self.send_statement(to, outcome);
+    }
+
+    /// Votes on, and acks, all that the clock has reached, in serial order.
+    pub(crate) fn settle_due(&mut self) {
+        if self.phase() != Phase::Serving {
+            return;
+        }
+        while let Some(stamp) = self.due.first().copied() {
+            if stamp.ts > self.clock {
+                return self.wake_by(self.now + stamp.ts.since(self.clock));
+            }
+            self.due.pop_first();
+            let header = self.transactions.get(&stamp).map(|known| known.header.clone());
+            if let Some(header) = header.filter(|header| self.may_speak_on(header)) {
+                self.vote_if_possible(&header);
+                self.ack_if_justified(&header);
+            }
+        }
+    }
+
+    fn vote_if_possible(&mut self, header: &Header) {
+        let transaction = self.find_or_add(header);
+        let verdict = match (transaction.vote, transaction.outcome, transaction.part.clone()) {
+            (Some(_), ..) | (None, None | Some(Decision::Commit), None) => return,
+            (None, Some(Decision::Commit), Some(_)) => Verdict::Vote(Vote::Commit),
+            (None, Some(Decision::Abort), _) => Verdict::Vote(Vote::Abort(Reason::Overtaken)),
+            (None, None, Some(part)) => self.judge(header, &part),
+        };
+        let stamp = header.stamp();
+        match verdict {
+            Verdict::Vote(vote) => self.cast(header, vote),
+            Verdict::Overtaken(later) => {
+                self.note_blocked(header, later);
+                self.cast(header, Vote::Abort(Reason::Overtaken));
+            }
+            Verdict::WaitFor(earlier) => {
+                self.events.note(Event::Waited);
+                self.set_hold(stamp, Hold::Queued);
+                self.waiters.insert((earlier, stamp));
+                self.note_blocked(header, earlier);
+            }
+            Verdict::Behind(writer) => {
+                self.events.note(Event::Behind);
+                // The version may be made up, so no one is kept queueing behind it meanwhile.
+                self.set_hold(stamp, Hold::None);
+                self.find_or_add(header).pending.waited_for_version = true;
+                self.waiters.insert((writer, stamp));
+                self.alarms.set(stamp, Alarm::Vote, self.now + VERSION_PATIENCE);
+                self.fetch(writer);
+            }
+        }
+    }
+
+    /// The five rules.
+    fn judge(&mut self, header: &Header, part: &Part) -> Verdict {
+        let stamp = header.stamp();
+        let abort = |reason| Verdict::Vote(Vote::Abort(reason));
+        if let Err(violation) = part.check(&self.charter, header, self.me.shard) {
+            return abort(Reason::Denied(violation));
+        }
+        if self.epoch_of(stamp) <= self.standing().closed {
+            return abort(Reason::Closed);
+        }
+        if self.budgets.bars(header.author(), part, self.now) {
+            self.events.note(Event::Throttled);
+            return abort(Reason::Throttled);
+        }
+        let earlier = match self.claims.obstacle(stamp, part) {
+            Some(Obstacle::Later(later)) => return Verdict::Overtaken(later),
+            Some(Obstacle::Earlier(earlier)) => Some(earlier),
+            None => None,
+        };
+        let may_fetch = |writer: Stamp| {
+            writer < stamp
+                && self.epoch_of(writer) > self.standing().sealed
+                && !self.transactions[&stamp].pending.waited_for_version
+        };
+        match (self.compare_reads(part), earlier) {
+            (Reads::Stale, _) => abort(Reason::StaleRead),
+            (_, Some(earlier)) => Verdict::WaitFor(earlier),
+            (Reads::Current, None) => Verdict::Vote(Vote::Commit),
+            (Reads::Ahead(writer), None) if may_fetch(writer) => Verdict::Behind(writer),
+            (Reads::Ahead(_) | Reads::Different, None) => abort(Reason::StaleRead),
+        }
+    }
+
+    fn compare_reads(&self, part: &Part) -> Reads {
+        let keys = part.items.iter().filter_map(|item| {
+            Some(match (item.read?, self.ledger.version(&item.key)) {
+                (read, ours) if read == ours => Reads::Current,
+                (Version::Written(read), Version::Written(ours)) if read < ours => Reads::Stale,
+                (Version::Written(read), _) => Reads::Ahead(read),
+                _ => Reads::Different,
+            })
+        });
+        let ranges = part.scans.iter().map(|scan| {
+            let (rows, more) = self.ledger.scan(None, &scan.range, limits::SCAN_ROWS);
+            if !more && scan_version(&rows) == scan.version {
+                Reads::Current
+            } else {
+                Reads::Different
+            }
+        });
+        keys.chain(ranges).max().unwrap_or(Reads::Current)
+    }
+
+    fn cast(&mut self, header: &Header, vote: Vote) {
+        self.record(header, Fact::Voted(vote));
+        self.events.note(if vote == Vote::Commit { Event::VotedCommit } else { Event::VotedAbort });
+        let transaction = self.find_or_add(header);
+        let prepared = transaction.hold == Hold::Prepared;
+        for asker in std::mem::take(&mut transaction.pending.vote_askers) {
+            self.send_vote(asker, header, vote);
+        }
+        if prepared {
+            self.watch(header.stamp());
+        }
+    }
+
+    /// Names the undecided transaction that is in this one's way, and sees that it gets finished.
+    fn note_blocked(&mut self, header: &Header, blocker: Stamp) {
+        let Some(by) = self.transactions.get(&blocker).filter(|it| it.hold == Hold::Prepared)
+        else {
+            return;
+        };
+        for asker in &self.transactions[&header.stamp()].pending.vote_askers {
+            self.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.header.clone() });
+        }
+        self.hasten(blocker, Some(header.author()));
+    }
+
+    /// Those that are waiting for a transaction.
+    pub(crate) fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
+        let pairs = self.waiters.range((stamp, Stamp::default())..);
+        pairs.take_while(move |(awaited, _)| *awaited == stamp).map(|(_, waiter)| *waiter)
+    }
+
+    pub(crate) fn wake_waiters(&mut self, stamp: Stamp) {
+        for waiter in Vec::from_iter(self.waiters_of(stamp)) {
+            self.waiters.remove(&(stamp, waiter));
+            self.due.insert(waiter);
+        }
+    }
+}
