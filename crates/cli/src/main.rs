@@ -1,6 +1,7 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
 mod dev;
+mod verify;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
@@ -28,6 +29,8 @@ struct Arguments {
 enum Command {
     /// Run a whole cluster on this machine, until Ctrl-C.
     Dev(dev::Arguments),
+    /// Check a commit proof offline, and show who signed it and what was written.
+    Verify(verify::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -49,6 +52,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     use_allowed_descriptors();
     match arguments.command {
         Command::Dev(arguments) => dev::run(arguments),
+        Command::Verify(arguments) => verify::run(arguments),
     }
 }
 

@@ -1,0 +1,146 @@
+//! What has been verified, in plain words. Keys and values are a stranger's, so they are escaped.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use ledgerline_protocol::{
+    Certificate, Charter, Contradiction, Decision, Evidence, Item, Proof, ShardId, ShardProof,
+    Statement, Submission, Timestamp, Value, Verified, Version, Write,
+};
+
+const SHOWN_BYTES: usize = 64;
+
+/// The end of the year 9999, after which there is no standard way to write a date.
+const LAST_DATE: Timestamp = Timestamp(253_402_300_799_000_000);
+
+pub fn proof(charter: &Charter, proof: &Verified<Proof>) -> Vec<String> {
+    let header = &proof.header;
+    let author = charter.member(header.author());
+    let mut lines = vec![
+        format!("The proof is valid: transaction {} is committed for good.", header.id()),
+        format!(
+            "Its author is {} ({}), and its time {}.",
+            author.name,
+            author.role,
+            date(header.ts())
+        ),
+    ];
+    for (id, shard_proof) in header.shards().zip(&proof.shards) {
+        let (signatures, did) = match shard_proof {
+            ShardProof::Votes(votes) => (votes, "voted to commit it".to_owned()),
+            ShardProof::Receipt(receipt) => {
+                let epoch = receipt.seal.report.epoch;
+                (&receipt.seal.signatures, format!("sealed epoch {epoch} with it inside"))
+            }
+        };
+        lines.push(format!(
+            "  In {}, {} {did}.",
+            shard(charter, id),
+            signers(charter, id, signatures)
+        ));
+    }
+    lines.push(format!("It is final because {}.", finality(charter, proof)));
+    lines
+}
+
+fn finality(charter: &Charter, proof: &Proof) -> String {
+    let by =
+        |id, signatures| format!("in {}, {}", shard(charter, id), signers(charter, id, signatures));
+    let has_receipt = proof.shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
+    match &proof.finality {
+        None if has_receipt => "a seal holds only committed transactions".into(),
+        None | Some(Evidence::Fast(_)) => "every replica of every shard voted to commit it".into(),
+        Some(Evidence::Slow { view, acks, .. }) => {
+            format!("{} acked the commit in view {view}", by(proof.header.log_shard(), acks))
+        }
+        Some(Evidence::Vouched { shard, outcomes, .. }) => {
+            format!("{} saw the commit made final", by(*shard, outcomes))
+        }
+        Some(Evidence::Sealed(receipt)) => {
+            format!("{} sealed it", by(receipt.seal.report.shard, &receipt.seal.signatures))
+        }
+    }
+}
+
+pub fn parts(charter: &Charter, submission: &Submission, full: bool) -> Vec<String> {
+    let mut lines = vec!["The parts are the ones that were committed.".to_owned()];
+    for (id, part) in &submission.parts {
+        lines.push(format!("  In {}, it", shard(charter, *id)));
+        lines.extend(part.items.iter().map(|item| format!("    {}", action(item, full))));
+        let prefixes = part.scans.iter().map(|scan| scan.range.prefix.as_str().escape_debug());
+        lines.extend(prefixes.map(|prefix| format!("    scanned under {prefix}")));
+    }
+    lines
+}
+
+fn action(item: &Item, full: bool) -> String {
+    let key = item.key.as_str().escape_debug();
+    match (&item.write, item.read) {
+        (None, Some(Version::Absent)) => format!("found nothing at {key}"),
+        (None, _) => format!("read {key}"),
+        (Some(Write::Put(value)), Some(Version::Absent)) => {
+            format!("created {key} as {}", quote(value, full))
+        }
+        (Some(Write::Put(value)), _) => format!("set {key} to {}", quote(value, full)),
+        (Some(Write::Delete), _) => format!("deleted {key}"),
+        (Some(Write::Add(amount @ ..0)), _) => format!("took {} from {key}", amount.unsigned_abs()),
+        (Some(Write::Add(amount)), _) => format!("added {amount} to {key}"),
+    }
+}
+
+fn quote(value: &Value, full: bool) -> String {
+    match value.split_at_checked(SHOWN_BYTES) {
+        Some((start, [_, ..])) if !full => {
+            format!("\"{}\"... ({} bytes in all)", start.escape_ascii(), value.len())
+        }
+        _ => format!("\"{}\"", value.escape_ascii()),
+    }
+}
+
+pub fn contradiction(charter: &Charter, contradiction: &Contradiction) -> Vec<String> {
+    let liar = contradiction.accused();
+    let operator = &charter.replica(liar).operator;
+    vec![
+        format!(
+            "The contradiction is valid: replica {liar}, run by {operator}, signed both of these."
+        ),
+        format!("  {}", statement(contradiction.first.statement)),
+        format!("  {}", statement(contradiction.second.statement)),
+    ]
+}
+
+fn statement(statement: Statement) -> String {
+    let word = |decision| if decision == Decision::Commit { "commit" } else { "abort" };
+    match statement {
+        Statement::Vote { stamp, decision } => {
+            format!("A vote to {} transaction {}.", word(decision), stamp.id)
+        }
+        Statement::Ack { stamp, view, decision } => {
+            format!("An ack, in view {view}, to {} transaction {}.", word(decision), stamp.id)
+        }
+        Statement::ViewChange { stamp, view, decision } => {
+            format!("A change to view {view}, to {} transaction {}.", word(decision), stamp.id)
+        }
+        Statement::Outcome { stamp, decision } => {
+            format!("The final outcome {} for transaction {}.", word(decision), stamp.id)
+        }
+        Statement::Report(report) => format!("A report on epoch {}.", report.epoch),
+        Statement::Position(position) => format!("Position {} of its log.", position.sequence),
+    }
+}
+
+fn shard(charter: &Charter, id: ShardId) -> String {
+    format!("shard {} (region {})", id.0, charter.shard(id).region)
+}
+
+fn signers(charter: &Charter, shard: ShardId, certificate: &Certificate) -> String {
+    let replicas = certificate.signatures().map(|signature| shard.replica(signature.seat));
+    let operators: Vec<_> = replicas.map(|replica| &*charter.replica(replica).operator).collect();
+    format!("the {} replicas run by {}", operators.len(), operators.join(", "))
+}
+
+fn date(ts: Timestamp) -> String {
+    if ts > LAST_DATE {
+        return "after the year 9999".into();
+    }
+    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(ts.0)).to_string()
+}
