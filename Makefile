@@ -33,3 +33,7 @@ fuzz:
 
 setup:
 	scripts/setup.sh
+
+# Plants each known bug in a scratch copy, and checks that the simulator or a named test catches it.
+planted: build
+	target/release/ledgerline-planted

@@ -1,0 +1,191 @@
+//! Checks what clients were told, and all that committed, against a serial replay.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ledgerline_commit::Breadth;
+use ledgerline_history::serial::{self, Committed, Held, LoneRead, Read, Snapshot};
+use ledgerline_protocol::{
+    Answer, Digest, Entry, Epoch, Item, Key, KeyRange, Query, Row, Stamp, Target, Timestamp, Value,
+    Version, Write, scan_version,
+};
+
+use super::{Auditor, Case};
+
+/// The answers that honest clients have believed.
+#[derive(Default)]
+pub struct Observations {
+    /// What the versions of counters and of scans stood for.
+    totals: BTreeMap<(Key, Digest), i128>,
+    scans: BTreeMap<Digest, Vec<Row>>,
+    snapshots: Vec<(Epoch, Target, Answer)>,
+    confirmed: Vec<(Timestamp, Timestamp, Key, Entry)>,
+}
+
+impl Case {
+    fn items(&self) -> impl Iterator<Item = &Item> {
+        self.parts.values().flat_map(|part| &part.items)
+    }
+
+    /// The rules of the three tables that every world has, stated apart from the code's.
+    fn check_authority(&self) {
+        let (stamp, mut net) = (self.header.stamp(), 0i128);
+        assert_eq!(self.parts.len(), self.header.shards().len(), "{stamp:?} committed unseen");
+        let own_accounts = format!("acct/m{}/", self.header.author().0);
+        for Item { key, read, write } in self.items() {
+            let allowed = match (key.as_str().split('/').next(), write) {
+                (Some("acct"), Some(Write::Add(amount))) => {
+                    net += i128::from(*amount);
+                    *amount > 0 || key.as_str().starts_with(&own_accounts)
+                }
+                (Some("once"), Some(Write::Put(_))) => *read == Some(Version::Absent),
+                (Some("acct" | "once"), Some(_)) | (Some("rec"), Some(Write::Add(_))) => false,
+                _ => true,
+            };
+            assert!(allowed, "{stamp:?} committed a forbidden write to {key}");
+        }
+        assert_eq!(net, 0, "{stamp:?} made or destroyed money");
+    }
+}
+
+impl Auditor {
+    /// Checks an answer that was believed, and keeps it for [`replay`](Self::replay).
+    pub fn answered(
+        &mut self,
+        (query, breadth): (&Query, Breadth),
+        answer: &Answer,
+        (began, ended): (Timestamp, Timestamp),
+    ) {
+        match (&query.target, answer) {
+            (Target::Key(key), Answer::Entry(entry)) => {
+                match entry {
+                    Entry::Absent => {}
+                    Entry::Record { stamp, value } => self.check_written(key, *stamp, value),
+                    Entry::Counter { total, adds } => {
+                        let known = self.observations.totals.insert((key.clone(), *adds), *total);
+                        assert!(known.is_none_or(|known| known == *total), "{key} has two totals");
+                    }
+                }
+                if breadth == Breadth::Confirmed && query.at.is_none() {
+                    self.observations.confirmed.push((began, ended, key.clone(), entry.clone()));
+                }
+            }
+            (Target::Range { .. }, Answer::Rows { rows, .. }) => {
+                rows.iter().for_each(|row| self.check_written(&row.key, row.stamp, &row.value));
+                self.observations.scans.insert(scan_version(rows), rows.clone());
+            }
+            _ => panic!("{query:?} was answered with {answer:?}"),
+        }
+        if let Some(epoch) = query.at {
+            self.observations.snapshots.push((epoch, query.target.clone(), answer.clone()));
+        }
+    }
+
+    fn check_written(&self, key: &Key, stamp: Stamp, value: &Value) {
+        let writer = self.cases.get(&stamp).filter(|case| case.is_committed());
+        let put = Some(Write::Put(value.clone()));
+        let wrote = |case: &Case| case.items().any(|item| item.key == *key && item.write == put);
+        assert!(writer.is_some_and(wrote), "{key} was read as {value:?}, which never committed");
+    }
+
+    /// Every key that anyone has tried to write.
+    pub fn written_keys(&self) -> BTreeSet<Key> {
+        let items = self.cases().flat_map(Case::items).filter(|item| item.write.is_some());
+        let keys = items.map(|item| item.key.clone());
+        keys.filter(|key| self.charter.locate(key).is_ok()).collect()
+    }
+
+    /// A transaction counts as running only from when a replica first heard of it until it could
+    /// first be proved, which is stricter than any client could ask for.
+    pub fn replay(&self) {
+        let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
+        committed.iter().for_each(|case| case.check_authority());
+        let order: Vec<Committed> = committed.iter().map(|case| self.as_committed(case)).collect();
+
+        let snapshot = |(epoch, target, answer): &(Epoch, Target, Answer)| Snapshot {
+            id: epoch.0,
+            after: committed.partition_point(|case| case.header.ts() < self.charter.end_of(*epoch)),
+            reads: vec![as_read(target, answer)],
+        };
+        let snapshots: Vec<Snapshot> = self.observations.snapshots.iter().map(snapshot).collect();
+        let lone =
+            |(id, (began, ended, key, entry)): (u64, &(Timestamp, Timestamp, Key, Entry))| {
+                let (key, held) = (key.to_string(), held(entry));
+                LoneRead { id, start_us: began.0, end_us: ended.0, key, held }
+            };
+        let lone_reads: Vec<LoneRead> = (1..).zip(&self.observations.confirmed).map(lone).collect();
+
+        if let Some(anomaly) = serial::check_serial_with(&order, &snapshots, &lone_reads).first() {
+            panic!("the history is not strictly serializable: {anomaly}");
+        }
+    }
+
+    /// A version of a counter or a scan that no honest client was given says nothing here.
+    fn as_committed(&self, case: &Case) -> Committed {
+        let Observations { totals, scans, .. } = &self.observations;
+        let keys = case.items().filter_map(|item| {
+            let held = match item.read? {
+                Version::Absent => Held::Absent,
+                Version::Written(stamp) => Held::Record(number(stamp)),
+                Version::Adds(adds) => Held::Counter(*totals.get(&(item.key.clone(), adds))?),
+            };
+            Some(Read::Key(item.key.to_string(), held))
+        });
+        let ranges = case.parts.values().flat_map(|part| &part.scans);
+        let ranges =
+            ranges.filter_map(|scan| Some(as_range(&scan.range, scans.get(&scan.version)?)));
+        let writes = case.items().filter_map(|item| {
+            let write = match item.write.as_ref()? {
+                Write::Put(_) => serial::Write::Put,
+                Write::Delete => serial::Write::Delete,
+                Write::Add(amount) => serial::Write::Add(*amount),
+            };
+            Some((item.key.to_string(), write))
+        });
+        Committed {
+            id: number(case.header.stamp()),
+            start_us: case.began.0,
+            end_us: case.decided.map(|(_, since)| since.0),
+            reads: keys.chain(ranges).collect(),
+            writes: writes.collect(),
+        }
+    }
+}
+
+/// The checker's name for a transaction: in hexadecimal, the start of its id.
+fn number(stamp: Stamp) -> u64 {
+    u64::from_be_bytes(stamp.id.0.0.as_chunks().0[0])
+}
+
+fn held(entry: &Entry) -> Held {
+    match entry {
+        Entry::Absent => Held::Absent,
+        Entry::Record { stamp, .. } => Held::Record(number(*stamp)),
+        Entry::Counter { total, .. } => Held::Counter(*total),
+    }
+}
+
+fn as_read(target: &Target, answer: &Answer) -> Read {
+    match (target, answer) {
+        (Target::Key(key), Answer::Entry(entry)) => Read::Key(key.to_string(), held(entry)),
+        (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
+            as_range(&covered(range, rows, *more), rows)
+        }
+        _ => unreachable!("answers of the wrong shape are not kept"),
+    }
+}
+
+/// As much of `range` as an answer speaks for.
+pub fn covered(range: &KeyRange, rows: &[Row], more: bool) -> KeyRange {
+    let last = rows.last().filter(|_| more).map(|row| row.key.clone());
+    KeyRange { through: last.or(range.through.clone()), ..range.clone() }
+}
+
+fn as_range(range: &KeyRange, rows: &[Row]) -> Read {
+    let just_after = |key: &Key| format!("{key}\0");
+    let (start, end) = (range.prefix.to_string(), format!("{}{}", range.prefix, char::MAX));
+    Read::Range {
+        from: range.after.iter().map(just_after).fold(start, String::max),
+        to: Some(range.through.iter().map(just_after).fold(end, String::min)),
+        rows: rows.iter().map(|row| (row.key.to_string(), number(row.stamp))).collect(),
+    }
+}

@@ -1,0 +1,306 @@
+//! A disk in memory that promises exactly what [`Log`] and [`Store`] promise, and no more.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Bound;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ledgerline_protocol::{Epoch, Timestamp};
+use ledgerline_replica::{Change, Log, Store, StoreError, Visit};
+
+/// How a disk behaves, within what its contract allows.
+#[derive(Clone, Copy, Debug)]
+pub struct Hardware {
+    /// The longest that one sync of the log takes.
+    pub sync: Duration,
+    /// How long one flush of the store takes.
+    pub flush: Duration,
+    /// How often the store flushes unasked.
+    pub flush_every: Duration,
+    /// The log prunes whole segments of this many records.
+    pub segment_records: usize,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        Hardware {
+            sync: Duration::ZERO,
+            flush: Duration::from_millis(20),
+            flush_every: Duration::from_secs(2),
+            segment_records: 1,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct MemoryLog {
+    records: VecDeque<(Epoch, Rc<[u8]>)>,
+    synced: usize,
+    segment_records: usize,
+    /// Replay stops before this record, and says that the log is damaged.
+    damaged_at: Option<usize>,
+    /// The power goes in the middle of the next sync.
+    doomed: bool,
+}
+
+impl MemoryLog {
+    pub fn new(hardware: &Hardware) -> MemoryLog {
+        MemoryLog { segment_records: hardware.segment_records, ..MemoryLog::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn unsynced(&self) -> usize {
+        self.records.len() - self.synced
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.damaged_at.is_some()
+    }
+
+    pub fn readable(&self) -> impl Iterator<Item = &[u8]> {
+        self.records.iter().take(self.damaged_at.unwrap_or(usize::MAX)).map(|(_, bytes)| &**bytes)
+    }
+
+    pub fn damage(&mut self, at: usize) {
+        self.damaged_at = Some(at);
+    }
+
+    pub fn doom(&mut self) {
+        self.doomed = true;
+    }
+
+    /// Loses all but the first `kept` of the unsynced records.
+    pub fn lose_power(&mut self, kept: usize) {
+        self.records.truncate(self.synced + kept);
+        (self.synced, self.doomed) = (self.records.len(), false);
+    }
+
+    fn powered(&self) -> io::Result<()> {
+        if self.doomed { Err(io::Error::other("the power is gone")) } else { Ok(()) }
+    }
+}
+
+impl Log for MemoryLog {
+    fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
+        assert!(!self.is_damaged(), "a replica appended to a damaged log without clearing it");
+        self.records.push_back((epoch, record.into()));
+        Ok(())
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.powered()?;
+        self.synced = self.records.len();
+        Ok(())
+    }
+
+    fn prune(&mut self, through: Epoch) -> io::Result<()> {
+        let prunable = self.records.iter().take_while(|(epoch, _)| *epoch <= through).count();
+        if !self.is_damaged() {
+            let pruned = prunable - prunable % self.segment_records;
+            self.records.drain(..pruned);
+            self.synced = self.synced.saturating_sub(pruned);
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self) -> io::Result<()> {
+        self.records.clear();
+        (self.synced, self.damaged_at) = (0, None);
+        Ok(())
+    }
+}
+
+/// How many batches had been written. Every state that a store was ever in has one, so a snapshot
+/// costs nothing, and a crash is a return to an earlier one.
+type Moment = u64;
+
+type Versions = Vec<(Moment, Option<Rc<[u8]>>)>;
+
+#[derive(Clone, Default)]
+struct Contents {
+    rows: BTreeMap<Rc<[u8]>, Versions>,
+    written: Moment,
+    flushed: Moment,
+    /// What the flush under way will make durable, and when.
+    flushing: Option<(Moment, Timestamp)>,
+    flush_due: Timestamp,
+    pins: BTreeMap<Epoch, Moment>,
+    /// Every epoch that this process has pinned and not withdrawn, in rising order.
+    claims: Vec<(Epoch, Moment)>,
+    newly_pinned: Vec<(Epoch, Moment)>,
+    error: Option<StoreError>,
+}
+
+fn value_at(versions: &Versions, moment: Moment) -> Option<&[u8]> {
+    versions.iter().rev().find(|(written, _)| *written <= moment)?.1.as_deref()
+}
+
+impl Contents {
+    fn moment(&self, at: Option<Epoch>) -> Moment {
+        let Some(epoch) = at else { return self.written };
+        *self.pins.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} is read but not pinned"))
+    }
+
+    fn apply(&mut self, change: Change) {
+        let now = self.written;
+        match change {
+            Change::Put { key, value } => {
+                self.rows.entry(key.into()).or_default().push((now, Some(value.into())));
+            }
+            Change::Delete { key } => {
+                self.rows.get_mut(&key[..]).into_iter().for_each(|row| row.push((now, None)));
+            }
+            Change::DeleteRange { from, before } => {
+                for (_, row) in self.rows.range_mut::<[u8], _>(between(&from, &before)) {
+                    if value_at(row, now).is_some() {
+                        row.push((now, None));
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn between<'a>(from: &'a [u8], before: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
+    (Bound::Included(from), Bound::Excluded(before.max(from)))
+}
+
+/// A handle on a store. The replica holds one and the world another, to work the hardware.
+#[derive(Clone, Default)]
+pub struct MemoryStore(Rc<RefCell<Contents>>);
+
+impl MemoryStore {
+    /// A store of its own with the same contents.
+    pub(crate) fn duplicate(&self) -> MemoryStore {
+        MemoryStore(Rc::new(RefCell::new(self.0.borrow().clone())))
+    }
+
+    /// Lets flushes begin and end.
+    pub(crate) fn pass_time(&self, now: Timestamp, hardware: &Hardware) {
+        let contents = &mut *self.0.borrow_mut();
+        if let Some((moment, _)) = contents.flushing.take_if(|(_, done)| *done <= now) {
+            contents.flushed = moment;
+        }
+        if contents.flushing.is_none() && contents.flush_due <= now {
+            contents.flushing = Some((contents.written, now + hardware.flush));
+            contents.flush_due = now + hardware.flush_every;
+        }
+    }
+
+    pub(crate) fn unflushed(&self) -> u64 {
+        let contents = self.0.borrow();
+        contents.written - contents.flushed
+    }
+
+    /// Loses all but the first `kept` of the unflushed batches, and all that a process held.
+    pub(crate) fn lose_power(&self, kept: u64) {
+        let contents = &mut *self.0.borrow_mut();
+        let Contents { mut rows, flushed, error, .. } = std::mem::take(contents);
+        let written = flushed + kept;
+        rows.retain(|_, versions| {
+            versions.retain(|(moment, _)| *moment <= written);
+            value_at(versions, written).is_some()
+        });
+        *contents = Contents { rows, written, flushed: written, error, ..Contents::default() };
+    }
+
+    /// Makes it fail its checksums.
+    pub(crate) fn damage(&self) {
+        self.0.borrow_mut().error = Some(StoreError::Damaged("a block fails its checksum".into()));
+    }
+
+    /// Silently changes a row that `change` accepts, in the present and in every snapshot of it.
+    pub(crate) fn corrupt(&self, mut change: impl FnMut(&[u8], &mut Vec<u8>) -> bool) -> bool {
+        self.0.borrow_mut().rows.iter_mut().any(|(key, versions)| {
+            let Some((_, Some(value))) = versions.last_mut() else { return false };
+            let mut changed = value.to_vec();
+            change(key, &mut changed).then(|| *value = changed.into()).is_some()
+        })
+    }
+
+    /// Shows `inspect` the rows of every epoch pinned since the last call.
+    pub(crate) fn inspect_new_pins(
+        &self,
+        mut inspect: impl FnMut(Epoch, &mut dyn Iterator<Item = (&[u8], &[u8])>),
+    ) {
+        let contents = &mut *self.0.borrow_mut();
+        for (epoch, moment) in contents.newly_pinned.drain(..) {
+            let rows = contents.rows.iter();
+            inspect(
+                epoch,
+                &mut rows.filter_map(|(key, row)| Some((&**key, value_at(row, moment)?))),
+            );
+        }
+    }
+
+    /// How many snapshots it is keeping.
+    pub fn pins(&self) -> usize {
+        self.0.borrow().pins.len()
+    }
+}
+
+impl Store for MemoryStore {
+    fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
+        let contents = self.0.borrow();
+        let moment = contents.moment(at);
+        let row = contents.rows.get(key).filter(|_| contents.error.is_none())?;
+        value_at(row, moment).map(<[u8]>::to_vec)
+    }
+
+    fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        let contents = self.0.borrow();
+        let moment = contents.moment(at);
+        if contents.error.is_none() {
+            let rows = contents.rows.range::<[u8], _>(between(from, before));
+            let mut rows = rows.filter_map(|(key, row)| Some((key, value_at(row, moment)?)));
+            let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        }
+    }
+
+    fn write(&mut self, batch: Vec<Change>) {
+        let contents = &mut *self.0.borrow_mut();
+        if contents.error.is_none() {
+            contents.written += 1;
+            batch.into_iter().for_each(|change| contents.apply(change));
+        }
+    }
+
+    fn pin(&mut self, epoch: Epoch) {
+        let contents = &mut *self.0.borrow_mut();
+        contents.pins.insert(epoch, contents.written);
+        if contents.error.is_none() {
+            contents.claims.retain(|(claimed, _)| *claimed < epoch);
+            contents.claims.push((epoch, contents.written));
+            contents.newly_pinned.push((epoch, contents.written));
+        }
+    }
+
+    fn unpin(&mut self, epoch: Epoch) {
+        self.0.borrow_mut().pins.remove(&epoch);
+    }
+
+    fn flush(&mut self) {
+        self.0.borrow_mut().flush_due = Timestamp(0);
+    }
+
+    fn durable(&self) -> Option<Epoch> {
+        let contents = self.0.borrow();
+        let mut claims = contents.claims.iter().rev();
+        claims.find(|(_, moment)| *moment <= contents.flushed).map(|(epoch, _)| *epoch)
+    }
+
+    fn check(&self) -> Result<(), StoreError> {
+        self.0.borrow().error.clone().map_or(Ok(()), Err)
+    }
+}
+
+/// All that a replica has on disk, copied at one instant.
+pub struct DiskImage {
+    pub(crate) log: MemoryLog,
+    pub(crate) store: MemoryStore,
+}

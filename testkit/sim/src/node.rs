@@ -1,0 +1,192 @@
+//! One machine: a disk, a clock, and the replica process that runs on them while it is up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_adversary::Liar;
+use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Signer, Timestamp, Verifier};
+use ledgerline_replica::{Effects, Event, Recovery, Replica, StoreError};
+
+use crate::dice::Dice;
+use crate::disk::{MemoryLog, MemoryStore};
+use crate::setup::secret_key;
+use crate::{Hardware, ms};
+
+/// What a paused process's sockets hold before they drop the rest.
+const INBOX_MESSAGES: usize = 2_000;
+
+/// A replica that asks this many times in a row to be woken at once, for nothing, is spinning.
+const SPINNING_TICKS: u32 = 5_000;
+
+/// The least that a tick takes. What arrives meanwhile is handled together in the next.
+pub const TICK: Duration = Duration::from_micros(200);
+
+pub type Outgoing = Vec<(Address, Message)>;
+
+/// A wall clock, by how far it is ahead of the true time.
+#[derive(Clone, Copy, Default)]
+pub struct Clock {
+    pub offset_us: i64,
+}
+
+impl Clock {
+    pub fn read(self, now: Timestamp) -> Timestamp {
+        Timestamp(now.0.saturating_add_signed(self.offset_us))
+    }
+
+    /// The true time at which it will show `reading`.
+    pub fn when(self, reading: Timestamp) -> Timestamp {
+        if reading == Timestamp::NEVER {
+            return reading;
+        }
+        Timestamp(reading.0.saturating_add_signed(-self.offset_us))
+    }
+}
+
+pub struct Process {
+    pub replica: Replica<MemoryStore>,
+    pub paused: bool,
+    /// The time that the replica was last told, which must not go back.
+    pub told: Timestamp,
+    inbox: Vec<(Address, Message)>,
+    /// The tick that is waiting for its log to be synced.
+    syncing: Option<Effects>,
+    idle_ticks: u32,
+}
+
+pub struct Node {
+    pub id: ReplicaId,
+    pub log: MemoryLog,
+    pub store: MemoryStore,
+    pub clock: Clock,
+    pub process: Option<Process>,
+    pub liar: Option<Liar>,
+    /// Its store is, or may still be, silently corrupt.
+    pub tainted: bool,
+    /// When it next has something to do, by the true time.
+    pub wake: Timestamp,
+    signer: Signer,
+    /// The events of its earlier processes.
+    past_events: BTreeMap<&'static str, u64>,
+}
+
+impl Node {
+    pub fn new(id: ReplicaId, charter: &Charter, hardware: &Hardware) -> Node {
+        Node {
+            id,
+            log: MemoryLog::new(hardware),
+            store: MemoryStore::default(),
+            clock: Clock::default(),
+            process: None,
+            liar: None,
+            tainted: false,
+            wake: Timestamp::NEVER,
+            signer: Signer::new(charter.consortium(), id, &secret_key(id)),
+            past_events: BTreeMap::new(),
+        }
+    }
+
+    pub fn start(&mut self, now: Timestamp, verifier: Verifier, seed: u64) {
+        assert!(self.process.is_none(), "{} is running already", self.id);
+        let mut recovery = Recovery::new(self.id, verifier, self.store.clone(), seed);
+        self.log.readable().for_each(|record| recovery.replay(record));
+        if self.log.is_damaged() {
+            recovery.log_is_damaged();
+        }
+        let told = self.clock.read(now);
+        let (paused, inbox, syncing, idle_ticks) = Default::default();
+        let replica = recovery.start(told);
+        self.process = Some(Process { replica, paused, told, inbox, syncing, idle_ticks });
+        self.wake = now;
+    }
+
+    /// Cuts the power. `survivors` says how many of so many unsynced writes reached the disk.
+    pub fn crash(&mut self, mut survivors: impl FnMut(u64) -> u64) {
+        let Some(process) = self.process.take() else { return };
+        for &event in Event::ALL {
+            *self.past_events.entry(event.name()).or_default() +=
+                process.replica.events().count(event);
+        }
+        if let Some(effects) = process.syncing {
+            self.log.doom();
+            let _ = effects.persist(&mut self.log);
+        }
+        self.log.lose_power(survivors(self.log.unsynced() as u64) as usize);
+        self.store.lose_power(survivors(self.store.unflushed()));
+        self.wake = Timestamp::NEVER;
+    }
+
+    pub fn count(&self, event: Event) -> u64 {
+        let present = self.process.as_ref().map(|process| process.replica.events().count(event));
+        self.past_events.get(event.name()).unwrap_or(&0) + present.unwrap_or(0)
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.syncing.is_some())
+    }
+
+    pub fn deliver(&mut self, from: Address, message: Message, now: Timestamp) {
+        let Some(process) = &mut self.process else { return };
+        if process.inbox.len() < INBOX_MESSAGES {
+            process.inbox.push((from, message));
+        }
+        if !process.paused && process.syncing.is_none() {
+            self.wake = self.wake.min(now + TICK);
+        }
+    }
+
+    /// The first half of a tick. Returns what may be sent before the log is synced.
+    pub fn step(
+        &mut self,
+        now: Timestamp,
+        hardware: &Hardware,
+        dice: &mut Dice,
+    ) -> Result<Outgoing, StoreError> {
+        let process = self.process.as_mut().expect("only a running node wakes");
+        process.told = process.told.max(self.clock.read(now));
+        self.store.pass_time(now, hardware);
+        process.idle_ticks = if process.inbox.is_empty() { process.idle_ticks + 1 } else { 0 };
+        assert!(process.idle_ticks < SPINNING_TICKS, "{} is spinning", self.id);
+        for (from, message) in process.inbox.drain(..) {
+            let message = match &mut self.liar {
+                Some(liar) => liar.inbound(process.told, from, message),
+                None => Some(message),
+            };
+            message.into_iter().for_each(|message| process.replica.receive(from, message));
+        }
+        let mut effects = process.replica.step(process.told)?;
+        let immediate = effects.take_immediate();
+        process.syncing = Some(effects);
+        self.wake = now + if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };
+        Ok(immediate)
+    }
+
+    /// The second half of a tick. Returns what it signed, and what had to wait for the sync.
+    pub fn finish_step(&mut self) -> Outgoing {
+        let effects = self.process.as_mut().and_then(|process| process.syncing.take());
+        let durable = effects.expect("a tick has begun").persist(&mut self.log);
+        durable.expect("the power is on").sign(&self.signer)
+    }
+
+    /// Passes what the honest replica sends through the liar, if there is one.
+    pub fn censor(&mut self, messages: Outgoing) -> Outgoing {
+        match (&mut self.liar, &self.process) {
+            (Some(liar), Some(process)) => liar.outbound(process.told, messages),
+            _ => messages,
+        }
+    }
+
+    pub fn set_alarm(&mut self, now: Timestamp) {
+        let Some(process) = &mut self.process else { return };
+        let lying = self.liar.as_ref().map_or(Timestamp::NEVER, Liar::next_wake);
+        let wanted = process.replica.next_wake();
+        if self.clock.when(wanted) > now {
+            process.idle_ticks = 0;
+        }
+        self.wake = match (process.paused, process.inbox.is_empty() && process.syncing.is_none()) {
+            (true, _) => Timestamp::NEVER,
+            (false, true) => self.clock.when(wanted.min(lying)).max(now + TICK),
+            (false, false) => now + TICK,
+        };
+    }
+}

@@ -1,0 +1,189 @@
+//! One run of a world, drawn from one seed: a storm of work and faults, and then a calm in which
+//! everything must come right.
+
+mod errands;
+mod faults;
+mod mutate;
+mod paths;
+mod plan;
+mod schemer;
+mod sweep;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_protocol::{Header, MemberId, ReplicaId, Timestamp};
+
+use crate::dice::Dice;
+use crate::{DiskImage, Rule, Ticket, Weather, World, ms};
+use errands::Errand;
+use faults::DiskTrouble;
+pub use paths::Coverage;
+use plan::{Plan, Traitor};
+pub use sweep::{Failure, Sweep, sweep};
+
+const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
+const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
+
+/// What a run that passed leaves behind.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub coverage: Coverage,
+    pub simulated: Duration,
+    pub fingerprint: u64,
+}
+
+/// Something that is to happen at a set time.
+enum Action {
+    /// Several errands at once, on the same few keys.
+    Burst,
+    Begin(Box<Errand>),
+    /// A move of the schemer's, against this replica or any.
+    Scheme(Option<ReplicaId>),
+    /// The schemer's two further moves in splitting the acks of a transaction of its own.
+    Inquire(Header),
+    Split(Header),
+    Fault,
+    Start(ReplicaId),
+    Resume(ReplicaId),
+    Lift(Rule),
+    RollBack(ReplicaId, Box<DiskImage>),
+}
+
+struct Run {
+    world: World,
+    plan: Plan,
+    dice: Dice,
+    agenda: BTreeMap<(Timestamp, u64), Action>,
+    scheduled: u64,
+    errands: Vec<Errand>,
+    /// Which errand each task of a client belongs to.
+    tickets: BTreeMap<Ticket, usize>,
+    /// For each shard, the one replica whose disk is not to be relied on at present.
+    disks: Vec<Option<DiskTrouble>>,
+    coverage: Coverage,
+}
+
+/// Runs one seed, printing every message and fault if `trace`. Panics on any violation.
+pub fn run(seed: u64, trace: bool) -> Summary {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(seed, &mut dice);
+    let mut world = World::unpowered(&plan.setup);
+    (world.tracing, world.hints, world.keeps_inboxes) = (trace, plan.hints, false);
+    world.note(|| format!("{plan:#?}"));
+    let disks = plan.traitors.iter().map(|_| None).collect();
+    let (agenda, scheduled, errands, tickets, coverage) = Default::default();
+    let mut run = Run { world, plan, dice, agenda, scheduled, errands, tickets, disks, coverage };
+    run.boot();
+    run.storm();
+    run.calm();
+    run.coverage.add_world(&run.world);
+    let simulated = run.world.now().since(crate::FOUNDED);
+    Summary { coverage: run.coverage, simulated, fingerprint: run.world.fingerprint() }
+}
+
+impl Run {
+    fn boot(&mut self) {
+        self.world.set_weather(self.plan.weather);
+        for member in HONEST_MEMBERS.into_iter().chain(HOSTILE_MEMBERS) {
+            let offset_ms = self.tame_offset_ms();
+            self.world.set_member_clock(member, offset_ms);
+        }
+        for replica in self.world.charter().clone().replicas() {
+            let offset_ms = self.tame_offset_ms();
+            self.world.set_clock(replica, offset_ms);
+            let delay = self.dice.up_to(ms(30));
+            self.schedule(delay, Action::Start(replica));
+        }
+        for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
+            match traitor {
+                Traitor::Liar(kind) => self.world.lie(replica, kind),
+                Traitor::Twins => self.world.add_twin(replica),
+                Traitor::Sleeper => self.world.corrupt(replica),
+                Traitor::WildClock => {}
+            }
+            self.coverage.add(traitor.path());
+        }
+        self.start_mutating();
+    }
+
+    /// An offset that keeps any two clocks within the charter's bound.
+    fn tame_offset_ms(&mut self) -> i64 {
+        self.dice.within(0..=self.plan.skew_ms) as i64
+    }
+
+    fn schedule(&mut self, delay: Duration, action: Action) {
+        self.scheduled += 1;
+        self.agenda.insert((self.world.now() + delay, self.scheduled), action);
+    }
+
+    fn storm(&mut self) {
+        let Plan { storm, bursts, faults, schemes, .. } = self.plan;
+        // A fair run is held to a deadline, so its work waits for the first boot.
+        self.run_agenda(if self.plan.is_fair { ms(1_000) } else { ms(100) });
+        let actions = (0..bursts).map(|_| Action::Burst);
+        let actions = actions.chain((0..faults).map(|_| Action::Fault));
+        for action in actions.chain((0..schemes).map(|_| Action::Scheme(None))) {
+            let delay = self.dice.up_to(storm);
+            self.schedule(delay, action);
+        }
+        self.run_agenda(storm);
+    }
+
+    fn run_agenda(&mut self, duration: Duration) {
+        let end = self.world.now() + duration;
+        while self.world.now() < end {
+            let next = self.agenda.first_key_value().map_or(end, |((at, _), _)| end.min(*at));
+            self.world.run_within(next.since(self.world.now()), World::has_finished_tasks);
+            for ticket in self.world.take_finished() {
+                self.continue_errand(ticket);
+            }
+            let now = self.world.now();
+            if let Some(due) = self.agenda.first_entry().filter(|first| first.key().0 <= now) {
+                let action = due.remove();
+                self.act(action);
+            }
+        }
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Burst => self.burst(),
+            Action::Begin(errand) => self.begin_errand(*errand),
+            Action::Scheme(victim) => self.scheme(victim),
+            Action::Inquire(header) => self.inquire_everywhere(&header),
+            Action::Split(header) => self.split(&header),
+            Action::Fault => self.strike(),
+            Action::Start(replica) => self.start_and_question(replica),
+            Action::Resume(replica) => self.world.resume(replica),
+            Action::Lift(rule) => self.world.lift(rule),
+            Action::RollBack(replica, image) => self.roll_back(replica, &image),
+        }
+    }
+
+    /// Ends every fault but each shard's one traitor, and demands that all comes right.
+    fn calm(&mut self) {
+        self.world.note(|| "the storm is over".into());
+        self.agenda.clear();
+        self.world.set_weather(Weather { loss: 0.0, strays: 0.0, ..self.plan.weather });
+        self.world.heal();
+        for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
+            // A stale disk beside a traitor is two faults, so progress waits for the traitor.
+            if self.disks[usize::from(replica.shard.0)].is_some() {
+                self.world.reform(replica);
+                self.world.start(replica);
+                self.world.resume(replica);
+            }
+            if traitor == Traitor::WildClock {
+                self.world.set_clock(replica, 0);
+            }
+        }
+        while !self.tickets.is_empty() {
+            self.run_agenda(ms(50));
+        }
+        self.world.settle();
+        self.resolve_unknowns();
+        self.commit_afresh();
+        self.world.auditor.replay();
+    }
+}

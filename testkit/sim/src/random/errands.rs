@@ -1,0 +1,301 @@
+//! The workload: small transactions that fight over a few keys, and reads of every kind.
+
+use std::time::Duration;
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_commit::{Breadth, Done, Goal};
+use ledgerline_protocol::{
+    Answer, Draft, Entry, Header, Key, KeyRange, MemberId, Query, Scan, ShardId, Target, Timestamp,
+    Value, Version, Write, scan_version,
+};
+
+use super::paths::Path;
+use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
+use crate::auditor::covered;
+use crate::{Ticket, ms};
+
+/// "Within a few seconds", while each shard keeps a connected quorum.
+const PROMISED: Duration = Duration::from_secs(5);
+
+const ATTEMPTS: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Honest,
+    Hostile(Misbehaviour),
+    LoneRead,
+    SnapshotRead,
+}
+
+/// What one member sets out to do.
+pub struct Errand {
+    member: MemberId,
+    kind: Kind,
+    to_read: Vec<Target>,
+    draft: Draft,
+    reading: Vec<(Ticket, Target)>,
+    attempt: u32,
+    /// Its latest transaction, if the outcome of that is not known.
+    unknown: Option<Header>,
+}
+
+impl Errand {
+    fn new(member: MemberId, kind: Kind) -> Errand {
+        let (to_read, draft, reading, attempt, unknown) = Default::default();
+        Errand { member, kind, to_read, draft, reading, attempt, unknown }
+    }
+
+    fn read(&mut self, key: &Key) {
+        self.to_read.push(Target::Key(key.clone()));
+    }
+
+    fn add(&mut self, key: Key, amount: i64) {
+        if let Write::Add(sum) = self.draft.writes.entry(key).or_insert(Write::Add(0)) {
+            *sum += amount;
+        }
+    }
+
+    fn learn(&mut self, target: Target, answer: Answer) {
+        match (target, answer) {
+            (Target::Key(key), Answer::Entry(entry)) => {
+                let is_taken = key.as_str().starts_with("once/") && entry != Entry::Absent;
+                if is_taken && self.kind == Kind::Honest {
+                    self.draft.writes.remove(&key);
+                }
+                self.draft.reads.insert(key, entry.version());
+            }
+            (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
+                let (range, version) = (covered(&range, &rows, more), scan_version(&rows));
+                self.draft.scans.push(Scan { range, version });
+            }
+            _ => unreachable!("the auditor has checked the answer's shape"),
+        }
+    }
+}
+
+impl Run {
+    pub(super) fn burst(&mut self) {
+        let spread = ms(self.dice.pick(&[0, 3, 20, 100]));
+        for _ in 0..self.dice.within(1..=5) {
+            let (delay, errand) = (self.dice.up_to(spread), self.draw_errand());
+            self.schedule(delay, Action::Begin(Box::new(errand)));
+        }
+    }
+
+    fn any_shard(&mut self) -> ShardId {
+        ShardId(self.dice.index(self.plan.setup.shards.into()) as u16)
+    }
+
+    pub(super) fn any_key(&mut self, table: &str) -> Key {
+        let shard = self.any_shard().0;
+        format!("{table}/r{shard}/g/k{}", self.dice.within(1..=self.plan.keys)).into()
+    }
+
+    fn any_account(&mut self, owner: MemberId) -> Key {
+        let shard = self.any_shard();
+        self.world.account(owner, shard)
+    }
+
+    fn any_range(&mut self) -> Target {
+        let prefix = format!("rec/r{}/g/", self.any_shard().0);
+        let mut bound = |name| self.dice.chance(0.25).then(|| format!("{prefix}{name}").into());
+        let range = KeyRange { after: bound("k1"), through: bound("k2"), prefix: prefix.into() };
+        Target::Range { range, limit: self.dice.pick(&[1, 100, 100]) }
+    }
+
+    pub(super) fn any_put(&mut self) -> Write {
+        Write::Put(Value::from(self.dice.seed().to_be_bytes()))
+    }
+
+    fn draw_errand(&mut self) -> Errand {
+        let mut errand = if self.dice.chance(self.plan.hostility) {
+            let misbehaviour = self.dice.pick(&Misbehaviour::ALL);
+            Errand::new(self.dice.pick(&HOSTILE_MEMBERS), Kind::Hostile(misbehaviour))
+        } else {
+            let kinds = [(8, Kind::Honest), (2, Kind::LoneRead), (1, Kind::SnapshotRead)];
+            Errand::new(self.dice.pick(&HONEST_MEMBERS), self.dice.weighted(&kinds))
+        };
+        let (record, account) = (self.any_key("rec"), self.any_account(HONEST_MEMBERS[0]));
+        match errand.kind {
+            Kind::LoneRead => errand.read(self.dice.pick(&[&record, &record, &account])),
+            Kind::SnapshotRead => errand.to_read = vec![Target::Key(account), self.any_range()],
+            _ => (0..self.dice.within(1..=3)).for_each(|_| self.add_operation(&mut errand)),
+        }
+        if matches!(errand.kind, Kind::Hostile(_)) && self.dice.chance(0.3) {
+            self.cheat(&mut errand);
+        }
+        errand
+    }
+
+    fn add_operation(&mut self, errand: &mut Errand) {
+        let (record, put) = (self.any_key("rec"), self.any_put());
+        let popular = self.dice.pick(&HONEST_MEMBERS[..2]);
+        let (reads, write) = match self.dice.within(1..=16) {
+            1..=2 => (true, None),
+            3..=6 => (true, Some(put)),
+            7..=8 => (false, Some(put)),
+            9 => (self.dice.chance(0.5), Some(Write::Delete)),
+            10 => {
+                let key = self.any_key("once");
+                errand.read(&key);
+                return drop(errand.draft.writes.insert(key, put));
+            }
+            11..=13 => {
+                let amount = self.dice.pick(&[5, 5, 70]);
+                errand.add(self.any_account(errand.member), -amount);
+                return errand.add(self.any_account(popular), amount);
+            }
+            14 => return errand.read(&self.any_account(popular)),
+            _ => return errand.to_read.push(self.any_range()),
+        };
+        if reads {
+            errand.read(&record);
+        }
+        errand.draft.writes.extend(write.map(|write| (record, write)));
+    }
+
+    /// Adds something that the replicas must not let commit.
+    fn cheat(&mut self, errand: &mut Errand) {
+        self.coverage.add(Path::Cheat);
+        let (own, once, put) =
+            (self.any_account(errand.member), self.any_key("once"), self.any_put());
+        match self.dice.within(1..=4) {
+            1 => errand.add(own, 100),
+            2 => {
+                errand.add(self.any_account(HONEST_MEMBERS[0]), -1_000);
+                errand.add(own, 1_000);
+            }
+            3 => drop(errand.draft.writes.insert(once, self.dice.pick(&[put, Write::Delete]))),
+            _ => {
+                errand.to_read.retain(|target| *target != Target::Key(once.clone()));
+                errand.draft.reads.insert(once.clone(), Version::Absent);
+                errand.draft.writes.insert(once, put);
+            }
+        }
+    }
+
+    pub(super) fn begin_errand(&mut self, errand: Errand) {
+        self.errands.push(errand);
+        self.attempt(self.errands.len() - 1);
+    }
+
+    fn attempt(&mut self, index: usize) {
+        let errand = &mut self.errands[index];
+        let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
+        self.world.set_deadline(errand.member, if self.plan.is_fair { PROMISED } else { hasty });
+        errand.draft.scans.clear();
+        for target in errand.to_read.clone() {
+            let shard = target.locate(self.world.charter()).expect("it is valid").shard;
+            let sealed = self.world.auditor.sealed(shard) - self.dice.within(0..=1);
+            let (at, breadth) = match errand.kind {
+                Kind::LoneRead => (None, Breadth::Confirmed),
+                Kind::SnapshotRead => (Some(sealed), Breadth::Narrow),
+                _ => (None, if errand.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
+            };
+            let query = Query { target: target.clone(), at };
+            let ticket = self.world.start_read(errand.member, query, breadth);
+            errand.reading.push((ticket, target));
+            self.tickets.insert(ticket, index);
+        }
+        if errand.reading.is_empty() {
+            self.submit(index);
+        }
+    }
+
+    fn submit(&mut self, index: usize) {
+        let errand = &mut self.errands[index];
+        let mut ts = self.world.aim(errand.member, errand.attempt);
+        match errand.kind {
+            Kind::LoneRead => self.coverage.add(Path::ConfirmedRead),
+            Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
+            Kind::Honest => {
+                let submission = self.world.build_at(errand.member, &errand.draft, ts);
+                self.tickets.insert(self.world.start_commit(&submission), index);
+            }
+            Kind::Hostile(misbehaviour) => {
+                let timing = self.plan.setup.timing;
+                ts = match self.dice.within(1..=10) {
+                    1 => ts - self.dice.up_to(2 * timing.close_after()),
+                    2 => ts + self.dice.up_to(2 * timing.horizon()),
+                    3 => Timestamp(ts.0.next_multiple_of(50_000)),
+                    _ => ts,
+                };
+                let submission = self.world.build_at(errand.member, &errand.draft, ts);
+                self.world.misbehave(&submission, misbehaviour);
+                self.coverage.add(Path::HostileTransaction);
+            }
+        }
+    }
+
+    pub(super) fn continue_errand(&mut self, ticket: Ticket) {
+        let Some(index) = self.tickets.remove(&ticket) else { return };
+        let errand = &mut self.errands[index];
+        match self.world.done(ticket).expect("it has finished").clone() {
+            Done::Read(answer) => {
+                let Some(place) = errand.reading.iter().position(|(own, _)| *own == ticket) else {
+                    return;
+                };
+                let (_, target) = errand.reading.swap_remove(place);
+                let Ok(answer) = answer else { return errand.reading.clear() };
+                errand.learn(target, answer);
+                if errand.reading.is_empty() {
+                    self.submit(index);
+                }
+            }
+            Done::Committed { fast: true, .. } => self.coverage.add(Path::FastCommit),
+            Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
+            Done::Aborted { .. } => {
+                self.coverage.add(Path::Abort);
+                errand.attempt += 1;
+                if errand.attempt < ATTEMPTS {
+                    self.attempt(index);
+                }
+            }
+            Done::Unknown { header } => {
+                let late = self.plan.is_fair;
+                assert!(!late, "{:?} took over {PROMISED:?} with a quorum up", header.stamp());
+                errand.unknown = Some(header);
+            }
+            other => unreachable!("no errand ends in {other:?}"),
+        }
+    }
+
+    /// Whoever was told "unknown" can get the outcome later, for as long as it is retained.
+    pub(super) fn resolve_unknowns(&mut self) {
+        HONEST_MEMBERS.into_iter().for_each(|member| self.world.set_deadline(member, PROMISED));
+        if self.plan.setup.timing.retention_epochs < 1_000 {
+            return;
+        }
+        for header in self.errands.iter().filter_map(|errand| errand.unknown.as_ref()) {
+            let goal = self.dice.pick(&[Goal::Proof, Goal::Receipts]);
+            let done = self.world.finish(header.author(), header, goal);
+            let resolved =
+                matches!(done, Done::Committed { proof: Some(_), .. } | Done::Aborted { .. });
+            assert!(resolved, "the outcome of {:?} cannot be had", header.stamp());
+            self.coverage.add(Path::UnknownResolved);
+        }
+    }
+
+    /// No key is left locked: one transaction can update a record and an account in every shard.
+    pub(super) fn commit_afresh(&mut self) {
+        let member = HONEST_MEMBERS[0];
+        let mut last = None;
+        for attempt in 0..2 * ATTEMPTS {
+            let mut draft = Draft::default();
+            for shard in 0..self.plan.setup.shards {
+                let record = Key::from(format!("rec/r{shard}/g/k1"));
+                for key in [&record, &self.world.account(member, ShardId(shard))] {
+                    draft.reads.insert(key.clone(), self.world.get(member, key).version());
+                }
+                draft.writes.insert(record, self.any_put());
+            }
+            let ts = self.world.aim(member, attempt);
+            let submission = self.world.build_at(member, &draft, ts);
+            match self.world.commit(&submission) {
+                Done::Committed { .. } => return,
+                other => last = Some(other),
+            }
+        }
+        panic!("nothing commits after the storm: {last:?}");
+    }
+}

@@ -1,0 +1,76 @@
+//! Mutated messages: what faulty parties send, changed in ways that no one thought of.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{Address, Message, Peer, Reply, Signed, Signer, decode, encode};
+
+use super::paths::Path;
+use super::{HOSTILE_MEMBERS, Run};
+use crate::Fate;
+use crate::dice::Dice;
+
+/// Changes a few bytes of the encoding. Anything that then fails to decode would have been stopped
+/// by the transport, so it tries again.
+fn mutated<T: BorshSerialize + BorshDeserialize>(value: &T, dice: &mut Dice) -> Option<T> {
+    (0..4).find_map(|_| {
+        let mut bytes = encode(value);
+        // Tags, counts and numbers mostly come early. The rest is hashes and signatures.
+        let reach = dice.pick(&[12, 60, bytes.len()]).min(bytes.len());
+        let at = dice.index(reach);
+        match dice.within(1..=5) {
+            1 => bytes[at] ^= 1 << dice.index(8),
+            2 => bytes[at] = bytes[at].wrapping_add(1),
+            3 => bytes[at] = bytes[at].wrapping_sub(1),
+            _ => {
+                let (filler, length) = (dice.pick(&[0, 0xff]), dice.pick(&[4, 8]));
+                bytes.iter_mut().skip(at).take(length).for_each(|byte| *byte = filler);
+            }
+        }
+        decode(&bytes).ok()
+    })
+}
+
+fn signed_in(message: &mut Message) -> Option<&mut Signed> {
+    match message {
+        Message::Reply(Reply::Signed { signed, .. }) => Some(signed),
+        Message::Peer(peer) => match &mut **peer {
+            Peer::Position(signed)
+            | Peer::Report(signed)
+            | Peer::Outcome { outcome: signed, .. }
+            | Peer::Fallback { signed, .. } => Some(signed),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl Run {
+    pub(super) fn start_mutating(&mut self) {
+        let (rate, mut dice) = (self.plan.mutation, self.dice.fork());
+        if rate == 0.0 {
+            return;
+        }
+        self.coverage.add(Path::Mutation);
+        let charter = self.world.charter().clone();
+        let faulty = charter.replicas().filter(|replica| self.world.is_faulty(*replica));
+        let signer = |id| Signer::new(charter.consortium(), id, &self.world.secret_key(id));
+        let signers: Vec<(Address, Signer)> = faulty.map(|id| (id.into(), signer(id))).collect();
+        self.world.rule(move |packet| {
+            let signer = signers.iter().find(|(address, _)| *address == packet.from);
+            let is_hostile = HOSTILE_MEMBERS.map(crate::hostile).contains(&packet.from);
+            if (signer.is_some() || is_hostile) && dice.chance(rate) {
+                match (signer, signed_in(&mut packet.message)) {
+                    (Some((_, signer)), Some(signed)) if dice.chance(0.7) => {
+                        let statement = mutated(&signed.statement, &mut dice);
+                        *signed = signer.sign_one(statement.unwrap_or(signed.statement));
+                    }
+                    _ => {
+                        if let Some(message) = mutated(&packet.message, &mut dice) {
+                            packet.message = message;
+                        }
+                    }
+                }
+            }
+            Fate::Pass
+        });
+    }
+}

@@ -1,0 +1,100 @@
+//! How often each rare path was reached. A check that no run ever reaches proves nothing.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::Statement;
+use ledgerline_replica::Event;
+
+use crate::World;
+
+macro_rules! paths {
+    ($($path:ident $name:literal,)*) => {
+        /// What the simulator does or sees. The replica counts its own [`Event`]s.
+        #[derive(Clone, Copy)]
+        pub enum Path { $($path,)* }
+
+        impl Path {
+            const NAMES: &[&str] = &[$($name,)*];
+        }
+    };
+}
+
+paths! {
+    FastCommit "client: saved on the fast path",
+    SlowCommit "client: saved on the slow path",
+    Abort "client: aborted",
+    UnknownResolved "client: unknown, and resolved later",
+    ConfirmedRead "client: confirmed read",
+    SnapshotRead "client: snapshot read",
+    HostileTransaction "attack: hostile transaction",
+    Cheat "attack: transaction that breaks the rules",
+    Scheme "attack: schemer's move",
+    Mutation "attack: run with mutated messages",
+    Liar "attack: shard with a liar",
+    Twins "attack: shard with twins",
+    Sleeper "attack: shard with a leaked key",
+    Crash "fault: crash",
+    CrashWhileSyncing "fault: crash between append and sync",
+    Blackout "fault: all crash at once",
+    Pause "fault: pause",
+    Partition "fault: partition",
+    OneWayPartition "fault: one-way partition",
+    Censorship "fault: one kind of message lost",
+    QuorumLoss "fault: quorum lost",
+    WildClockSeat "fault: shard with an unreliable clock",
+    WildClock "fault: clock set wildly wrong",
+    Wipe "fault: wipe",
+    RollBack "fault: rollback",
+    DamagedLog "fault: damaged log",
+    DamagedStore "fault: damaged store",
+    CorruptStore "fault: silently corrupt store",
+    ViewOne "seen: ack in view 1",
+    ViewTwo "seen: ack in view 2",
+    ViewThree "seen: ack in view 3 or later",
+}
+
+/// A count for every path, reached or not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<&'static str, u64>);
+
+impl Default for Coverage {
+    fn default() -> Self {
+        let names = Event::ALL.iter().map(|event| event.name()).chain(Path::NAMES.iter().copied());
+        Coverage(names.map(|name| (name, 0)).collect())
+    }
+}
+
+impl Coverage {
+    pub(super) fn add(&mut self, path: Path) {
+        *self.0.entry(Path::NAMES[path as usize]).or_default() += 1;
+    }
+
+    /// Counts what the honest replicas have been through.
+    pub(super) fn add_world(&mut self, world: &World) {
+        for replica in world.charter().replicas().filter(|replica| !world.is_faulty(*replica)) {
+            for &event in Event::ALL {
+                *self.0.entry(event.name()).or_default() += world.count(replica, event);
+            }
+            for signed in world.statements(replica) {
+                match signed.statement {
+                    Statement::Ack { view: 1, .. } => self.add(Path::ViewOne),
+                    Statement::Ack { view: 2, .. } => self.add(Path::ViewTwo),
+                    Statement::Ack { view: 3.., .. } => self.add(Path::ViewThree),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: &Coverage) {
+        other.counts().for_each(|(name, count)| *self.0.entry(name).or_default() += count);
+    }
+
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.iter().map(|(name, count)| (*name, *count))
+    }
+
+    pub fn unreached(&self) -> Vec<&'static str> {
+        self.counts().filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
+    }
+}

@@ -1,0 +1,137 @@
+//! The character of one run. Each draws its own few kinds of fault, because a run with every kind
+//! at once is mostly at a standstill, and finds less.
+
+use std::time::Duration;
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_protocol::{ReplicaId, Timing};
+
+use super::faults::Fault;
+use super::paths::Path;
+use crate::dice::Dice;
+use crate::{Hardware, Setup, Weather, ms, replica};
+
+/// A shard's one lasting fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Traitor {
+    Liar(LiarKind),
+    /// Two honest instances with one key.
+    Twins,
+    /// Behaves, but lends its key to the schemer.
+    Sleeper,
+    /// Honest, but its clock may be set to anything.
+    WildClock,
+}
+
+impl Traitor {
+    pub fn path(self) -> Path {
+        match self {
+            Traitor::Liar(_) => Path::Liar,
+            Traitor::Twins => Path::Twins,
+            Traitor::Sleeper => Path::Sleeper,
+            Traitor::WildClock => Path::WildClockSeat,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    pub weather: Weather,
+    /// How far apart honest clocks really are.
+    pub skew_ms: u64,
+    pub hints: bool,
+    /// One entry for each shard.
+    pub traitors: Vec<Option<(ReplicaId, Traitor)>>,
+    /// Every shard keeps a connected quorum throughout, so honest transactions must end soon.
+    pub is_fair: bool,
+    pub storm: Duration,
+    pub bursts: u64,
+    pub faults: u64,
+    pub kinds_of_fault: Vec<Fault>,
+    pub schemes: u64,
+    /// The share of errands that are hostile, and of faulty parties' messages that are mutated.
+    pub hostility: f64,
+    pub mutation: f64,
+    /// Records in each group. The fewer, the more conflicts.
+    pub keys: u64,
+}
+
+impl Plan {
+    pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
+        let storm = ms(dice.weighted(&[(50, 600), (32, 2_000), (15, 5_000), (3, 20_000)]));
+        let is_long = storm > ms(10_000);
+        let shards = dice.weighted(&[(if is_long { 20 } else { 65 }, 1), (30, 2), (5, 3)]);
+        let is_fair = !is_long && dice.chance(0.15);
+        let timing = timing(dice, is_long);
+        let seconds = storm.as_secs().max(1);
+        let kinds = dice.within(1..=4);
+        Plan {
+            setup: Setup {
+                seed,
+                shards,
+                members: 6,
+                timing,
+                tables: vec![],
+                hardware: hardware(dice),
+            },
+            weather: weather(dice, is_fair),
+            skew_ms: dice.pick(&[0, 2, timing.skew_ms.into()]),
+            hints: dice.chance(0.5),
+            traitors: (0..shards).map(|shard| traitor(dice, shard)).collect(),
+            is_fair,
+            storm,
+            bursts: dice.within(2..=4 + 2 * seconds),
+            faults: if is_fair { 0 } else { dice.within(1..=3 + seconds.min(8)) },
+            kinds_of_fault: (0..kinds).map(|_| dice.pick(&Fault::ALL)).collect(),
+            schemes: dice.pick(&[0, 5, 20]),
+            hostility: dice.pick(&[0.0, 0.2, 0.5]),
+            mutation: dice.weighted(&[(6, 0.0), (2, 0.03), (1, 0.3)]),
+            keys: dice.pick(&[1, 2, 4]),
+        }
+    }
+}
+
+fn timing(dice: &mut Dice, is_long: bool) -> Timing {
+    let (close_after_ms, grace_ms, skew_ms) =
+        dice.weighted(&[(5, (300, 40, 20)), (4, (700, 100, 100)), (1, (2_000, 200, 250))]);
+    Timing {
+        epoch_ms: dice.pick(if is_long { &[500, 1_000] } else { &[100, 250, 250, 500, 1_000] }),
+        close_after_ms,
+        grace_ms,
+        skew_ms,
+        retention_epochs: dice.pick(&[2, 6, 10_000]),
+    }
+}
+
+fn hardware(dice: &mut Dice) -> Hardware {
+    Hardware {
+        sync: ms(dice.pick(&[0, 1, 8])),
+        flush: ms(dice.pick(&[0, 20, 400])),
+        flush_every: ms(dice.pick(&[100, 1_000, 10_000])),
+        segment_records: dice.pick(&[1, 1, 16]),
+    }
+}
+
+fn weather(dice: &mut Dice, is_fair: bool) -> Weather {
+    Weather {
+        latency: Duration::from_micros(dice.pick(&[100, 1_000, 5_000])),
+        jitter: ms(dice.pick(&[0, 0, 2, 10])),
+        loss: if is_fair { 0.0 } else { dice.weighted(&[(5, 0.0), (3, 0.02), (2, 0.15)]) },
+        duplication: dice.pick(&[0.0, 0.0, 0.05]),
+        strays: if is_fair { 0.0 } else { dice.pick(&[0.0, 0.02, 0.1]) },
+        straying: ms(dice.pick(&[50, 400, 3_000])),
+    }
+}
+
+fn traitor(dice: &mut Dice, shard: u16) -> Option<(ReplicaId, Traitor)> {
+    let liar = Traitor::Liar(dice.pick(&LiarKind::ALL));
+    let traitor = dice.weighted(&[
+        (25, None),
+        (45, Some(liar)),
+        (10, Some(Traitor::Twins)),
+        (14, Some(Traitor::Sleeper)),
+        (6, Some(Traitor::WildClock)),
+    ])?;
+    Some((replica(shard, dice.seed()), traitor))
+}

@@ -1,0 +1,241 @@
+//! An attacker who sees every signature ever made, and holds the keys of all faulty parties.
+//!
+//! It assembles whatever it can for either decision, and shows it to some replicas whether or not
+//! it is enough. So a quorum that is one too small is found by being offered one signature too few.
+
+use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::{
+    Address, Certificate, Decision, Evidence, Header, Justification, Message, Peer, ReplicaId,
+    Request, Seal, ShardId, Signed, Statement, View,
+};
+
+use super::paths::Path;
+use super::{Action, HOSTILE_MEMBERS, Run};
+use crate::{ms, raw};
+
+const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
+
+impl Run {
+    pub(super) fn scheme(&mut self, victim: Option<ReplicaId>) {
+        if let Some(victim) = victim {
+            return self.question(victim);
+        }
+        self.coverage.add(Path::Scheme);
+        if self.dice.chance(0.3) {
+            return self.split_acks();
+        }
+        let Some(header) = self.any_header() else { return };
+        for _ in 0..self.dice.within(1..=3) {
+            let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
+            match self.dice.within(1..=7) {
+                1 => self.replay_request(&header, shard),
+                2 => self.show_justifications(&header),
+                3..=4 => self.show_evidence(&header, shard),
+                5..=6 => self.meddle_in_fallback(&header),
+                _ => self.meddle_in_sealing(shard),
+            }
+        }
+    }
+
+    /// Mostly an undecided transaction, and otherwise mostly a recent one.
+    fn any_header(&mut self) -> Option<Header> {
+        let (auditor, charter) = (&self.world.auditor, self.world.charter());
+        let heard = auditor.cases().rev().filter(|case| case.statements().next().is_some());
+        let mut headers: Vec<&Header> = heard.map(|case| &case.header).collect();
+        headers.retain(|header| header.check(charter).is_ok());
+        if self.dice.chance(0.7) {
+            headers.sort_by_key(|header| auditor.outcome(header).is_some());
+        }
+        headers.truncate(self.dice.pick(&[1, 3, usize::MAX]));
+        (!headers.is_empty()).then(|| self.dice.pick(&headers).clone())
+    }
+
+    /// The author if that is hostile, since an author may do more than others.
+    fn accomplice(&self, header: &Header) -> Address {
+        raw(HOSTILE_MEMBERS
+            .into_iter()
+            .find(|one| *one == header.author())
+            .unwrap_or(HOSTILE_MEMBERS[0]))
+    }
+
+    fn tell_some(&mut self, from: Address, shard: ShardId, message: impl Into<Message>) {
+        let (message, share) = (message.into(), self.dice.pick(&[0.3, 0.6, 1.0]));
+        for replica in shard.replicas() {
+            if self.dice.chance(share) {
+                self.world.send(from, replica, message.clone());
+            }
+        }
+    }
+
+    /// Invites a replica to contradict what it has lately said.
+    fn question(&mut self, victim: ReplicaId) {
+        let said = self.world.auditor.cases().rev().filter_map(|case| {
+            let mut own = case.statements().filter(|(by, _)| *by == victim);
+            Some((case.header.clone(), own.next_back()?.1.about()?.1))
+        });
+        for (header, decision) in said.take(4).collect::<Vec<_>>() {
+            let opposite = DECISIONS[usize::from(decision == Decision::Commit)];
+            let justification = self.justification(&header, victim.shard, opposite);
+            let from = self.accomplice(&header);
+            self.world.send(from, victim, Request::Inquire { header: header.clone() });
+            self.world.send(from, victim, Request::Log { header, justification });
+        }
+    }
+
+    /// Gives a part to just enough replicas that the rest, asked after the grace, justify abort.
+    fn split_acks(&mut self) {
+        let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
+        let submission = self.world.put(author, key.as_str(), "split");
+        let (header, (shard, part)) = (submission.header, submission.parts[0].clone());
+        let first = self.dice.index(6);
+        let honest = shard.replicas().cycle().skip(first).filter(|one| !self.world.is_faulty(*one));
+        let voters = if self.traitor(shard).is_some() { self.dice.within(3..=4) } else { 4 };
+        for replica in honest.take(voters as usize).collect::<Vec<_>>() {
+            let request = Request::Prepare { header: header.clone(), part: part.clone() };
+            self.world.send(raw(author), replica, request);
+        }
+        let timing = self.plan.setup.timing;
+        let mut delay = timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
+        self.schedule(delay, Action::Inquire(header.clone()));
+        for _ in 0..4 {
+            delay += 2 * self.plan.weather.latency + self.plan.weather.jitter + ms(1);
+            self.schedule(delay, Action::Split(header.clone()));
+            delay += self.dice.up_to(delay / 2);
+        }
+    }
+
+    pub(super) fn inquire_everywhere(&mut self, header: &Header) {
+        for replica in header.shards().flat_map(ShardId::replicas) {
+            let request = Request::Inquire { header: header.clone() };
+            self.world.send(self.accomplice(header), replica, request);
+        }
+    }
+
+    pub(super) fn split(&mut self, header: &Header) {
+        self.show_justifications(header);
+        self.meddle_in_fallback(header);
+        self.show_evidence(header, header.log_shard());
+    }
+
+    fn replay_request(&mut self, header: &Header, shard: ShardId) {
+        let part = self.world.auditor.case(header).and_then(|case| case.parts.get(&shard));
+        let request = match part.cloned().filter(|_| self.dice.chance(0.6)) {
+            Some(part) => Request::Prepare { header: header.clone(), part },
+            None => Request::Inquire { header: header.clone() },
+        };
+        self.tell_some(self.accomplice(header), shard, request);
+    }
+
+    fn justification(&self, header: &Header, shard: ShardId, decision: Decision) -> Justification {
+        let vote = Statement::Vote { stamp: header.stamp(), decision };
+        let votes = |shard| self.world.certificate(shard, vote);
+        match decision {
+            Decision::Commit => Justification::Commit(header.shards().map(votes).collect()),
+            Decision::Abort => Justification::Abort { shard, votes: votes(shard) },
+        }
+    }
+
+    fn show_justifications(&mut self, header: &Header) {
+        let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
+        let both = DECISIONS.map(|decision| self.justification(header, shard, decision));
+        for replica in header.log_shard().replicas() {
+            let request =
+                Request::Log { header: header.clone(), justification: self.dice.pick(&both) };
+            self.world.send(self.accomplice(header), replica, request);
+        }
+    }
+
+    /// The highest view in which anyone has said anything about a transaction.
+    fn highest_view(&self, header: &Header) -> View {
+        let said = self.world.auditor.case(header).into_iter().flat_map(|case| case.statements());
+        let views = said.filter_map(|(_, statement)| match statement {
+            Statement::Ack { view, .. } | Statement::ViewChange { view, .. } => Some(*view),
+            _ => None,
+        });
+        views.max().unwrap_or(0)
+    }
+
+    fn show_evidence(&mut self, header: &Header, shard: ShardId) {
+        let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
+        let view = self.dice.within(0..=self.highest_view(header).into()) as View;
+        let acks =
+            self.world.certificate(header.log_shard(), Statement::Ack { stamp, view, decision });
+        let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
+        if self.dice.chance(0.3) {
+            outcomes = Certificate([outcomes.0.clone(), outcomes.0].concat());
+        }
+        for evidence in [
+            Evidence::Fast(self.justification(header, shard, decision)),
+            Evidence::Slow { view, decision, acks },
+            Evidence::Vouched { shard, decision, outcomes },
+        ] {
+            let request = Request::Decide { header: header.clone(), evidence };
+            self.tell_some(self.accomplice(header), shard, request);
+        }
+    }
+
+    fn faulty_replica(&self, shard: ShardId) -> Option<ReplicaId> {
+        shard.replicas().find(|replica| self.world.is_faulty(*replica))
+    }
+
+    /// Acks and changes view both ways, and if it leads a view, proposes both decisions.
+    fn meddle_in_fallback(&mut self, header: &Header) {
+        let (shard, stamp, header) = (header.log_shard(), header.stamp(), header.clone());
+        let Some(liar) = self.faulty_replica(shard) else { return };
+        let highest = self.highest_view(&header);
+        for decision in DECISIONS {
+            let view = highest + self.dice.pick(&[0, 0, 1, 1_000]);
+            let statements = [
+                Statement::Ack { stamp, view, decision },
+                Statement::ViewChange { stamp, view, decision },
+            ];
+            let signed = self.world.sign(liar, self.dice.pick(&statements));
+            self.tell_some(liar.into(), shard, Peer::Fallback { header: header.clone(), signed });
+
+            let Some(view) = (1..=highest).rfind(|view| stamp.id.leader(*view) == liar.seat) else {
+                continue;
+            };
+            let view_changes = self.view_changes_favouring(&header, view, decision);
+            self.tell_some(
+                liar.into(),
+                shard,
+                Peer::Propose { header: header.clone(), view, view_changes },
+            );
+        }
+    }
+
+    fn view_changes_favouring(
+        &mut self,
+        header: &Header,
+        view: View,
+        decision: Decision,
+    ) -> Vec<Signed> {
+        let mut chosen: Vec<Signed> = Vec::new();
+        for decision in [decision, DECISIONS[usize::from(decision == Decision::Commit)]] {
+            let statement = Statement::ViewChange { stamp: header.stamp(), view, decision };
+            for signature in self.world.certificate(header.log_shard(), statement).0 {
+                if chosen.iter().all(|other| other.signature.seat != signature.seat) {
+                    chosen.push(Signed { statement, signature });
+                }
+            }
+        }
+        chosen.truncate(RESPONSIVE - self.dice.pick(&[0, 0, 1, 2]));
+        chosen.sort_by_key(|signed| signed.signature.seat);
+        chosen
+    }
+
+    /// Backs some replica's latest report, and passes it off as a seal.
+    fn meddle_in_sealing(&mut self, shard: ShardId) {
+        let Some(liar) = self.faulty_replica(shard) else { return };
+        let reporter = self.dice.pick(&shard.replicas().collect::<Vec<_>>());
+        let mut said = self.world.statements(reporter).iter().rev().map(|signed| signed.statement);
+        let Some(statement @ Statement::Report(report)) =
+            said.find(|statement| matches!(statement, Statement::Report(_)))
+        else {
+            return;
+        };
+        let seal = Seal { report, signatures: self.world.certificate(shard, statement) };
+        self.tell_some(liar.into(), shard, Peer::Report(self.world.sign(liar, statement)));
+        self.tell_some(liar.into(), shard, Peer::Seal(seal));
+    }
+}

@@ -1,0 +1,269 @@
+//! Members' clients. Each member has an honest one, which is a real [`Session`], and a hostile one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_adversary::{Hostile, Misbehaviour};
+use ledgerline_commit::{Breadth, Done, Goal, Session};
+use ledgerline_protocol::{
+    Address, Answer, Decision, Draft, Entry, Header, Key, MemberId, Message, Query, ReplicaId,
+    Submission, Tag, Target, Timestamp, Verifier, Write,
+};
+
+use crate::node::{Clock, TICK};
+use crate::{Packet, World, client, hostile, ms, raw};
+
+/// How long an honest client gives a task, unless it is told otherwise.
+const DEADLINE: Duration = Duration::from_secs(30);
+
+/// Names something that an honest client was asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    member: MemberId,
+    tag: Tag,
+}
+
+enum Asked {
+    Settle(Header),
+    Read(Query, Breadth),
+}
+
+struct Task {
+    asked: Asked,
+    began: Timestamp,
+    done: Option<Done>,
+}
+
+pub(super) struct Client {
+    member: MemberId,
+    session: Session,
+    hostile: Hostile,
+    verifier: Verifier,
+    clock: Clock,
+    deadline: Duration,
+    tasks: BTreeMap<Tag, Task>,
+    pub wake: Timestamp,
+}
+
+impl World {
+    /// Starts the member's clients if this is their first use.
+    fn client_mut(&mut self, member: MemberId) -> &mut Client {
+        let place = self.clients.iter().position(|client| client.member == member);
+        let place = place.unwrap_or_else(|| {
+            let client = Client {
+                member,
+                session: Session::new(self.charter.clone(), self.dice.seed()),
+                hostile: Hostile::new(self.charter.clone(), self.dice.seed()),
+                verifier: self.verifier(),
+                clock: Clock::default(),
+                deadline: DEADLINE,
+                tasks: BTreeMap::new(),
+                wake: Timestamp::NEVER,
+            };
+            self.clients.push(client);
+            self.clients.len() - 1
+        });
+        &mut self.clients[place]
+    }
+
+    pub fn set_member_clock(&mut self, member: MemberId, offset_ms: i64) {
+        self.client_mut(member).clock.offset_us = offset_ms * 1_000;
+    }
+
+    /// Sets how long the member's honest client gives each task from now on.
+    pub fn set_deadline(&mut self, member: MemberId, deadline: Duration) {
+        self.client_mut(member).deadline = deadline;
+    }
+
+    /// The timestamp that the member's honest client would give a transaction now.
+    pub fn aim(&mut self, member: MemberId, attempt: u32) -> Timestamp {
+        let now = self.now;
+        let client = self.client_mut(member);
+        client.session.aim(client.clock.read(now), attempt)
+    }
+
+    /// Builds a transaction for 2 ms from now.
+    #[track_caller]
+    pub fn build(&mut self, author: MemberId, draft: &Draft) -> Submission {
+        self.build_at(author, draft, self.now + ms(2))
+    }
+
+    #[track_caller]
+    pub fn build_at(&mut self, author: MemberId, draft: &Draft, ts: Timestamp) -> Submission {
+        draft.build(&self.charter, author, ts, self.dice.bytes()).expect("every key has a shard")
+    }
+
+    /// Builds a transaction that writes one record without reading it.
+    #[track_caller]
+    pub fn put(&mut self, author: MemberId, key: &str, value: &str) -> Submission {
+        let writes = [(Key::from(key), Write::Put(value.into()))].into();
+        self.build(author, &Draft { writes, ..Draft::default() })
+    }
+
+    fn begin(
+        &mut self,
+        member: MemberId,
+        asked: Asked,
+        start: impl FnOnce(&mut Session, Timestamp) -> Tag,
+    ) -> Ticket {
+        let now = self.now;
+        let client = self.client_mut(member);
+        let tag = start(&mut client.session, client.clock.read(now) + client.deadline);
+        client.tasks.insert(tag, Task { asked, began: now, done: None });
+        client.wake = now;
+        Ticket { member, tag }
+    }
+
+    /// Hands a transaction to its author's honest client.
+    pub fn start_commit(&mut self, submission: &Submission) -> Ticket {
+        let header = &submission.header;
+        self.begin(header.author(), Asked::Settle(header.clone()), |session, deadline| {
+            session.commit(submission.clone(), deadline)
+        })
+    }
+
+    pub fn start_finish(&mut self, member: MemberId, header: &Header, goal: Goal) -> Ticket {
+        self.begin(member, Asked::Settle(header.clone()), |session, deadline| {
+            session.finish(header.clone(), goal, deadline)
+        })
+    }
+
+    pub fn start_read(&mut self, member: MemberId, query: Query, breadth: Breadth) -> Ticket {
+        self.begin(member, Asked::Read(query.clone(), breadth), |session, deadline| {
+            session.read(query, breadth, deadline)
+        })
+    }
+
+    /// Hands a transaction to its author's hostile client.
+    pub fn misbehave(&mut self, submission: &Submission, misbehaviour: Misbehaviour) {
+        let now = self.now;
+        let client = self.client_mut(submission.header.author());
+        client.hostile.submit(submission.clone(), misbehaviour, client.clock.read(now));
+        client.wake = now;
+    }
+
+    pub fn done(&self, ticket: Ticket) -> Option<&Done> {
+        let client = self.clients.iter().find(|client| client.member == ticket.member)?;
+        client.tasks.get(&ticket.tag)?.done.as_ref()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self, ticket: Ticket) -> Done {
+        self.run_until(|world| world.done(ticket).is_some());
+        self.done(ticket).expect("it was waited for").clone()
+    }
+
+    pub fn cancel(&mut self, ticket: Ticket) {
+        self.client_mut(ticket.member).session.cancel(ticket.tag);
+    }
+
+    #[track_caller]
+    pub fn commit(&mut self, submission: &Submission) -> Done {
+        let ticket = self.start_commit(submission);
+        self.wait(ticket)
+    }
+
+    #[track_caller]
+    pub fn finish(&mut self, member: MemberId, header: &Header, goal: Goal) -> Done {
+        let ticket = self.start_finish(member, header, goal);
+        self.wait(ticket)
+    }
+
+    #[track_caller]
+    pub fn read(&mut self, member: MemberId, query: Query, breadth: Breadth) -> Done {
+        let ticket = self.start_read(member, query, breadth);
+        self.wait(ticket)
+    }
+
+    /// Reads one key from every replica. Panics if that fails.
+    #[track_caller]
+    pub fn get(&mut self, member: MemberId, key: impl Into<Key>) -> Entry {
+        let query = Query { target: Target::Key(key.into()), at: None };
+        match self.read(member, query, Breadth::Wide) {
+            Done::Read(Ok(Answer::Entry(entry))) => entry,
+            other => panic!("a read ended in {other:?}"),
+        }
+    }
+
+    pub(crate) fn has_finished_tasks(&self) -> bool {
+        !self.finished.is_empty()
+    }
+
+    /// The tasks that have ended since the last call.
+    pub(crate) fn take_finished(&mut self) -> Vec<Ticket> {
+        std::mem::take(&mut self.finished)
+    }
+
+    pub(super) fn hint(&mut self, replica: ReplicaId, up: bool) {
+        if self.hints {
+            self.clients.iter_mut().for_each(|client| client.session.connected(replica, up));
+        }
+    }
+
+    pub(super) fn deliver_to_member(&mut self, member: MemberId, packet: Packet) {
+        if packet.to == raw(member) {
+            if self.keeps_inboxes {
+                self.inboxes.entry(packet.to).or_default().push(packet);
+            }
+            return;
+        }
+        let (Address::Replica(from), Message::Reply(reply)) = (packet.from, packet.message) else {
+            return;
+        };
+        let Some(addressee) = self.clients.iter_mut().find(|client| client.member == member) else {
+            return;
+        };
+        if packet.to == client(member) {
+            addressee.session.receive(from, reply);
+        } else {
+            addressee.hostile.receive(from, reply);
+        }
+        addressee.wake = addressee.wake.min(self.now + TICK);
+    }
+
+    pub(super) fn tick_client(&mut self, place: usize) {
+        let Client { member, session, hostile: schemer, verifier, clock, wake, .. } =
+            &mut self.clients[place];
+        let (member, now) = (*member, clock.read(self.now));
+        let step = session.step(now, verifier);
+        let schemes = schemer.step(now, verifier);
+        *wake = clock.when(session.next_wake().min(schemer.next_wake())).max(self.now + TICK);
+        for (from, requests) in [(client(member), step.requests), (hostile(member), schemes)] {
+            for (to, request) in requests {
+                let packet = Packet { from, to: to.into(), message: request.into() };
+                self.transmit(packet, from == client(member));
+            }
+        }
+        for (tag, done) in step.done {
+            self.end_task(place, tag, done);
+            self.finished.push(Ticket { member, tag });
+        }
+    }
+
+    /// Checks that what the client has concluded is true.
+    fn end_task(&mut self, place: usize, tag: Tag, done: Done) {
+        let member = self.clients[place].member;
+        self.note(|| format!("m{} concludes {}", member.0, crate::trace::in_detail(&done)));
+        let mut stranger = self.verifier();
+        let task = self.clients[place].tasks.get_mut(&tag).expect("it was begun");
+        match (&task.asked, &done) {
+            (Asked::Settle(header), Done::Committed { proof, .. }) => {
+                let outcome = self.auditor.outcome(header);
+                assert_eq!(outcome, Some(Decision::Commit), "{header:?} was reported as saved");
+                for proof in proof.iter().map(|proof| proof.clone().into_inner()) {
+                    assert_eq!(proof.header, *header, "a proof is of something else");
+                    proof.verify(&mut stranger).expect("a proof convinces anyone");
+                }
+            }
+            (Asked::Settle(header), Done::Aborted { .. }) => {
+                let outcome = self.auditor.outcome(header);
+                assert_eq!(outcome, Some(Decision::Abort), "{header:?} was reported as aborted");
+            }
+            (Asked::Read(query, breadth), Done::Read(Ok(answer))) => {
+                self.auditor.answered((query, *breadth), answer, (task.began, self.now));
+            }
+            _ => {}
+        }
+        task.done = Some(done);
+    }
+}

@@ -1,0 +1,173 @@
+//! What can go wrong with a replica.
+
+use ledgerline_adversary::{Liar, LiarKind};
+use ledgerline_protocol::ReplicaId;
+
+use crate::disk::MemoryLog;
+use crate::node::Node;
+use crate::{DiskImage, MemoryStore, World, ms};
+
+impl World {
+    /// Makes `replica` its shard's one faulty replica: nothing is checked of it, and a script may
+    /// speak and sign for it. Its honest instance runs on.
+    pub fn corrupt(&mut self, replica: ReplicaId) {
+        self.auditor.count_as_faulty(replica, self.now);
+    }
+
+    /// Corrupts `replica` and stops its instance, so that it says only what the script sends.
+    pub fn take_over(&mut self, replica: ReplicaId) {
+        self.corrupt(replica);
+        self.crash(replica);
+    }
+
+    /// Corrupts `replica`, and wraps its instance in a liar.
+    pub fn lie(&mut self, replica: ReplicaId, kind: LiarKind) {
+        self.note(|| format!("{replica} lies: {kind}"));
+        self.corrupt(replica);
+        let (key, seed) = (self.secret_key(replica), self.dice.seed());
+        self.node_mut(replica).liar =
+            Some(Liar::new(kind, self.charter.clone(), replica, &key, seed));
+    }
+
+    /// Takes the liar away from around its honest instance.
+    pub fn reform(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica} stops lying"));
+        self.node_mut(replica).liar = None;
+    }
+
+    /// Corrupts `replica`, and starts a second honest instance with its key and an empty disk.
+    pub fn add_twin(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica} has a twin"));
+        self.corrupt(replica);
+        self.nodes.push(Node::new(replica, &self.charter, &self.hardware));
+        self.start_node(self.nodes.len() - 1);
+    }
+
+    /// Starts `replica` from its disk, unless it is running.
+    pub fn start(&mut self, replica: ReplicaId) {
+        if self.node(replica).process.is_none() {
+            self.note(|| format!("{replica} starts"));
+            self.start_node(self.index_of(replica));
+            self.hint(replica, true);
+        }
+    }
+
+    pub(super) fn start_node(&mut self, index: usize) {
+        let verifier = self.verifier();
+        self.nodes[index].start(self.now, verifier, self.dice.seed());
+    }
+
+    /// Cuts its power. All that it had not synced or flushed is lost.
+    pub fn crash(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica} loses power"));
+        self.node_mut(replica).crash(|_| 0);
+        self.hint(replica, false);
+    }
+
+    /// Cuts its power. Some of what it had not synced or flushed survives.
+    pub fn crash_untidily(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica} loses power, and some unsynced writes"));
+        let mut dice = self.dice.fork();
+        self.node_mut(replica).crash(|unsynced| dice.within(0..=unsynced));
+        self.hint(replica, false);
+    }
+
+    pub fn restart(&mut self, replica: ReplicaId) {
+        self.crash(replica);
+        self.start(replica);
+    }
+
+    pub fn pause(&mut self, replica: ReplicaId) {
+        self.set_paused(replica, true);
+    }
+
+    pub fn resume(&mut self, replica: ReplicaId) {
+        self.set_paused(replica, false);
+    }
+
+    fn set_paused(&mut self, replica: ReplicaId, paused: bool) {
+        let now = self.now;
+        let node = self.node_mut(replica);
+        if let Some(process) = node.process.as_mut().filter(|process| process.paused != paused) {
+            process.paused = paused;
+            node.set_alarm(now);
+            self.note(|| format!("{replica} {}", if paused { "pauses" } else { "resumes" }));
+        }
+    }
+
+    /// Sets its clock so far ahead of the true time. As in the server, a step back by over a
+    /// second restarts it.
+    pub fn set_clock(&mut self, replica: ReplicaId, offset_ms: i64) {
+        self.note(|| format!("{replica}'s clock is {offset_ms} ms ahead"));
+        let now = self.now;
+        let node = self.node_mut(replica);
+        node.clock.offset_us = offset_ms * 1_000;
+        node.set_alarm(now);
+        let step_back =
+            node.process.as_ref().map(|process| process.told.since(node.clock.read(now)));
+        if step_back > Some(ms(1_000)) {
+            node.crash(|unsynced| unsynced);
+            self.start(replica);
+        }
+    }
+
+    /// Crashes `replica`, and empties its disk.
+    pub fn wipe(&mut self, replica: ReplicaId) {
+        let empty =
+            DiskImage { log: MemoryLog::new(&self.hardware), store: MemoryStore::default() };
+        self.note(|| format!("{replica} is wiped"));
+        self.install(replica, empty);
+    }
+
+    /// What its disk would hold if it lost power now.
+    pub fn disk_image(&self, replica: ReplicaId) -> DiskImage {
+        let Node { log, store, .. } = self.node(replica);
+        let mut image = DiskImage { log: log.clone(), store: store.duplicate() };
+        image.log.lose_power(0);
+        image.store.lose_power(0);
+        image
+    }
+
+    /// Crashes `replica`, and puts back an earlier disk.
+    pub fn roll_back(&mut self, replica: ReplicaId, image: &DiskImage) {
+        self.note(|| format!("{replica} is rolled back"));
+        self.install(replica, DiskImage { log: image.log.clone(), store: image.store.duplicate() });
+    }
+
+    fn install(&mut self, replica: ReplicaId, image: DiskImage) {
+        self.crash(replica);
+        let node = self.node_mut(replica);
+        (node.log, node.store) = (image.log, image.store);
+    }
+
+    /// Crashes `replica`, and damages its log somewhere, in a way that the log detects.
+    pub fn damage_log(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica}'s log is damaged"));
+        self.crash(replica);
+        let at = self.dice.index(self.node(replica).log.len() + 1);
+        self.node_mut(replica).log.damage(at);
+    }
+
+    /// Crashes `replica`, and damages its store in a way that the store detects.
+    pub fn damage_store(&mut self, replica: ReplicaId) {
+        self.crash(replica);
+        self.damage_store_in_use(replica);
+    }
+
+    pub fn damage_store_in_use(&mut self, replica: ReplicaId) {
+        self.note(|| format!("{replica}'s store is damaged"));
+        self.node(replica).store.damage();
+    }
+
+    /// Flips a bit of some record in its store, which nothing detects. Returns false if it has none.
+    pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {
+        self.note(|| format!("{replica}'s store is silently corrupted"));
+        let node = self.node_mut(replica);
+        let changed = node.store.corrupt(|key, value| {
+            let last = value.last_mut().filter(|_| super::settle::is_record_row(key));
+            last.map(|byte| *byte ^= 1).is_some()
+        });
+        node.tainted |= changed;
+        changed
+    }
+}

@@ -1,0 +1,117 @@
+//! Looking at a world without disturbing it.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Certificate, Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, ReplicaId, Report,
+    ShardId, Signed, Statement, Timestamp, Verifier,
+};
+use ledgerline_replica::{Event, Replica};
+
+use crate::{MemoryStore, World};
+
+impl World {
+    /// The true time.
+    pub fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    /// A verifier that has seen nothing yet.
+    pub fn verifier(&self) -> Verifier {
+        self.verdicts.verifier(&self.charter)
+    }
+
+    /// One of `member`'s accounts that is in `shard`.
+    pub fn account(&self, member: MemberId, shard: ShardId) -> Key {
+        let mut keys = (0..).map(|number| Key::from(format!("acct/m{}/a{number}", member.0)));
+        let is_there = |key: &Key| self.charter.locate(key).expect("it is valid").shard == shard;
+        keys.find(is_there).expect("the names never end")
+    }
+
+    pub fn is_faulty(&self, replica: ReplicaId) -> bool {
+        self.auditor.is_faulty(replica)
+    }
+
+    pub fn is_running(&self, replica: ReplicaId) -> bool {
+        self.node(replica).process.is_some()
+    }
+
+    pub fn is_paused(&self, replica: ReplicaId) -> bool {
+        self.node(replica).process.as_ref().is_some_and(|process| process.paused)
+    }
+
+    /// Whether its store was silently corrupted, and has not been found right since.
+    pub fn is_tainted(&self, replica: ReplicaId) -> bool {
+        self.node(replica).tainted
+    }
+
+    pub(crate) fn is_syncing(&self, replica: ReplicaId) -> bool {
+        self.node(replica).is_syncing()
+    }
+
+    #[track_caller]
+    pub fn instance(&self, replica: ReplicaId) -> &Replica<MemoryStore> {
+        &self.node(replica).process.as_ref().expect("the replica is down").replica
+    }
+
+    #[track_caller]
+    pub fn health(&self, replica: ReplicaId) -> Health {
+        self.instance(replica).health()
+    }
+
+    /// `None` while it is down.
+    pub fn phase(&self, replica: ReplicaId) -> Option<Phase> {
+        self.is_running(replica).then(|| self.instance(replica).phase())
+    }
+
+    /// How often `event` has happened at `replica`, over all its starts.
+    pub fn count(&self, replica: ReplicaId, event: Event) -> u64 {
+        self.node(replica).count(event)
+    }
+
+    /// How many records its vote log holds.
+    pub fn log_records(&self, replica: ReplicaId) -> usize {
+        self.node(replica).log.len()
+    }
+
+    /// All that its honest instances have ever signed, each once, in order.
+    pub fn statements(&self, replica: ReplicaId) -> &[Signed] {
+        self.auditor.statements(replica)
+    }
+
+    pub fn vote(&self, replica: ReplicaId, header: &Header) -> Option<Decision> {
+        self.statements(replica).iter().find_map(|signed| match signed.statement {
+            Statement::Vote { stamp, decision } if stamp == header.stamp() => Some(decision),
+            _ => None,
+        })
+    }
+
+    /// The most that an attacker could assemble: the signatures of all in `shard` who have signed
+    /// `statement`, and of its faulty replica.
+    pub fn certificate(&self, shard: ShardId, statement: Statement) -> Certificate {
+        let signed = shard.replicas().filter_map(|replica| {
+            let said = self.statements(replica).iter().find(|said| said.statement == statement);
+            said.cloned().or_else(|| self.is_faulty(replica).then(|| self.sign(replica, statement)))
+        });
+        signed.map(|signed| signed.signature).collect()
+    }
+
+    /// The outcome that could be proved by now, with the faulty replicas' help.
+    pub fn outcome(&self, header: &Header) -> Option<Decision> {
+        self.auditor.outcome(header)
+    }
+
+    /// The report that could be shown as a seal by now, with the faulty replica's help.
+    pub fn seal(&self, shard: ShardId, epoch: Epoch) -> Option<Report> {
+        self.auditor.seal(shard, epoch)
+    }
+
+    /// Differs between two runs unless the same things were delivered at the same instants.
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+}

@@ -1,0 +1,134 @@
+//! Scripting the network, and speaking in a member's or a faulty replica's name.
+
+use ledgerline_protocol::{
+    Address, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Statement,
+    Submission,
+};
+
+use crate::setup::secret_key;
+use crate::{Fate, Packet, Rule, Weather, World, ms, raw};
+
+impl World {
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    /// Has `judge` see every packet as it is sent. It may rewrite it.
+    pub fn rule(&mut self, judge: impl FnMut(&mut Packet) -> Fate + 'static) -> Rule {
+        self.network.add_rule(Box::new(judge))
+    }
+
+    pub fn drop_if(&mut self, mut matches: impl FnMut(&Packet) -> bool + 'static) -> Rule {
+        self.rule(move |packet| if matches(packet) { Fate::Drop } else { Fate::Pass })
+    }
+
+    pub fn hold_if(&mut self, mut matches: impl FnMut(&Packet) -> bool + 'static) -> Rule {
+        self.rule(move |packet| if matches(packet) { Fate::Hold } else { Fate::Pass })
+    }
+
+    /// Drops everything to and from `replica`.
+    pub fn isolate(&mut self, replica: ReplicaId) -> Rule {
+        self.drop_if(move |packet| packet.involves(replica))
+    }
+
+    pub fn held(&self, rule: Rule) -> &[Packet] {
+        self.network.held(rule)
+    }
+
+    /// Ends a rule, and delivers what it held.
+    pub fn lift(&mut self, rule: Rule) {
+        self.network.lift(rule, self.now);
+    }
+
+    /// Sends a message as a member or as a faulty replica. No rule applies to it.
+    #[track_caller]
+    pub fn send(
+        &mut self,
+        from: impl Into<Address>,
+        to: impl Into<Address>,
+        message: impl Into<Message>,
+    ) {
+        let packet = Packet { from: from.into(), to: to.into(), message: message.into() };
+        if let Address::Replica(sender) = packet.from {
+            assert!(self.auditor.is_faulty(sender), "only a faulty replica can be spoken for");
+        }
+        self.network.schedule(packet, self.now + self.network.weather.latency);
+    }
+
+    /// All that a bare connection, or a faulty replica, has received.
+    pub fn inbox(&self, address: impl Into<Address>) -> &[Packet] {
+        self.inboxes.get(&address.into()).map_or(&[], Vec::as_slice)
+    }
+
+    /// Sends a request, runs for 20 ms, and returns what `to` has replied meanwhile.
+    #[track_caller]
+    pub fn ask(&mut self, from: impl Into<Address>, to: ReplicaId, request: Request) -> Vec<Reply> {
+        let from = from.into();
+        let seen = self.inbox(from).len();
+        self.send(from, to, request);
+        self.run_for(ms(20));
+        let fresh = self.inbox(from)[seen..].iter().filter(|packet| packet.is_from(to));
+        fresh.filter_map(Packet::reply).cloned().collect()
+    }
+
+    /// Sends each of `replicas` its part from the author's bare connection, and runs until 20 ms
+    /// after that or after `ts`, whichever is later.
+    pub fn prepare(
+        &mut self,
+        submission: &Submission,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+    ) {
+        let header = &submission.header;
+        for replica in replicas {
+            for (_, part) in submission.parts.iter().filter(|(shard, _)| *shard == replica.shard) {
+                let request = Request::Prepare { header: header.clone(), part: part.clone() };
+                self.send(raw(header.author()), replica, request);
+            }
+        }
+        self.run_for(header.ts().since(self.now) + ms(20));
+    }
+
+    #[track_caller]
+    pub fn secret_key(&self, replica: ReplicaId) -> SecretKey {
+        assert!(self.auditor.is_faulty(replica), "only a faulty replica gives its key away");
+        secret_key(replica)
+    }
+
+    #[track_caller]
+    pub fn sign(&self, replica: ReplicaId, statement: Statement) -> Signed {
+        Signer::new(self.charter.consortium(), replica, &self.secret_key(replica))
+            .sign_one(statement)
+    }
+
+    /// Shows the auditor every header and part that reaches a replica.
+    pub(super) fn overhear(&mut self, to: ReplicaId, message: &Message) {
+        let (auditor, now) = (&mut self.auditor, self.now);
+        match message {
+            Message::Request(Request::Prepare { header, part }) => {
+                auditor.learn_part(header, to.shard, part, now);
+            }
+            Message::Request(
+                Request::Inquire { header }
+                | Request::Log { header, .. }
+                | Request::Decide { header, .. },
+            )
+            | Message::Reply(Reply::Blocked { by: header, .. }) => {
+                auditor.learn_header(header, now)
+            }
+            Message::Peer(peer) => match &**peer {
+                Peer::Part { header, part } => auditor.learn_part(header, to.shard, part, now),
+                Peer::Outcome { header, .. }
+                | Peer::Fallback { header, .. }
+                | Peer::Propose { header, .. } => auditor.learn_header(header, now),
+                Peer::Listing { committed, .. } => {
+                    committed.iter().for_each(|header| auditor.learn_header(header, now));
+                }
+                Peer::HandOver(page) => {
+                    page.listed.iter().for_each(|listed| auditor.learn_header(&listed.header, now));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+}
