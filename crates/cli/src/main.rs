@@ -1,6 +1,7 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
 mod dev;
+mod replica;
 mod verify;
 
 use std::io::{self, IsTerminal, Write};
@@ -31,6 +32,8 @@ enum Command {
     Dev(dev::Arguments),
     /// Check a commit proof offline, and show who signed it and what was written.
     Verify(verify::Arguments),
+    /// Run one replica.
+    Replica(replica::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -53,6 +56,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Replica(arguments) => replica::run(arguments),
     }
 }
 

@@ -1,8 +1,18 @@
 //! The replica process: one thread that drives the replica's state machine with a real network, a
 //! real disk and a real clock.
+//!
+//! There is no orderly shutdown. A replica must survive losing power at any moment, so it is
+//! stopped by killing it, and the path that a crash takes is the one that every start exercises.
 
+mod clock;
 mod config;
+mod disk;
+mod error;
 mod intercept;
+mod network;
+mod server;
 
 pub use config::Config;
+pub use error::ServerError;
 pub use intercept::Intercept;
+pub use server::run;

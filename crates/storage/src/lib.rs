@@ -6,6 +6,7 @@ mod log;
 #[cfg(feature = "store")]
 mod store;
 
+pub use directory::create as create_directory;
 pub use log::{Condition, VoteLog};
 #[cfg(feature = "store")]
 pub use store::RocksStore;

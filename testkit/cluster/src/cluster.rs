@@ -93,6 +93,12 @@ impl Cluster {
         })
     }
 
+    /// Names the `ledgerline` that restarts replicas in an opened cluster, if it is not this process.
+    pub fn with_binary(mut self, binary: impl AsRef<Path>) -> Cluster {
+        self.binary = binary.as_ref().to_owned();
+        self
+    }
+
     pub fn dir(&self) -> &Path {
         &self.folder.0
     }
@@ -181,8 +187,7 @@ impl Cluster {
         self.replicas().into_iter().try_for_each(|replica| self.restart(replica))
     }
 
-    /// Starts a replica, killing it first if it is running. If the cluster was only opened, the
-    /// binary is this process's own.
+    /// Starts a replica, killing it first if it is running.
     pub fn restart(&mut self, replica: ReplicaId) -> Result<()> {
         self.kill(replica)?;
         let path = self.folder.log(replica);

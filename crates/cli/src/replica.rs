@@ -1,0 +1,42 @@
+//! `ledgerline replica`: one replica of one shard.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ledgerline_server::Config;
+use ledgerline_transport::{read_charter, read_key};
+
+#[derive(clap::Args)]
+#[group(id = "replica")]
+pub struct Arguments {
+    /// The consortium's charter.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+
+    /// The replica's secret key, which says which of the charter's replicas this is.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+
+    /// The folder for its vote log and its store. An empty one is filled from its peers.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+
+    /// Where to listen [default: its address in the charter]
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+}
+
+impl Arguments {
+    pub fn config(self) -> anyhow::Result<Config> {
+        Ok(Config {
+            charter: Arc::new(read_charter(&self.charter)?),
+            key: read_key(&self.key)?,
+            data_dir: self.data,
+            listen: self.listen,
+        })
+    }
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    Ok(ledgerline_server::run(arguments.config()?, ())?)
+}

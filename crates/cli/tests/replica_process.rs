@@ -1,0 +1,103 @@
+//! `ledgerline replica`, given a bad configuration or a bad disk.
+
+mod common;
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Command, Output};
+
+use common::{BINARY, TestCluster, assert_fails_with, replica};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Epoch, MemberId, Phase};
+
+/// Runs replica s0-0 to its end, through `launcher`, which gets its flags as arguments.
+fn run_with(mut launcher: Command, cluster: &TestCluster) -> Output {
+    launcher.arg("--charter").arg(cluster.charter_path());
+    launcher.arg("--key").arg(cluster.replica_key_path(replica(0, 0)));
+    launcher.arg("--data").arg(cluster.data_dir(replica(0, 0))).output().unwrap()
+}
+
+fn run(cluster: &TestCluster, flags: &[&str]) -> Output {
+    let mut command = Command::new(BINARY);
+    command.arg("replica").args(flags);
+    run_with(command, cluster)
+}
+
+#[test]
+fn a_broken_charter_is_named_and_explained() {
+    let cluster = TestCluster::create(&Plan::default());
+    let (path, text) = (cluster.charter_path(), cluster.charter().to_toml());
+    let cases = [
+        (text[..text.len() - 20].to_owned(), "charter.toml: the charter is not well-formed"),
+        (text.replace("grace_ms", "grace"), "unknown field `grace`"),
+        (text.replace("operator = \"m1\"", "operator = \"m0\""), "m0 has two seats in shard 0"),
+    ];
+    for (broken, complaint) in cases {
+        fs::write(&path, broken).unwrap();
+        assert_fails_with(&run(&cluster, &[]), complaint);
+    }
+    fs::remove_file(&path).unwrap();
+    assert_fails_with(&run(&cluster, &[]), &format!("cannot read {}", path.display()));
+    assert!(!cluster.data_dir(replica(0, 0)).exists());
+}
+
+#[test]
+fn only_a_replicas_key_starts_a_replica() {
+    let cluster = TestCluster::create(&Plan::default());
+    let members_key = fs::read_to_string(cluster.member_key_path(MemberId(0))).unwrap();
+    let cases = [
+        ("5a".repeat(32), "not that of any replica"),
+        (members_key, "not that of any replica"),
+        ("5a".repeat(31), "s0-0.key is not a key file"),
+    ];
+    for (key, complaint) in cases {
+        fs::write(cluster.replica_key_path(replica(0, 0)), key).unwrap();
+        assert_fails_with(&run(&cluster, &[]), complaint);
+    }
+}
+
+#[test]
+fn a_port_in_use_is_named() {
+    let cluster = TestCluster::create(&Plan::default());
+    let squatter = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = squatter.local_addr().unwrap().to_string();
+    let complaint = format!("cannot listen on {address}: the port is already in use");
+    assert_fails_with(&run(&cluster, &["--listen", &address]), &complaint);
+}
+
+#[test]
+fn a_second_process_cannot_use_a_running_replicas_folder() {
+    let cluster = TestCluster::start(&Plan::default());
+    let second = run(&cluster, &["--listen", "127.0.0.1:0"]);
+    assert_fails_with(&second, "another replica is already running");
+    cluster.wait_ready().unwrap();
+}
+
+#[test]
+fn a_full_disk_stops_a_replica_cleanly_and_it_comes_back_once_there_is_room() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.kill(replica(0, 0)).unwrap();
+    // With a limit on file sizes and its signal ignored, writes fail as they do on a full disk.
+    let mut shell = Command::new("sh");
+    shell.args(["-c", "trap '' XFSZ; ulimit -f 1; exec \"$@\"", "sh", BINARY, "replica"]);
+    assert_fails_with(&run_with(shell, &cluster), "the disk is full or failing");
+
+    cluster.restart(replica(0, 0)).unwrap();
+    cluster.wait_ready().unwrap();
+}
+
+#[test]
+fn a_store_that_cannot_be_opened_is_emptied_and_refilled() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let victim = replica(0, 0);
+    let sealed =
+        cluster.wait_for(&[victim], |health| health.applied > Epoch(0)).unwrap()[0].applied;
+    cluster.kill(victim).unwrap();
+    fs::write(cluster.data_dir(victim).join("store/CURRENT"), "rot").unwrap();
+
+    cluster.restart(victim).unwrap();
+    cluster
+        .wait_for(&[victim], |health| health.phase == Phase::Serving && health.applied > sealed)
+        .unwrap();
+    assert!(cluster.log(victim).contains("the store is damaged"));
+}
