@@ -115,9 +115,9 @@ impl Settle {
             return None;
         }
         let may_abort = self.is_author || turn.now >= self.grace_ends;
-        let abort = self.basis(Decision::Abort, false).filter(|_| may_abort);
-        let basis = match (self.basis(Decision::Commit, false), abort) {
-            (Some(_), Some(abort)) if self.acks_favour_abort() => abort,
+        let basis = match (self.basis(Decision::Commit, false), self.basis(Decision::Abort, false))
+        {
+            (Some(_), Some(abort)) if may_abort && self.acks_favour_abort() => abort,
             (commit, abort) => commit.or(abort)?,
         };
         let until = match self.patience {
@@ -125,7 +125,9 @@ impl Settle {
             _ => turn.now + turn.roster.patience(self.header.log_shard()),
         };
         self.patience = Some((basis.decision(), until));
-        (turn.now >= until || !self.hopes_for_better(basis, turn.roster)).then_some(basis)
+        let is_allowed = may_abort || basis.decision() == Decision::Commit;
+        let has_waited = turn.now >= until || !self.hopes_for_better(basis, turn.roster);
+        (is_allowed && has_waited).then_some(basis)
     }
 
     /// Whether someone has already got further with abort than commit can now catch up with.

@@ -1,0 +1,88 @@
+//! When an author gives up, and what it is told.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{Evidence, Reason, Refusal, Violation};
+
+use crate::script::*;
+
+const DENIED: Reason = Reason::Denied(Violation::MayNotWrite);
+
+#[test]
+fn four_abort_votes_of_one_shard_abort_on_the_fast_path() {
+    let mut script = Script::author();
+    script.aborts(0, &[0, 1], DENIED);
+    script.aborts(1, &[0, 1, 2], Reason::StaleRead);
+    script.step();
+    assert_eq!(script.done, []);
+
+    script.aborts(1, &[3], Reason::StaleRead);
+    script.step();
+    assert!(matches!(script.announced(), Some((Abort, Evidence::Fast(_)))));
+    assert_eq!(script.done, [Done::Aborted { reason: Some(DENIED), refusal: None }]);
+}
+
+#[test]
+fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
+    let mut script = Script::author();
+    script.aborts(0, &[5], DENIED);
+    script.aborts(1, &[5], DENIED);
+    script.aborts(0, &[0, 1, 2], Reason::Overtaken);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
+}
+
+#[test]
+fn two_abort_votes_do_not_prevent_a_commit_that_comes_soon() {
+    let mut script = Script::author();
+    script.aborts(0, &[4, 5], Reason::Overtaken);
+    script.step();
+    script.commits(0, &[0, 1, 2, 3]);
+    script.commits(1, &[0, 1, 2, 3]);
+    script.step();
+    assert_eq!(script.logged(), Some(Commit));
+}
+
+#[test]
+fn two_abort_votes_abort_if_commit_does_not_come_soon() {
+    let mut script = Script::author();
+    script.aborts(0, &[4, 5], Reason::Overtaken);
+    script.commits(0, &[0, 1, 2]);
+    script.commits(1, &ALL);
+    script.run(30);
+    assert_eq!(script.logged(), Some(Abort));
+
+    script.commits(0, &[3]);
+    script.run(500);
+    assert_eq!((script.logged(), &script.done), (Some(Abort), &vec![]));
+    script.acks(&FIVE, 0, Abort);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
+}
+
+#[test]
+fn a_refused_author_reaches_a_certain_abort_just_after_the_grace() {
+    let mut script = Script::author();
+    script.commits(1, &ALL);
+    script.refuse(0, &ALL, Refusal::Throttled);
+    script.run(199);
+    assert_eq!(script.asked(0, is_inquire), []);
+    assert_eq!(script.done, [], "a refusal is never a vote");
+    script.run(5);
+    assert_eq!(script.asked(0, is_inquire), ALL);
+
+    script.aborts(0, &ALL, Reason::Abandoned);
+    script.step();
+    let (reason, refusal) = (Some(Reason::Abandoned), Some(Refusal::Throttled));
+    assert_eq!(script.done, [Done::Aborted { reason, refusal }]);
+}
+
+#[test]
+fn an_abort_that_is_only_justified_is_reported_as_unknown() {
+    let mut script = Script::author();
+    script.aborts(1 - script.log_shard(), &[0, 1, 2], Reason::StaleRead);
+    script.acks(&[0, 1, 2, 3], 0, Abort);
+    script.run(TIMEOUT_MS);
+    assert_eq!(script.logged(), Some(Abort));
+    assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
+}

@@ -1,0 +1,250 @@
+//! An author's way to a proof.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Draft, Evidence, Reason, Reply, Request, ShardProof, Signed, Statement, Write,
+};
+use ledgerline_samples::{INSURER, build, replica, signed, verifier};
+
+use crate::script::*;
+
+/// Takes the transaction through the slow path, with seat 5 of shard 0 silent.
+fn commit_without_one(script: &mut Script) {
+    script.commits(0, &FIVE);
+    script.commits(1, &ALL);
+    script.run(30);
+    script.acks(&FIVE, 0, Commit);
+    script.step();
+}
+
+fn forged(mut signed: Signed) -> Reply {
+    signed.signature.batch.ed25519[40] ^= 1;
+    Reply::Signed { signed, reason: None }
+}
+
+#[test]
+fn each_shard_is_sent_its_own_part_and_no_other() {
+    let script = Script::author();
+    assert_eq!(script.sent.len(), 12);
+    for (to, request) in &script.sent {
+        let Request::Prepare { header, part } = request else { panic!("{request:?}") };
+        assert!(header.names(to.shard, part));
+    }
+}
+
+#[test]
+fn every_vote_commits_on_the_fast_path() {
+    let mut script = Script::author();
+    script.commits(0, &ALL);
+    script.commits(1, &FIVE);
+    script.step();
+    assert_eq!(script.verifier.verifications(), 0, "nothing is verified before it is needed");
+    script.commits(1, &[5]);
+    script.step();
+
+    assert!(script.saved().1);
+    assert!(matches!(script.announced(), Some((Commit, Evidence::Fast(_)))));
+    assert_eq!(script.logged(), None);
+    assert_eq!(script.verifier.verifications(), 12);
+}
+
+#[test]
+fn the_slow_path_verifies_and_sends_no_more_than_it_needs() {
+    let mut script = Script::author();
+    commit_without_one(&mut script);
+
+    let (proof, fast) = script.saved();
+    assert!(!fast);
+    let is_minimal = |shard: &_| matches!(shard, ShardProof::Votes(votes) if votes.0.len() == 4);
+    assert!(proof.shards.iter().all(is_minimal));
+    assert!(matches!(script.announced(), Some((Commit, Evidence::Slow { .. }))));
+    assert_eq!(script.verifier.verifications(), 4 + 4 + 5);
+}
+
+#[test]
+fn a_silent_replica_is_waited_for_once_and_again_only_after_it_has_been_prompt() {
+    let waits = |script: &mut Script| {
+        script.commit_another();
+        script.commits(0, &FIVE);
+        script.commits(1, &ALL);
+        script.step();
+        script.logged().is_none()
+    };
+    let mut script = Script::author();
+    commit_without_one(&mut script);
+    for _ in 0..4 {
+        assert!(!waits(&mut script));
+        script.commits(0, &[5]);
+        script.step();
+        assert!(script.saved().1, "a late vote still opens the fast path");
+    }
+    assert!(waits(&mut script));
+}
+
+#[test]
+fn one_abort_vote_starts_the_slow_path_at_once() {
+    let mut script = Script::author();
+    script.aborts(0, &[5], Reason::StaleRead);
+    script.commits(0, &[0, 1, 2, 3]);
+    script.commits(1, &[0, 1, 2, 3]);
+    script.step();
+    assert_eq!(script.logged(), Some(Commit));
+}
+
+#[test]
+fn acks_decide_only_if_five_of_the_log_shard_match_in_one_view() {
+    let mut script = Script::author();
+    script.commits(0, &FIVE);
+    script.commits(1, &FIVE);
+    script.acks(&[0, 1, 2, 3], 0, Commit);
+    script.acks(&[4], 1, Commit);
+    script.acks(&[5], 0, Abort);
+    let stray = Statement::Ack { stamp: script.header.stamp(), view: 0, decision: Commit };
+    script.sign(1 - script.log_shard(), &ALL, stray);
+    script.run(50);
+    assert_eq!((script.announced(), &script.done), (None, &vec![]));
+
+    script.acks(&[0, 1, 2, 5], 1, Commit);
+    script.step();
+    assert!(matches!(script.saved().0.finality, Some(Evidence::Slow { view: 1, .. })));
+}
+
+#[test]
+fn split_acks_are_asked_about_until_the_replicas_have_settled_them() {
+    let mut script = Script::author();
+    script.commits(0, &FIVE);
+    script.commits(1, &FIVE);
+    script.run(30);
+    script.acks(&[0, 1, 2], 0, Commit);
+    script.acks(&[3, 4, 5], 0, Abort);
+    script.clear();
+    script.run(150);
+    assert_eq!(script.asked(script.log_shard(), is_log), ALL);
+
+    script.outcomes(script.log_shard(), &[0, 4], Abort);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: None, refusal: None }]);
+}
+
+#[test]
+fn a_vote_counts_only_from_its_own_signer_and_about_this_transaction() {
+    let mut script = Script::author();
+    let vote = script.vote(Commit);
+    let mut other = script.header.stamp();
+    other.ts = other.ts + ms(1);
+    script.commits(1, &ALL);
+    script.commits(0, &[0, 1, 2, 2, 2]);
+    script.say(0, &[3], |_| Reply::Signed { signed: signed(replica(0, 4), vote), reason: None });
+    script.say(0, &[4], |_| Reply::Signed { signed: signed(replica(1, 4), vote), reason: None });
+    script.sign(0, &[5], Statement::Vote { stamp: other, decision: Commit });
+    script.commits(2, &ALL);
+    script.run(TIMEOUT_MS);
+    assert_eq!(script.logged(), None);
+    assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
+}
+
+#[test]
+fn attack_29_a_bad_signature_is_dropped_and_spoils_no_later_batch() {
+    let mut script = Script::author();
+    for round in 0..3 {
+        let (before, vote) = (script.verifier.verifications(), script.vote(Commit));
+        script.say(0, &[5], |from| forged(signed(from, vote)));
+        script.commits(0, &FIVE);
+        script.commits(1, &ALL);
+        script.step();
+        assert_eq!(script.logged(), Some(Commit));
+        script.acks(&FIVE, 0, Commit);
+        script.step();
+        assert!(!script.saved().1);
+        if round > 0 {
+            assert_eq!(script.verifier.verifications() - before, 4 + 4 + 5);
+        }
+        script.commit_another();
+    }
+}
+
+#[test]
+fn a_replica_that_votes_both_ways_is_accused_once() {
+    let mut script = Script::author();
+    script.clear();
+    script.commits(0, &[2]);
+    script.aborts(0, &[2, 2], Reason::Overtaken);
+    script.step();
+    assert_eq!(script.sent.len(), 5);
+    for (_, request) in &script.sent {
+        let Request::Accuse(contradiction) = request else { panic!("{request:?}") };
+        assert_eq!(contradiction.verify(&mut verifier()), Ok(replica(0, 2)));
+    }
+}
+
+#[test]
+fn only_what_is_missing_is_sent_again_and_ever_less_often() {
+    let mut script = Script::author();
+    let (id, by) = (script.header.id(), script.header.clone());
+    script.commits(1, &FIVE);
+    script.commits(0, &[0, 1, 2]);
+    script.say(0, &[3], |_| Reply::Blocked { id, by: by.clone() });
+    script.clear();
+    script.run(150);
+    assert_eq!(script.asked(0, is_prepare), [4, 5]);
+    assert_eq!(script.asked(0, is_inquire), [3], "it has the part already");
+    assert!(script.asked(1, |_| true).is_empty());
+
+    script.run(TIMEOUT_MS);
+    let repeats = script.asked(0, is_prepare).len() / 2;
+    assert!((5..10).contains(&repeats), "{repeats}");
+}
+
+#[test]
+fn a_large_part_is_not_sent_twice() {
+    let writes = [("note/r0/m0/1".into(), Write::Put(vec![0; 1 << 20].into()))].into();
+    let mut script = Script::idle();
+    script.commit(build(INSURER, &Draft { writes, ..Draft::default() }));
+    script.run(TIMEOUT_MS);
+    assert_eq!(script.asked(0, is_prepare), ALL);
+    assert!(!script.asked(0, is_inquire).is_empty());
+}
+
+#[test]
+fn attack_31_an_author_that_was_denied_a_fourth_vote_still_gets_its_proof() {
+    let mut script = Script::author();
+    script.commits(0, &[0, 1, 2]);
+    script.aborts(0, &[3], Reason::Overtaken);
+    script.commits(1, &FIVE);
+    script.outcomes(1, &[0, 1], Commit);
+    script.step();
+    assert!(matches!(script.announced(), Some((Commit, Evidence::Vouched { .. }))));
+    assert_eq!(script.asked(0, is_inquire), ALL);
+    script.run(3_000);
+    assert_eq!(script.done, [], "committed, but there is no proof to show yet");
+
+    script.receipt(0, 1, Commit);
+    script.step();
+    let shards = script.saved().0.shards;
+    assert!(matches!(shards[..], [ShardProof::Receipt(_), ShardProof::Votes(_)]));
+}
+
+#[test]
+fn attack_31_an_author_that_paused_until_its_votes_were_pruned_still_gets_its_proof() {
+    let mut script = Script::author();
+    script.receipt(0, 3, Commit);
+    script.run(1_000);
+    assert_eq!(script.done, []);
+    script.receipt(1, 4, Commit);
+    script.step();
+    assert_eq!(script.saved().0.finality, None);
+}
+
+#[test]
+fn a_cancelled_task_is_never_heard_of_again() {
+    let mut script = Script::idle();
+    let tag = script.session.commit(ledgerline_samples::payment(), script.deadline());
+    script.step();
+    script.commits(0, &ALL);
+    script.commits(1, &ALL);
+    script.session.cancel(tag);
+    script.clear();
+    script.run(2 * TIMEOUT_MS);
+    assert_eq!((script.sent.len(), script.done.len(), script.session.in_flight()), (0, 0, 0));
+}

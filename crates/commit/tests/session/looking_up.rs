@@ -1,0 +1,51 @@
+//! Headers, seals and health.
+
+use ledgerline_commit::{Done, ReadError};
+use ledgerline_protocol::{Draft, Epoch, Reply, Seal, SealedIds, ShardId, Statement, Version};
+use ledgerline_samples::{INSURER, build, certificate};
+
+use crate::script::*;
+
+fn seal(epoch: u64, signers: usize) -> Option<Box<Seal>> {
+    let report = SealedIds::new([]).report(ShardId(0), Epoch(epoch), Default::default());
+    let signatures = certificate(ShardId(0), Statement::Report(report), signers);
+    Some(Box::new(Seal { report, signatures }))
+}
+
+/// The epoch that is chosen when the first seats show these seals.
+fn chosen(seals: &[Option<Box<Seal>>]) -> Result<Option<u64>, ReadError> {
+    let mut script = Script::idle();
+    let tag = script.session.newest_seal(ShardId(0), script.deadline());
+    script.step();
+    for (seat, seal) in (0..).zip(seals) {
+        script.say(0, &[seat], |_| Reply::NewestSeal { tag, seal: seal.clone() });
+    }
+    script.run(TIMEOUT_MS);
+    let [Done::Seal(seal)] = &script.done[..] else { panic!("{:?}", script.done) };
+    seal.clone().map(|seal| seal.map(|seal| seal.report.epoch.0))
+}
+
+#[test]
+fn the_newest_seal_is_one_that_two_honest_replicas_can_serve() {
+    let signed = |epochs: &[u64]| epochs.iter().map(|epoch| seal(*epoch, 4)).collect::<Vec<_>>();
+    assert_eq!(chosen(&signed(&[9, 9, 8, 7, 1])), Ok(Some(8)));
+    assert_eq!(chosen(&signed(&[9, 9, 9, 1])), Ok(Some(9)));
+    assert_eq!(chosen(&signed(&[9, 9, 9])), Err(ReadError::Unavailable));
+    assert_eq!(chosen(&[None, None, None, None, seal(1, 4)]), Ok(None));
+    assert_eq!(chosen(&[signed(&[9, 9, 7, 7]), vec![seal(8, 3)]].concat()), Ok(Some(7)));
+}
+
+#[test]
+fn a_header_is_believed_only_if_it_has_the_stamp() {
+    let mut script = Script::idle();
+    let reads = [("note/r0/m0/1".into(), Version::Absent)].into();
+    let (right, wrong) =
+        (script.header.clone(), build(INSURER, &Draft { reads, ..Draft::default() }));
+    let tag = script.session.find_header(ShardId(0), right.stamp(), script.deadline());
+    script.step();
+    script.say(0, &FIVE, |_| Reply::Header { tag, header: wrong.header.clone() });
+    script.run(1_000);
+    script.say(0, &[5], |_| Reply::Header { tag, header: right.clone() });
+    script.step();
+    assert_eq!(script.done, [Done::Header(Ok(right))]);
+}

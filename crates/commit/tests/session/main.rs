@@ -1,0 +1,9 @@
+//! Scripts that play the replicas against one session.
+
+mod aborting;
+mod committing;
+mod finishing;
+mod looking_up;
+mod reaching;
+mod reading;
+mod script;

@@ -1,0 +1,78 @@
+//! Telling whether a shard has its quorum, and aiming a timestamp.
+
+use ledgerline_protocol::{Health, Phase, Reply, Request, ShardId, Timestamp};
+use ledgerline_samples::{TS, charter, replica};
+
+use crate::script::*;
+
+fn is_probe(request: &Request) -> bool {
+    matches!(request, Request::Health { .. })
+}
+
+fn reachable(script: &mut Script) -> bool {
+    script.session.reachable(ShardId(0), script.now)
+}
+
+fn answer_probes(script: &mut Script, seats: &[u64], phase: Phase) {
+    let (closed, applied, transactions, undecided, verifications, events, contradictions) =
+        Default::default();
+    let health = Box::new(Health {
+        phase,
+        clock: TS,
+        closed,
+        applied,
+        transactions,
+        undecided,
+        verifications,
+        events,
+        contradictions,
+    });
+    script.say(0, seats, |_| Reply::Health { tag: 0, health: health.clone() });
+}
+
+#[test]
+fn a_shard_with_two_replicas_down_is_unreachable_until_one_is_serving() {
+    let mut script = Script::idle();
+    script.session.connected(replica(0, 4), false);
+    assert!(reachable(&mut script));
+    script.session.connected(replica(0, 5), false);
+    assert!(!reachable(&mut script));
+
+    script.run(1);
+    assert_eq!(script.asked(0, is_probe), [4, 5]);
+    answer_probes(&mut script, &[4], Phase::Starting);
+    assert!(!reachable(&mut script));
+    answer_probes(&mut script, &[4], Phase::Serving);
+    assert!(reachable(&mut script));
+}
+
+#[test]
+fn silent_replicas_count_as_gone_only_if_they_ignore_probes_too() {
+    for answers_probes in [true, false] {
+        let mut script = Script::author();
+        script.commits(0, &[0, 1, 2]);
+        for _ in 0..20 {
+            script.run(100);
+            if answers_probes {
+                answer_probes(&mut script, &[3, 4, 5], Phase::Serving);
+            }
+        }
+        assert_eq!(reachable(&mut script), answers_probes);
+    }
+}
+
+#[test]
+fn probing_stops_when_no_one_needs_the_shard() {
+    let mut script = Script::author();
+    script.run(2 * TIMEOUT_MS);
+    assert!(!script.asked(0, is_probe).is_empty());
+    assert_eq!(script.session.next_wake(), Timestamp::NEVER);
+}
+
+#[test]
+fn the_lead_starts_at_nothing_and_grows_but_stays_within_the_horizon() {
+    let session = Script::idle().session;
+    let leads = [0, 1, 2, 3, u32::MAX].map(|attempt| session.aim(TS, attempt).since(TS));
+    assert!(leads[0].is_zero() && leads.is_sorted_by(|a, b| a < b));
+    assert!(leads[4] < charter().timing().horizon() / 2);
+}

@@ -1,0 +1,166 @@
+//! Reads, against replicas that each behave in one fixed way.
+
+use ledgerline_commit::{Breadth, Done, ReadError};
+use ledgerline_protocol::{
+    Answer, Digest, Entry, Query, Refusal, Reply, Request, Stamp, Subject, Tag, Target, Timestamp,
+    Violation,
+};
+
+use self::Manner::*;
+use crate::script::*;
+
+#[derive(Clone, Copy)]
+enum Manner {
+    /// Holds this version.
+    Has(u64),
+    /// Holds this version, and takes 3 ms to say so.
+    Slow(u64),
+    /// Holds this version, and a prepared write.
+    Contended(u64),
+    /// Gives this version's digest with another value.
+    Garbles(u64),
+    /// Gives this version's digest, and ignores a request for the value.
+    Withholds(u64),
+    Refuses(Refusal),
+    Silent,
+}
+
+fn version(number: u64) -> Answer {
+    let stamp = Stamp { ts: Timestamp(number), ..Stamp::default() };
+    Answer::Entry(Entry::Record { stamp, value: number.to_string().into() })
+}
+
+fn reply(manner: Manner, tag: Tag, full: bool) -> Option<Reply> {
+    let (digest, answer): (Digest, _) = match manner {
+        Withholds(_) if full => return None,
+        Has(held) | Slow(held) | Contended(held) | Withholds(held) => {
+            (version(held).digest(), version(held))
+        }
+        Garbles(held) => (version(held).digest(), version(666)),
+        Refuses(refusal) => return Some(Reply::Refused { subject: Subject::Tag(tag), refusal }),
+        Silent => return None,
+    };
+    let contended = matches!(manner, Contended(_));
+    Some(Reply::Answer { tag, digest, answer: full.then_some(answer), contended })
+}
+
+struct Reading {
+    result: Result<Answer, ReadError>,
+    /// Each request's seat, and whether it was for the value.
+    asked: Vec<(usize, bool)>,
+    took_ms: u64,
+}
+
+/// Plays shard 0 until the read ends, with a round trip of 1 ms.
+fn read(script: &mut Script, breadth: Breadth, manners: [Manner; 6]) -> Reading {
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    script.clear();
+    script.session.read(query, breadth, script.deadline());
+    script.step();
+    let (mut asked, mut replies) = (Vec::new(), Vec::new());
+    for now_ms in 0.. {
+        for (to, request) in script.sent.drain(..) {
+            let Request::Read { tag, full, .. } = request else { continue };
+            let manner = manners[to.seat.index()];
+            let due_ms = now_ms + if matches!(manner, Slow(_)) { 3 } else { 1 };
+            asked.push((to.seat.index(), full));
+            replies.extend(reply(manner, tag, full).map(|reply| (due_ms, to, reply)));
+        }
+        if let Some(Done::Read(result)) = script.done.pop() {
+            return Reading { result, asked, took_ms: now_ms };
+        }
+        script.now = script.now + ms(1);
+        for (_, from, reply) in replies.extract_if(.., |(due_ms, ..)| *due_ms == now_ms + 1) {
+            script.session.receive(from, reply);
+        }
+        script.step();
+    }
+    unreachable!()
+}
+
+/// Checks the result with the replicas in every rotation, so that each gets asked first.
+fn check(breadth: Breadth, mut manners: [Manner; 6], expected: Result<u64, ReadError>) {
+    for _ in 0..6 {
+        assert_eq!(read(&mut Script::idle(), breadth, manners).result, expected.map(version));
+        manners.rotate_left(1);
+    }
+}
+
+fn beside_five(liar: Manner) -> [Manner; 6] {
+    [liar, Has(2), Has(2), Has(2), Has(2), Has(2)]
+}
+
+const DENIED: Refusal = Refusal::Denied(Violation::MayNotRead);
+const LIARS: [Manner; 5] = [Has(9), Garbles(2), Withholds(2), Refuses(DENIED), Silent];
+
+#[test]
+fn a_narrow_read_takes_one_value_and_one_digest_and_spreads_the_load() {
+    let (mut script, mut load) = (Script::idle(), [0; 6]);
+    for _ in 0..300 {
+        let Reading { result, asked, .. } = read(&mut script, Breadth::Narrow, [Has(1); 6]);
+        assert_eq!(result, Ok(version(1)));
+        assert!(matches!(asked[..], [(first, true), (second, false)] if first != second));
+        asked.iter().for_each(|(seat, _)| load[*seat] += 1);
+    }
+    assert!(load.iter().all(|reads| (60..140).contains(reads)), "{load:?}");
+}
+
+#[test]
+fn one_liar_changes_no_answer() {
+    for breadth in [Breadth::Narrow, Breadth::Wide, Breadth::Confirmed] {
+        LIARS.into_iter().for_each(|liar| check(breadth, beside_five(liar), Ok(2)));
+    }
+}
+
+#[test]
+fn a_liar_is_soon_avoided_but_gets_another_chance() {
+    for liar in [Has(9), Refuses(DENIED), Silent] {
+        let mut script = Script::idle();
+        let readings: Vec<_> =
+            (0..2_000).map(|_| read(&mut script, Breadth::Narrow, beside_five(liar))).collect();
+        let delayed =
+            |readings: &[Reading]| readings.iter().filter(|read| read.took_ms > 1).count();
+        assert!(delayed(&readings) < 20 && delayed(&readings[1_000..]) > 0);
+    }
+}
+
+#[test]
+fn one_answer_alone_is_never_believed() {
+    let alone = [Has(1), Silent, Silent, Silent, Silent, Silent];
+    check(Breadth::Narrow, alone, Err(ReadError::Unavailable));
+    check(Breadth::Wide, alone, Err(ReadError::Unavailable));
+    check(Breadth::Narrow, [Has(1), Silent, Silent, Has(1), Silent, Silent], Ok(1));
+}
+
+#[test]
+fn attack_21_a_liar_and_a_laggard_cannot_keep_a_wide_read_stale() {
+    check(Breadth::Wide, [Has(1), Has(1), Slow(2), Slow(2), Slow(2), Slow(2)], Ok(2));
+    check(Breadth::Wide, [Has(1), Has(1), Has(1), Slow(2), Slow(2), Silent], Ok(2));
+}
+
+#[test]
+fn a_lone_read_is_confirmed_only_by_four_that_know_of_no_prepared_write() {
+    let unconfirmed = Err(ReadError::Unconfirmed);
+    let confirm = |manners, expected| check(Breadth::Confirmed, manners, expected);
+    confirm([Has(1), Has(1), Has(1), Slow(1), Contended(1), Silent], Ok(1));
+    confirm([Has(1), Has(1), Has(1), Contended(1), Contended(1), Contended(1)], unconfirmed);
+    confirm([Has(1), Has(1), Has(1), Has(2), Has(2), Silent], unconfirmed);
+}
+
+#[test]
+fn answers_that_never_agree_end_as_contention_well_before_the_deadline() {
+    let busy = [Has(1), Has(2), Has(3), Has(4), Has(5), Silent];
+    let reading = read(&mut Script::idle(), Breadth::Narrow, busy);
+    assert_eq!(reading.result, Err(ReadError::Contended));
+    assert!(reading.took_ms < 500);
+}
+
+#[test]
+fn a_refusal_is_believed_from_two_unless_others_can_answer() {
+    let not_kept = Refuses(Refusal::NotKept);
+    check(Breadth::Narrow, [Refuses(DENIED); 6], Err(ReadError::Refused(DENIED)));
+    check(Breadth::Narrow, [not_kept; 6], Err(ReadError::Refused(Refusal::NotKept)));
+    check(Breadth::Narrow, [not_kept, not_kept, not_kept, not_kept, Has(1), Has(1)], Ok(1));
+    let starting = [Refuses(Refusal::NotReady); 6];
+    check(Breadth::Narrow, starting, Err(ReadError::Refused(Refusal::NotReady)));
+}
