@@ -1,0 +1,168 @@
+//! Each way to fail is told apart from the others.
+
+use std::sync::Arc;
+
+use ledgerline_client::{Charter, Outage, Outcome, SecretKey, ShardId, Violation};
+
+use super::*;
+use crate::common::replica;
+
+#[tokio::test]
+async fn a_broken_rule_is_denied_by_the_client_and_without_it_by_the_replicas() {
+    let cluster = start(1);
+    let client = connect(&cluster, 0).await;
+    type Cheat = fn(&Transaction);
+    let cheats: [(Cheat, _); 4] = [
+        (|cheat| cheat.add("acct/m0/main", 1), Violation::Unbalanced),
+        (|cheat| cheat.put("once/r0/g/deed", "mine"), Violation::WriteOnce),
+        (|cheat| cheat.put("nowhere/x", "lost"), Violation::UnknownTable),
+        (
+            |cheat| {
+                cheat.add("acct/m1/main", -1);
+                cheat.add("acct/m0/main", 1);
+            },
+            Violation::MayNotWrite,
+        ),
+    ];
+    for skip_local_checks in [false, true] {
+        for (cheat, violation) in cheats {
+            let result = write(&client, Options { skip_local_checks, ..patient() }, cheat).await;
+            assert_eq!(result.unwrap_err(), Error::Denied(violation));
+        }
+        assert_eq!(client.verifications() > 0, skip_local_checks, "replicas were asked");
+    }
+    assert_eq!(client.counter("acct/m0/main").await, Ok(0));
+    assert_eq!(client.get("request/m1/x").await, Err(Error::Denied(Violation::MayNotRead)));
+    assert_eq!(client.get("acct/m0/main").await, Err(Error::Denied(Violation::WrongKind)));
+}
+
+#[tokio::test]
+async fn creating_a_key_that_is_taken_fails_and_writes_nothing() {
+    let cluster = start(1);
+    let (first, second) = (connect(&cluster, 0).await, connect(&cluster, 1).await);
+    for key in ["once/r0/g/deed", "rec/r0/g/deed"] {
+        write(&first, patient(), |transaction| transaction.create(key, "first")).await.unwrap();
+        let again = write(&second, patient(), |transaction| {
+            transaction.create("rec/r0/g/beside", "second");
+            transaction.create(key, "second");
+        });
+        assert_eq!(again.await.unwrap_err(), Error::AlreadyExists { key: key.into() });
+        assert_eq!(read(&first, key).await.as_deref(), Some("first"));
+    }
+    assert_eq!(read(&first, "rec/r0/g/beside").await, None);
+}
+
+#[tokio::test]
+async fn a_transaction_that_is_always_overtaken_ends_in_a_conflict() {
+    let cluster = start(1);
+    let (slow, rival) = (connect(&cluster, 0).await, &connect(&cluster, 1).await);
+    let work = |transaction: Transaction| async move {
+        transaction.get("rec/r0/g/hot").await?;
+        put(rival, "rec/r0/g/hot", "rival").await;
+        transaction.put("rec/r0/g/hot", "slow");
+        Ok::<_, Error>(())
+    };
+    assert_eq!(slow.transact(work).await.unwrap_err(), Error::Conflict);
+    assert_eq!(read(&slow, "rec/r0/g/hot").await.as_deref(), Some("rival"));
+}
+
+#[derive(Debug, PartialEq)]
+enum Audit {
+    Uneven,
+    Overdrawn,
+    Ledger(Error),
+}
+
+impl From<Error> for Audit {
+    fn from(error: Error) -> Audit {
+        Audit::Ledger(error)
+    }
+}
+
+#[tokio::test]
+async fn the_closures_own_error_is_returned_only_if_what_it_read_was_true() {
+    let cluster = start(1);
+    let (auditor, rival) = (connect(&cluster, 0).await, &connect(&cluster, 1).await);
+    let mut attempts = 0;
+    let audit = |transaction: Transaction| {
+        attempts += 1;
+        let is_first = attempts == 1;
+        async move {
+            let left = number(&transaction, "rec/r0/g/left").await?;
+            if is_first {
+                let both = |both: &Transaction| {
+                    both.put("rec/r0/g/left", "-1");
+                    both.put("rec/r0/g/right", "-1");
+                };
+                write(rival, patient(), both).await?;
+            }
+            transaction.put("rec/r0/g/audited", "yes");
+            let even = !is_first && left == number(&transaction, "rec/r0/g/right").await?;
+            Err::<(), _>(if even { Audit::Overdrawn } else { Audit::Uneven })
+        }
+    };
+    assert_eq!(auditor.transact_with(patient(), audit).await.unwrap_err(), Audit::Overdrawn);
+    assert_eq!(read(&auditor, "rec/r0/g/audited").await, None);
+}
+
+#[tokio::test]
+async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() {
+    let mut cluster = start(2);
+    let client = connect(&cluster, 0).await;
+    client.warm_up().await.unwrap();
+    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
+    // By the time that this is saved, the client has seen the two connections close.
+    put(&client, "rec/r0/g/x", "before").await;
+
+    let both = |transaction: &Transaction| {
+        transaction.put("rec/r0/g/x", "both");
+        transaction.put("rec/r1/g/y", "both");
+    };
+    let brief = Options { timeout: Duration::from_secs(1), ..Options::default() };
+    let error = write(&client, brief, both).await.unwrap_err();
+    assert_eq!(error, Error::Unavailable(Outage::NoQuorum(ShardId(1))));
+    assert_eq!(read(&client, "rec/r0/g/x").await.as_deref(), Some("before"));
+
+    cluster.restart(replica(1, 0)).unwrap();
+    write(&client, patient(), both).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_unknown_outcome_is_not_run_again_and_can_be_learnt_later() {
+    let cluster = start(1);
+    let client = connect(&cluster, 0).await;
+    put(&client, "rec/r0/g/x", "before").await;
+    cluster.replicas().iter().for_each(|replica| cluster.pause(*replica).unwrap());
+
+    let mut attempts = 0;
+    let work = |transaction: Transaction| {
+        attempts += 1;
+        transaction.put("rec/r0/g/x", "maybe");
+        async { Ok(()) }
+    };
+    let brief = Options { timeout: Duration::from_secs(1), ..Options::default() };
+    let Err(Error::Unknown { header, .. }) = client.transact_with(brief, work).await else {
+        panic!("paused replicas cannot have decided it")
+    };
+    assert_eq!(attempts, 1);
+
+    cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
+    let successor = connect(&cluster, 0).await;
+    let outcome = until("it is decided", async || successor.outcome(&header).await.ok()).await;
+    let expected = if outcome == Outcome::Aborted { "before" } else { "maybe" };
+    assert_eq!(read(&successor, "rec/r0/g/x").await.as_deref(), Some(expected));
+}
+
+#[tokio::test]
+async fn a_strangers_key_gets_a_clear_error_even_with_a_doctored_charter() {
+    let cluster = start(1);
+    let key = SecretKey::from_seed([7; 32]);
+    let refused = Client::connect(cluster.charter().clone(), &key).await;
+    assert_eq!(refused.err(), Some(Error::Stranger));
+
+    let mut terms = cluster.charter().terms().clone();
+    terms.members[7].key = key.public();
+    let stranger = Client::connect(Arc::new(Charter::new(terms).unwrap()), &key).await.unwrap();
+    let error = stranger.get("rec/r0/g/x").await.unwrap_err();
+    assert!(matches!(error, Error::Unavailable(Outage::Rejected(_))), "{error}");
+}

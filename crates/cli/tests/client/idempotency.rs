@@ -1,0 +1,81 @@
+//! A payment under one idempotency key is made once.
+
+use futures::future::join_all;
+
+use super::*;
+
+async fn pay(client: &Client, invoice: &str) -> Result<Saved<()>, Error> {
+    let options = Options { timeout: PATIENCE, ..Options::idempotent(invoice) };
+    let transfer = |transaction: &Transaction| {
+        transaction.add(format!("acct/{}/main", client.name()), -10);
+        transaction.add("acct/m7/main", 10);
+    };
+    write(client, options, transfer).await
+}
+
+#[tokio::test]
+async fn of_concurrent_duplicates_one_is_saved_and_the_others_get_its_proof() {
+    let cluster = start(2);
+    let clients = join_all([0; 5].map(|member| connect(&cluster, member))).await;
+    let results = join_all(clients.iter().map(|client| pay(client, "invoice 1"))).await;
+
+    let [saved] = results.iter().flatten().collect::<Vec<_>>()[..] else { panic!("{results:?}") };
+    for error in results.iter().filter_map(|result| result.as_ref().err()) {
+        let Error::AlreadySaved { proof: Some(proof) } = error else { panic!("{error:?}") };
+        assert_eq!(proof.header, saved.proof.header);
+    }
+    assert_eq!(clients[0].counter("acct/m7/main").await, Ok(10));
+
+    pay(&clients[0], "invoice 2").await.unwrap();
+    pay(&connect(&cluster, 1).await, "invoice 1").await.unwrap();
+    assert_eq!(clients[0].counter("acct/m7/main").await, Ok(30));
+}
+
+/// Dropping a runtime ends its client as a crash would: at any point, with no word to anyone.
+#[test]
+fn a_payment_that_is_repeated_after_a_crash_is_made_once() {
+    let cluster = start(2);
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for turns in 0..20 {
+        let invoice = format!("invoice {turns}");
+        runtime().block_on(async {
+            let client = connect(&cluster, 0).await;
+            client.warm_up().await.unwrap();
+            let crash = async {
+                for _ in 0..turns {
+                    std::thread::sleep(Duration::from_micros(300));
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::select! {
+                result = pay(&client, &invoice) => drop(result.unwrap()),
+                () = crash => {}
+            }
+        });
+        runtime().block_on(async {
+            let client = connect(&cluster, 0).await;
+            let result = pay(&client, &invoice).await;
+            assert!(
+                matches!(result, Ok(_) | Err(Error::AlreadySaved { proof: Some(_) })),
+                "{result:?}"
+            );
+            assert_eq!(client.counter("acct/m7/main").await, Ok(10 * (turns + 1)));
+        });
+    }
+}
+
+#[tokio::test]
+async fn a_repeat_is_recognized_even_if_the_first_run_makes_its_closure_fail() {
+    let cluster = start(1);
+    let client = connect(&cluster, 0).await;
+    let settle = |transaction: Transaction| async move {
+        let paid = transaction.get("rec/r0/g/paid").await?.is_some();
+        transaction.put("rec/r0/g/paid", "yes");
+        anyhow::ensure!(!paid, "it is paid already");
+        Ok(())
+    };
+    let options = Options { timeout: PATIENCE, ..Options::idempotent("claim 1") };
+    client.transact_with(options.clone(), settle).await.unwrap();
+    let error = client.transact_with(options, settle).await.unwrap_err();
+    assert!(matches!(error.downcast_ref(), Some(Error::AlreadySaved { .. })), "{error}");
+}

@@ -1,0 +1,138 @@
+//! The anomalies of weaker databases, each forced to the point where it would happen.
+
+use futures::future::join_all;
+use ledgerline_client::KeyRange;
+use tokio::sync::Barrier;
+
+use super::*;
+
+/// Runs `work` once for each of `count` members, holding every first attempt back until all have
+/// done their reading. Returns how many attempts were made in all.
+async fn race(
+    cluster: &TestCluster,
+    count: u16,
+    work: impl AsyncFn(&Transaction, u16) -> Result<(), Error>,
+) -> u32 {
+    let (barrier, work) = (&Barrier::new(count.into()), &work);
+    let racer = async |member| {
+        let mut barrier = Some(barrier);
+        let attempt = |transaction: Transaction| {
+            let barrier = barrier.take();
+            async move {
+                work(&transaction, member).await?;
+                if let Some(barrier) = barrier {
+                    barrier.wait().await;
+                }
+                Ok(())
+            }
+        };
+        run(&connect(cluster, member).await, attempt).await.unwrap().attempts
+    };
+    join_all((0..count).map(racer)).await.into_iter().sum()
+}
+
+async fn group(client: &Client, prefix: &str) -> usize {
+    let scan = |transaction: Transaction| async move {
+        transaction.scan(KeyRange::prefix(prefix), usize::MAX).await
+    };
+    run(client, scan).await.unwrap().value.len()
+}
+
+#[tokio::test]
+async fn no_update_is_lost() {
+    let cluster = start(1);
+    let attempts = race(&cluster, 8, async |transaction, _| {
+        let count = number(transaction, "rec/r0/g/count").await?;
+        transaction.put("rec/r0/g/count", (count + 1).to_string());
+        Ok(())
+    });
+    assert!(attempts.await >= 8 + 7);
+    assert_eq!(read(&connect(&cluster, 0).await, "rec/r0/g/count").await.as_deref(), Some("8"));
+}
+
+#[tokio::test]
+async fn there_is_no_write_skew_even_across_shards() {
+    let cluster = start(2);
+    let client = connect(&cluster, 0).await;
+    for round in 0..10 {
+        let away = [0, 1].map(|doctor| format!("rec/r{doctor}/away/{round}"));
+        race(&cluster, 2, async |transaction, doctor| {
+            if transaction.get(away[usize::from(1 - doctor)].as_str()).await?.is_none() {
+                transaction.put(away[usize::from(doctor)].as_str(), "away");
+            }
+            Ok(())
+        })
+        .await;
+        assert_ne!(read(&client, &away[0]).await, read(&client, &away[1]).await);
+    }
+}
+
+#[tokio::test]
+async fn there_are_no_phantoms() {
+    let cluster = start(1);
+    race(&cluster, 8, async |transaction, member| {
+        if transaction.scan(KeyRange::prefix("rec/r0/beds/"), 10).await?.len() < 3 {
+            transaction.create(format!("rec/r0/beds/{member}"), "taken");
+        }
+        Ok(())
+    })
+    .await;
+    assert_eq!(group(&connect(&cluster, 0).await, "rec/r0/beds/").await, 3);
+}
+
+#[tokio::test]
+async fn a_key_that_was_chosen_from_a_stale_read_is_chosen_again_and_not_reported_taken() {
+    let cluster = start(1);
+    race(&cluster, 8, async |transaction, _| {
+        let next = number(transaction, "rec/r0/g/next").await?;
+        transaction.put("rec/r0/g/next", (next + 1).to_string());
+        transaction.create(format!("once/r0/invoices/{next}"), "issued");
+        Ok(())
+    })
+    .await;
+    assert_eq!(group(&connect(&cluster, 0).await, "once/r0/invoices/").await, 8);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_transfers_conserve_money_at_every_moment() {
+    const PURSES: u16 = 6;
+    let purse = |number: u16| format!("rec/r{}/purse{number}/cents", number % 2);
+    let cluster = start(2);
+    let mut payers = Vec::new();
+    for member in 0..PURSES {
+        let client = connect(&cluster, member).await;
+        payers.push(tokio::spawn(async move {
+            for round in 0..25 {
+                let (payee, amount) =
+                    ((member + 1 + round % 5) % PURSES, i64::from(1 + member + round));
+                let transfer = |transaction: Transaction| async move {
+                    for (owner, change) in [(member, -amount), (payee, amount)] {
+                        let held = number(&transaction, &purse(owner)).await?;
+                        transaction.put(purse(owner), (held + change).to_string());
+                        transaction.add(format!("acct/m{owner}/main"), change);
+                    }
+                    Ok(())
+                };
+                run(&client, transfer).await.unwrap();
+            }
+        }));
+    }
+
+    let auditor = connect(&cluster, 7).await;
+    let audit = |transaction: Transaction| async move {
+        let purses = transaction.get_many((0..PURSES).map(purse)).await?.into_iter();
+        Ok(purses.map(|held| text(held).map_or(0, |held| held.parse().unwrap())).collect())
+    };
+    let mut purses: Vec<i128> = Vec::new();
+    let mut is_last = false;
+    while !is_last {
+        is_last = payers.iter().all(|payer| payer.is_finished());
+        purses = run(&auditor, audit).await.unwrap().value;
+        assert_eq!(purses.iter().sum::<i128>(), 0);
+    }
+    join_all(payers).await.into_iter().for_each(Result::unwrap);
+    assert!(purses.iter().any(|held| *held != 0));
+    for (owner, held) in purses.into_iter().enumerate() {
+        assert_eq!(auditor.counter(format!("acct/m{owner}/main")).await, Ok(held));
+    }
+}

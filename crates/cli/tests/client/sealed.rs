@@ -1,0 +1,81 @@
+//! What sealing gives a client: snapshots, receipts, and outcomes that outlive the votes.
+
+use ledgerline_client::{Entry, KeyRange, Outcome, Snapshot, Timestamp};
+use ledgerline_protocol::ShardProof;
+
+use super::*;
+
+async fn snapshot_after(client: &Client, ts: Timestamp) -> Snapshot {
+    let covers = |snapshot: &Snapshot| snapshot.as_of() > ts;
+    until("it is sealed", async || client.snapshot().await.ok().filter(covers)).await
+}
+
+#[tokio::test]
+async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
+    let cluster = start(2);
+    let client = connect(&cluster, 0).await;
+    let advance = async |round: i64| {
+        let writes = |transaction: &Transaction| {
+            transaction.put("rec/r0/g/round", round.to_string());
+            transaction.put(format!("rec/r1/rounds/{round}"), "done");
+            transaction.add("acct/m0/main", -1);
+            transaction.add("acct/m1/main", 1);
+        };
+        write(&client, patient(), writes).await.unwrap().proof.header.ts()
+    };
+    let rounds_in = async |snapshot: &Snapshot| {
+        let round = text(snapshot.get("rec/r0/g/round").await.unwrap()).unwrap();
+        let listed = snapshot.scan(KeyRange::prefix("rec/r1/rounds/"), usize::MAX).await.unwrap();
+        assert_eq!(round, listed.len().to_string());
+        assert_eq!(round, snapshot.counter("acct/m1/main").await.unwrap().to_string());
+        listed.len()
+    };
+
+    // Writing goes on while the first snapshot is sealed, so that it cuts through the rounds.
+    let mut stamps = vec![advance(1).await];
+    let early = until("the first is sealed", async || {
+        stamps.push(advance(stamps.len() as i64 + 1).await);
+        client.snapshot().await.ok().filter(|snapshot| snapshot.as_of() > stamps[0])
+    })
+    .await;
+    let expected = stamps.iter().filter(|ts| **ts < early.as_of()).count();
+    assert_eq!(rounds_in(&early).await, expected);
+
+    let late = snapshot_after(&client, stamps[stamps.len() - 1]).await;
+    assert_eq!(rounds_in(&late).await, stamps.len());
+    assert_eq!(rounds_in(&early).await, expected);
+}
+
+#[tokio::test]
+async fn anyone_can_learn_an_outcome_before_the_seal_and_after_it() {
+    let cluster = start(2);
+    let (author, other) = (connect(&cluster, 0).await, connect(&cluster, 1).await);
+    let both = |transaction: &Transaction| {
+        transaction.put("rec/r0/g/x", "both");
+        transaction.put("rec/r1/g/y", "both");
+    };
+    let saved = write(&author, patient(), both).await.unwrap().submission;
+    let draft = |transaction: Transaction| async move {
+        transaction.put("rec/r1/g/y", "never sent");
+        Ok::<_, Error>(())
+    };
+    let ((), unsent) = author.draft(draft).await.unwrap();
+
+    for is_sealed in [false, true] {
+        if is_sealed {
+            snapshot_after(&other, unsent.header.ts()).await;
+        }
+        let outcome = until("it is known", async || other.outcome(&saved.header).await.ok()).await;
+        assert!(matches!(outcome, Outcome::Committed(proof) if proof.header == saved.header));
+        let outcome = until("it is known", async || other.outcome(&unsent.header).await.ok()).await;
+        assert_eq!(outcome, Outcome::Aborted);
+    }
+
+    let Ok(Outcome::Committed(proof)) = other.receipt(&saved.header).await else { panic!() };
+    assert!(matches!(proof.shards[..], [ShardProof::Receipt(_), ShardProof::Receipt(_)]));
+    assert!(author.submit(unsent).await.is_err());
+
+    let key = "rec/r1/g/y".into();
+    let Ok(Entry::Record { stamp, .. }) = other.entry(&key).await else { panic!() };
+    assert_eq!(other.provenance(&key, stamp).await.unwrap().header, saved.header);
+}
