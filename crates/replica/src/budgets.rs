@@ -25,9 +25,12 @@ const MEMBER_UNKNOWNS_PER_S: u64 = 200;
 const REPLICA_UNKNOWNS_PER_S: u64 = 2_000;
 const UNKNOWNS_BURST: Duration = Duration::from_secs(5);
 
-/// A member is in debt when it owes this much of other members' time, and never owes more than the cap.
+/// A member is in debt when it owes this much of other members' time.
 const DEBT_TOLERATED: Duration = Duration::from_millis(250);
-const DEBT_CAP: Duration = Duration::from_secs(1);
+
+/// The most that one stall costs, and the most that anyone owes beyond what is tolerated. A bad
+/// network looks just like stalling, so one outage must bar no one, and several not for long.
+const DEBT_PER_STALL: Duration = Duration::from_millis(100);
 
 /// A debt decays by one part in this many of the time that passes.
 const DEBT_DECAY: u32 = 100;
@@ -150,8 +153,9 @@ impl Budgets {
             return;
         }
         let debt = self.debts.entry(member).or_default();
-        let owed = debt.owed(now) + now.since(since.max(debt.charged_through));
-        (debt.owed, debt.as_of, debt.charged_through) = (owed.min(DEBT_CAP), now, now);
+        let stalled = now.since(since.max(debt.charged_through)).min(DEBT_PER_STALL);
+        let owed = (debt.owed(now) + stalled).min(DEBT_TOLERATED + DEBT_PER_STALL);
+        (debt.owed, debt.as_of, debt.charged_through) = (owed, now, now);
         if self.sore.len() < SORE_KEYS {
             self.sore.extend(sore_spots(part).map(|spot| (spot, now)));
         }

@@ -49,6 +49,8 @@ pub(crate) struct CatchingUp {
 struct Replay {
     /// The snapshot that we are reading, while it works.
     at: Option<Epoch>,
+    /// Where that snapshot's history begins. Peers' later pruning does not change it.
+    kept: Epoch,
     /// The next row of history.
     epoch: Epoch,
     row: u32,
@@ -156,6 +158,7 @@ impl<S: Store> Replica<S> {
         }
         Some(Replay {
             at: None,
+            kept: Epoch(1),
             epoch: (applied + 1).max(self.ledger.mark.oldest),
             row: 0,
             complete_at: None,
@@ -186,7 +189,10 @@ impl<S: Store> Replica<S> {
         if self.now < replay.retry_at {
             return;
         }
-        replay.at = replay.at.or_else(|| self.choose_snapshot(replay.failures));
+        if replay.at.is_none() {
+            replay.at = self.choose_snapshot(replay.failures);
+            replay.kept = self.peers.oldest_kept(replay.at.unwrap_or_default());
+        }
         let Some(at) = replay.at else {
             replay.retry_at = self.now + RETRY_AFTER;
             return;
@@ -226,10 +232,10 @@ impl<S: Store> Replica<S> {
     }
 
     fn next_selection(&mut self, replay: &mut Replay, at: Epoch) -> Selection {
-        let (kept, mark) = (self.peers.oldest_kept(), &self.ledger.mark);
+        let (kept, mark) = (replay.kept, &self.ledger.mark);
         let is_empty = mark.frontier == Epoch(0);
         let history_is_gone = replay.epoch < kept && mark.base + 1 < kept;
-        if (history_is_gone && kept <= at) || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
+        if history_is_gone || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
             self.begin_full_copy(replay, at);
         }
         if let Some(rest) = &self.ledger.mark.copying {

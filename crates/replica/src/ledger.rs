@@ -106,6 +106,11 @@ impl<S: Store> Ledger<S> {
         self.snapshots.binary_search_by_key(&epoch, |(pinned, _)| *pinned).is_ok()
     }
 
+    /// The oldest epoch whose history a snapshot holds, whatever has been pruned since.
+    pub fn oldest_at(&self, snapshot: Epoch) -> Epoch {
+        self.get::<Mark>(Some(snapshot), &rows::start(rows::MARK)).unwrap_or_default().oldest
+    }
+
     /// Lets go of old snapshots, but never of the newest.
     pub fn age_snapshots(&mut self, now: Timestamp) {
         for (_, since) in self.snapshots.iter_mut().rev().take_while(|(_, since)| since.is_none()) {

@@ -92,7 +92,7 @@ impl<S: Store> Replica<S> {
             Selection::Data { after: Some(key) } => {
                 (rows::after_keyed(rows::DATA, key.as_str()), rows::end(rows::DATA))
             }
-            Selection::History { epoch, .. } if *epoch < self.ledger.mark.oldest => return None,
+            Selection::History { epoch, .. } if *epoch < self.ledger.oldest_at(at) => return None,
             Selection::History { epoch, row } => {
                 (rows::history(*epoch, *row), rows::history(at + 1, 0))
             }

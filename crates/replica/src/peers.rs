@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{Beacon, Epoch, Seat, Timestamp};
 
 use crate::witnessing::LEASE;
@@ -87,9 +87,11 @@ impl Peers {
         reached_by(count, self.beacons.present().map(|beacon| beacon.applied))
     }
 
-    /// The oldest epoch whose history most peers still keep.
-    pub fn oldest_kept(&self) -> Epoch {
-        let oldest = self.beacons.present().map(|beacon| beacon.oldest);
-        reached_by(REPLICAS / 2, oldest).unwrap_or_default().max(Epoch(1))
+    /// The oldest epoch whose history is in the snapshot `at` of all but one of the peers that have
+    /// reached it. So it is never a liar's word alone that history is gone.
+    pub fn oldest_kept(&self, at: Epoch) -> Epoch {
+        let holders = self.beacons.present().filter(|beacon| beacon.applied >= at);
+        let oldest = reached_by(VOUCH, holders.map(|beacon| beacon.oldest));
+        oldest.unwrap_or_default().min(at).max(Epoch(1))
     }
 }

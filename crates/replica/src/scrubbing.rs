@@ -30,14 +30,14 @@ impl<S: Store> Replica<S> {
             return;
         }
         self.scrubbing.next_at = self.now + self.charter.timing().epoch() * EPOCHS_PER_PAGE;
-        let oldest = self.ledger.mark.oldest.max(self.peers.oldest_kept());
+        let at = self.ledger.applied().min(self.peers.applied_by(VOUCH + 1).unwrap_or_default());
+        let oldest = self.ledger.mark.oldest.max(self.peers.oldest_kept(at));
         let start_of_history = Selection::History { epoch: oldest, row: 0 };
         let selection = match self.ledger.mark.scrubbing.clone() {
             None => Selection::Data { after: None },
             Some(Selection::History { epoch, .. }) if epoch < oldest => start_of_history.clone(),
             Some(selection) => selection,
         };
-        let at = self.ledger.applied().min(self.peers.applied_by(VOUCH + 1).unwrap_or_default());
         let query = PageQuery { at, selection };
         let Some(page) = self.page(&query) else { return };
         let next = match query.selection {
