@@ -37,5 +37,7 @@ descriptor no longer announces all work.
 connection would set its clients pushing each other out for ever. A replica is one process, so its older connections are
 leftovers, and the newest is the one to use.
 
-**What is left.** A member that fills its connections and never reads can make a replica hold 30 MiB of replies, until the
-kernel finds those connections dead, and 30 MiB of unfinished frames. The bound is for each member; there is none over all of them.
+**A bound for each party was not enough.** The first version let each party hold 30 MiB of unfinished frames and 30 MiB of unread
+replies, and stopped there. With a tenth of 340 members hostile, that is 2 GB a replica. Now the sum is bounded too, and the party
+that holds the most loses its fullest connection. What is left: while dozens of members do this, an honest transaction of several
+megabytes can be the largest thing there, and has to be sent again.

@@ -1,6 +1,6 @@
 //! What one party is using of an endpoint, over all its connections.
 
-use crate::bounds::SHARE_BYTES;
+use crate::bounds::{ENDPOINT_BYTES, SHARE_BYTES};
 use crate::connection::ConnectionId;
 
 #[derive(Default)]
@@ -23,6 +23,15 @@ impl Account {
             (self.round, self.spent_bytes) = (round, 0);
         }
         self.spent_bytes < SHARE_BYTES
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.input_bytes + self.output_bytes
+    }
+
+    /// Whether it holds enough to make adding up all the accounts worth while.
+    pub fn is_heavy(&self) -> bool {
+        self.held_bytes() > ENDPOINT_BYTES / 4_096
     }
 
     pub fn charge(&mut self, bytes: usize) {

@@ -27,6 +27,10 @@ pub const PARTY_OUTPUT_BYTES: usize = 3 * FRAME_BYTES;
 /// beyond this is closed.
 pub const PARTY_INPUT_BYTES: usize = 3 * FRAME_BYTES;
 
+/// Unfinished frames and unwritten messages together, over all the parties of an endpoint that
+/// listens. Beyond it, whoever holds the most loses a connection.
+pub const ENDPOINT_BYTES: usize = 256 << 20;
+
 /// How much one poll reads from one party. The rest waits for the next poll.
 pub const SHARE_BYTES: usize = 1 << 20;
 

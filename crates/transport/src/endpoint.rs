@@ -64,6 +64,8 @@ pub struct Endpoint {
     /// At most one for each link, and one for the listener.
     timers: BTreeSet<(Instant, Timer)>,
     accept_scheduled: bool,
+    /// A heavy account has been used since the accounts were last added up.
+    may_be_overfull: bool,
 
     /// Counts polls.
     round: u64,
@@ -92,6 +94,7 @@ impl Endpoint {
             accounts: HashMap::default(),
             timers: BTreeSet::new(),
             accept_scheduled: false,
+            may_be_overfull: false,
             round: 0,
             readable: Vec::new(),
             unflushed: Vec::new(),
@@ -138,6 +141,7 @@ impl Endpoint {
         }
         connection.outbox.push(&frame);
         account.output_bytes += connection.outbox.waiting().len() - before;
+        self.may_be_overfull |= account.is_heavy();
         if !mem::replace(&mut connection.unflushed, true) {
             self.unflushed.push(id);
         }
@@ -186,6 +190,7 @@ impl Endpoint {
         self.round += 1;
         self.note_readiness();
         self.read_fairly();
+        self.shed_excess();
         self.run_timers();
         events.append(&mut self.events);
         Ok(())

@@ -34,8 +34,8 @@ pub enum Rejection {
     Malformed,
     #[error("a member may send only requests")]
     NotARequest,
-    #[error("too many large frames are under way at once")]
-    TooMuchInput,
+    #[error("too much is under way at once, half sent or not yet read")]
+    TooMuchUnderWay,
 }
 
 /// Why a connection ended.

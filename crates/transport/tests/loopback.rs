@@ -13,8 +13,8 @@ use ledgerline_protocol::{
     Address, ConsortiumId, Key, MemberId, Message, Party, Peer, Query, Request, SecretKey, Target,
 };
 use ledgerline_transport::bounds::{
-    CONNECTION_OUTPUT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES, REPLICA_CONNECTIONS,
-    SHARE_BYTES,
+    CONNECTION_OUTPUT_BYTES, ENDPOINT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES,
+    REPLICA_CONNECTIONS, SHARE_BYTES,
 };
 use ledgerline_transport::{Event, Frame, Inbox, Rejection, TransportError};
 
@@ -231,7 +231,35 @@ fn unfinished_frames_are_bounded_over_all_of_a_members_connections() {
         }
         last_words(last.conn.reader())
     });
-    assert_eq!(last_words, Some(Frame::Goodbye(Rejection::TooMuchInput)));
+    assert_eq!(last_words, Some(Frame::Goodbye(Rejection::TooMuchUnderWay)));
+}
+
+#[test]
+fn members_that_are_each_within_their_bounds_cannot_fill_the_memory_together() {
+    let mut server = Node::server();
+    let mut bystander = server.member(0);
+    introduce(&mut server, &mut bystander, 0);
+    let frame = framed(&bulky(1, FRAME_BYTES - 100));
+    let (almost_whole, end) = frame.split_at(frame.len() - 1);
+    let mut streams: Vec<_> = (1..MEMBERS).map(|member| server.raw_member(member)).collect();
+    server.serve(|| {
+        for stream in &mut streams {
+            let _may_be_cut_off = stream.write_all(almost_whole).and_then(|()| stream.flush());
+        }
+    });
+    // Reading takes turns, so this is over only once all that has been taken in.
+    for tag in 1..=FRAME_BYTES.div_ceil(SHARE_BYTES) as u64 {
+        introduce(&mut server, &mut bystander, tag);
+    }
+    server.events.clear();
+    server.serve(|| {
+        for mut stream in streams {
+            let _may_be_cut_off = stream.write_all(&[end, &[0; 4]].concat());
+            last_words(stream);
+        }
+    });
+    assert_eq!(server.messages().count(), ENDPOINT_BYTES / frame.len());
+    assert_eq!(bystander.events, [Event::Up(replica(0))]);
 }
 
 #[test]

@@ -11,6 +11,9 @@ use crate::connection::{ConnectionId, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
 
+/// More than a welcome or a goodbye takes.
+const GREETING_BYTES: usize = 64;
+
 enum Turn {
     /// There is nothing more to read.
     Finished,
@@ -57,6 +60,7 @@ impl Endpoint {
             account.charge(count + self.frames.len() * MESSAGE_CHARGE_BYTES);
             account.charge(if party.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 });
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
+            self.may_be_overfull |= account.is_heavy();
             let overfull = connection.inbox.held_bytes() > held_before
                 && account.input_bytes > PARTY_INPUT_BYTES;
             // A short read has emptied the socket, and whatever comes next will be announced.
@@ -67,7 +71,7 @@ impl Endpoint {
             // What came before a fault still counts.
             self.take_frames(id).and(read)?;
             if overfull {
-                return Err(Fault::Rejecting(Rejection::TooMuchInput));
+                return Err(Fault::Rejecting(Rejection::TooMuchUnderWay));
             }
             if answering {
                 self.write(id);
@@ -97,6 +101,10 @@ impl Endpoint {
             }
         }
         self.frames = frames;
+        // Before the welcome, what a replica sends is on no one's account.
+        if stage.party().is_none() && self.connections[&id].inbox.held_bytes() > GREETING_BYTES {
+            return Err(Fault::Rejecting(Rejection::Malformed));
+        }
         Ok(())
     }
 

@@ -12,6 +12,8 @@ use ledgerline_protocol::{
 use ledgerline_transport::{Credentials, Endpoint, Event, Frame};
 use rustls::{ClientConnection, StreamOwned};
 
+pub const MEMBERS: u8 = 30;
+
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn replica(seat: u8) -> ReplicaId {
@@ -45,7 +47,7 @@ pub fn terms(address: &str) -> Terms {
         timing: Timing::default(),
         tables: Vec::new(),
         shards: vec![ShardTerms { region: "r0".into(), replicas: std::array::from_fn(replica) }],
-        members: (0..6).map(member).collect(),
+        members: (0..MEMBERS).map(member).collect(),
     }
 }
 
