@@ -146,7 +146,8 @@ impl<S: Store> Replica<S> {
             slot.as_ref().and_then(|old| Contradiction::between(peer.shard, old, &signed));
         let is_news =
             slot.as_ref().and_then(|old| view_and_decision(old)).is_none_or(|old| old.0 < view);
-        if is_news {
+        // A peer that once claimed a far view must still be able to count in ours.
+        if is_news || self.transactions[&stamp].stance.is_some_and(|ours| ours.view == view) {
             *slot = Some(signed);
         }
         if let Some(contradiction) = contradiction {

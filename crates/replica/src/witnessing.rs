@@ -117,7 +117,8 @@ impl<S: Store> Replica<S> {
             return;
         };
         self.witness(signed);
-        if self.witnessed(peer.seat) == Some(position) {
+        // Holding a later position proves an old disk old just as well.
+        if self.witnessed(peer.seat) >= Some(position) {
             self.effects.tell_after_sync(peer, Peer::Witnessed(position));
             if let Stage::Rejoining(rejoining) = &mut self.stage {
                 rejoining.note_position_from(peer.seat);

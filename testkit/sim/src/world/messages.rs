@@ -100,7 +100,7 @@ impl World {
             .sign_one(statement)
     }
 
-    /// Shows the auditor every header and part that reaches a replica.
+    /// Shows the auditor every header and part that a replica could come to sign for.
     pub(super) fn overhear(&mut self, to: ReplicaId, message: &Message) {
         let (auditor, now) = (&mut self.auditor, self.now);
         match message {
@@ -111,21 +111,12 @@ impl World {
                 Request::Inquire { header }
                 | Request::Log { header, .. }
                 | Request::Decide { header, .. },
-            )
-            | Message::Reply(Reply::Blocked { by: header, .. }) => {
-                auditor.learn_header(header, now)
-            }
+            ) => auditor.learn_header(header, now),
             Message::Peer(peer) => match &**peer {
                 Peer::Part { header, part } => auditor.learn_part(header, to.shard, part, now),
                 Peer::Outcome { header, .. }
                 | Peer::Fallback { header, .. }
                 | Peer::Propose { header, .. } => auditor.learn_header(header, now),
-                Peer::Listing { committed, .. } => {
-                    committed.iter().for_each(|header| auditor.learn_header(header, now));
-                }
-                Peer::HandOver(page) => {
-                    page.listed.iter().for_each(|listed| auditor.learn_header(&listed.header, now));
-                }
                 _ => {}
             },
             _ => {}
