@@ -1,5 +1,6 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
+mod bench;
 mod dev;
 mod replica;
 mod verify;
@@ -34,6 +35,12 @@ enum Command {
     Verify(verify::Arguments),
     /// Run one replica.
     Replica(replica::Arguments),
+    /// Measure a cluster under load, attack and faults, and audit what it did.
+    Bench(bench::Arguments),
+    #[command(hide = true)]
+    BenchGenerator(bench::GeneratorArguments),
+    #[command(hide = true)]
+    BenchReplica(bench::ReplicaArguments),
 }
 
 fn main() -> ExitCode {
@@ -57,6 +64,9 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),
+        Command::Bench(arguments) => bench::run(arguments),
+        Command::BenchGenerator(arguments) => bench::run_generator(arguments),
+        Command::BenchReplica(arguments) => bench::run_replica(arguments),
     }
 }
 

@@ -1,1 +1,34 @@
-//! The benchmark: workloads, trace replay and the audit.
+//! The benchmark: it offers a workload to real processes, measures, and audits what happened.
+//!
+//! One process, in `trial`, turns the Harbor workload or a trace into a job, and splits it among
+//! `generator` processes. They run the members' clients and only record. It then merges their
+//! `facts`, and judges them in `audit` and `latency`. `docs/benchmark.md` describes the results.
+
+mod audit;
+mod clock;
+mod facts;
+mod faults;
+mod filler;
+mod generator;
+mod harbor;
+mod job;
+mod latency;
+mod machine;
+mod monitor;
+mod options;
+mod orders;
+mod pool;
+mod progress;
+mod report;
+mod rig;
+mod run;
+mod search;
+mod summary;
+mod trace;
+mod trial;
+
+pub use faults::Severable;
+pub use generator::generate;
+pub use options::Options;
+pub use report::Report;
+pub use run::run;

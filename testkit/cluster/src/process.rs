@@ -45,6 +45,8 @@ pub struct Usage {
     pub cpu: Duration,
     pub rss_bytes: u64,
     pub peak_rss_bytes: u64,
+    /// To disk. It stays 0 on a kernel that does not count them.
+    pub written_bytes: u64,
 }
 
 impl Usage {
@@ -56,10 +58,13 @@ impl Usage {
             Some(line.strip_suffix("kB")?.trim().parse::<u64>().ok()? * 1_024)
         };
         let cpu_us = Stat::of(pid)?.cpu_ticks * 1_000_000 / rustix::param::clock_ticks_per_second();
+        let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+        let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
         Some(Usage {
             cpu: Duration::from_micros(cpu_us),
             rss_bytes: bytes("VmRSS:")?,
             peak_rss_bytes: bytes("VmHWM:")?,
+            written_bytes: written.unwrap_or(0),
         })
     }
 }

@@ -25,7 +25,9 @@ use plot::{Next, Plot, Ploy};
 const PLOTS: usize = 4_096;
 const QUEUED: usize = 65_536;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum Misbehaviour {
     /// Asks for votes, and vanishes.
     StallEarly,

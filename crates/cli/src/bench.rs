@@ -1,0 +1,51 @@
+//! `ledgerline bench`, and the two kinds of process that it starts beside replicas and liars.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+pub use ledgerline_bench::Options as Arguments;
+use ledgerline_bench::Severable;
+
+use crate::replica;
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let report = ledgerline_bench::run(&std::env::current_exe()?, &arguments)?;
+    write!(io::stdout(), "{report}")?;
+    if arguments.json {
+        writeln!(io::stdout(), "{}", report.to_json())?;
+    }
+    if report.violations > 0 {
+        // With no error message, which would come after the JSON where both streams are captured.
+        std::process::exit(1);
+    }
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct GeneratorArguments {
+    /// The cluster's folder.
+    cluster: PathBuf,
+    /// The path of its job and of its facts, without their extensions.
+    files: PathBuf,
+}
+
+pub fn run_generator(arguments: GeneratorArguments) -> Result<()> {
+    ledgerline_bench::generate(&arguments.cluster, &arguments.files)
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArguments {
+    /// A file that says whom the replica is cut off from: replicas, members or everyone.
+    #[arg(long, value_name = "FILE")]
+    switch: PathBuf,
+
+    #[command(flatten)]
+    replica: replica::Arguments,
+}
+
+pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {
+    let config = arguments.replica.config()?;
+    let me = config.replica().context("the key is not a replica's")?;
+    Ok(ledgerline_server::run(config, Severable::new(me, arguments.switch))?)
+}

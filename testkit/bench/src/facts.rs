@@ -1,0 +1,145 @@
+//! What a generator saw. Generators only record; the audit and the report do all the judging.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{Entry, Header, Key, Stamp, Submission, Value, Write};
+
+use crate::filler;
+use crate::job::Member;
+
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Facts {
+    /// What keys held before this run wrote anything.
+    pub inherited: Vec<Reading>,
+    /// One for each arrival.
+    pub endings: Vec<Ending>,
+    /// Every transaction that committed: timed or not, honest or not.
+    pub commits: Vec<Commit>,
+    /// What attempts read that did not commit.
+    pub stray_reads: Vec<Reading>,
+    /// What keys held once everything was decided.
+    pub finals: Vec<Reading>,
+    /// Signatures that the clients verified while the clock ran.
+    pub verifications: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Reading {
+    pub key: Key,
+    pub held: Held,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Held {
+    Absent,
+    /// In a trace, `label` is the id that the value bears, if its filler agrees.
+    Record {
+        contents: Fingerprint,
+        label: Option<u64>,
+    },
+    Counter(i128),
+}
+
+/// The start of a value's digest.
+pub(crate) type Fingerprint = u64;
+
+fn fingerprint(value: &Value) -> Fingerprint {
+    u64::from_le_bytes(value.digest().0.as_chunks().0[0])
+}
+
+impl Reading {
+    pub fn new(key: Key, entry: &Entry) -> Reading {
+        let held = match entry {
+            Entry::Absent => Held::Absent,
+            Entry::Counter { total, .. } => Held::Counter(*total),
+            Entry::Record { value, .. } => {
+                let in_trace = crate::trace::holds_bytes(key.as_str());
+                let label = if in_trace { filler::writer_of(&key, value) } else { None };
+                Held::Record { contents: fingerprint(value), label }
+            }
+        };
+        Reading { key, held }
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Commit {
+    pub author: Member,
+    pub stamp: Stamp,
+    pub reads: Vec<Reading>,
+    pub writes: Vec<(Key, Change)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Change {
+    Put(Fingerprint),
+    Delete,
+    Add(i64),
+}
+
+impl Commit {
+    pub fn new(submission: &Submission, reads: Vec<Reading>) -> Commit {
+        let change = |write: &Write| match write {
+            Write::Put(value) => Change::Put(fingerprint(value)),
+            Write::Delete => Change::Delete,
+            Write::Add(amount) => Change::Add(*amount),
+        };
+        let writes = submission.parts.iter().flat_map(|(_, part)| part.writes());
+        let writes = writes.map(|(key, write)| (key.clone(), change(write))).collect();
+        let header = &submission.header;
+        Commit { author: header.author().0, stamp: header.stamp(), reads, writes }
+    }
+}
+
+/// A transaction that may yet commit, with what it will have done if it does.
+#[derive(Debug)]
+pub(crate) struct Doubt {
+    pub header: Header,
+    pub commit: Commit,
+}
+
+/// How an arrival ended, as its client knew it at the time.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ending {
+    pub id: u64,
+    pub member: Member,
+    pub due_us: u64,
+    pub start_us: u64,
+    pub end_us: u64,
+    pub outcome: Outcome,
+    pub attempts: u32,
+    /// What the last attempt saw. Only a trace's history needs it.
+    pub reads: Vec<Reading>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Outcome {
+    Saved {
+        fast_path: bool,
+        shards: u16,
+    },
+    /// It still conflicted when its time was up.
+    Conflict,
+    /// Too few replicas answered, and it certainly had no effect.
+    Unavailable,
+    /// The claim's earlier stage was not there to build on.
+    Orphaned,
+    Denied,
+    Unknown,
+}
+
+impl Outcome {
+    pub fn name(self) -> &'static str {
+        match self {
+            Outcome::Saved { .. } => "saved",
+            Outcome::Conflict => "conflict",
+            Outcome::Unavailable => "unavailable",
+            Outcome::Orphaned => "orphaned",
+            Outcome::Denied => "denied",
+            Outcome::Unknown => "unknown",
+        }
+    }
+
+    pub fn is_saved(self) -> bool {
+        matches!(self, Outcome::Saved { .. })
+    }
+}

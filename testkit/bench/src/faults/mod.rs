@@ -1,0 +1,211 @@
+//! Injecting faults under load, one at a time in each shard.
+
+mod disk;
+mod plan;
+mod severable;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::{join_all, try_join_all};
+use ledgerline_protocol::{Epoch, ReplicaId, ShardId};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use serde::Serialize;
+use tokio::sync::{Mutex, RwLock};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::clock::Clock;
+use crate::monitor::{Monitor, PATIENCE};
+use crate::rig::{self, Rig};
+use plan::Fault;
+pub use plan::FaultKind;
+pub(crate) use plan::plan;
+use severable::Cut;
+pub use severable::Severable;
+
+/// A fault that was injected, and how the cluster took it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Injected {
+    pub kind: FaultKind,
+    pub what: String,
+    pub at_s: f64,
+    pub ended_s: f64,
+    /// From its end until each replica that it struck was serving again.
+    pub serving_after_ms: Option<f64>,
+    /// Where it cost a quorum: from its end until a transaction was saved on each shard it struck.
+    pub service_back_after_ms: Option<f64>,
+    /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile.
+    pub other_shards_went_on: Option<bool>,
+    /// Why it could not be injected, or was not recovered from.
+    pub trouble: Option<String>,
+}
+
+pub(crate) struct Injector<'a> {
+    rig: &'a Rig,
+    monitor: &'a Monitor<'a>,
+    clock: Clock,
+    /// A fault on every shard takes this alone, and any other shares it.
+    everything: RwLock<()>,
+    shards: BTreeMap<ShardId, Mutex<()>>,
+}
+
+impl<'a> Injector<'a> {
+    pub fn new(rig: &'a Rig, monitor: &'a Monitor<'a>, clock: Clock) -> Injector<'a> {
+        let shards = rig.charter.shards().map(|shard| (shard, Mutex::default())).collect();
+        Injector { rig, monitor, clock, everything: RwLock::default(), shards }
+    }
+
+    /// Returns once all are over and recovered from. A fault waits for the one before it in its
+    /// shard, and is left out if the load has ended by then.
+    pub async fn inject(&self, faults: &[Fault], duration_us: u64) -> Vec<Injected> {
+        let in_turn = async |fault: &Fault| {
+            self.clock.sleep_until(fault.due_us).await;
+            let (_alone, _shared, _shard);
+            if fault.kind == FaultKind::RestartAll {
+                _alone = self.everything.write().await;
+            } else {
+                _shard = self.shards[&fault.victims[0].shard].lock().await;
+                _shared = self.everything.read().await;
+            }
+            if self.clock.now_us() < duration_us { Some(self.run(fault).await) } else { None }
+        };
+        join_all(faults.iter().map(in_turn)).await.into_iter().flatten().collect()
+    }
+
+    async fn run(&self, fault: &Fault) -> Injected {
+        let seconds = || self.clock.now_us() as f64 / 1e6;
+        let mut injected = Injected {
+            kind: fault.kind,
+            what: fault.victims[0].to_string(),
+            at_s: seconds(),
+            ended_s: 0.0,
+            serving_after_ms: None,
+            service_back_after_ms: None,
+            other_shards_went_on: None,
+            trouble: None,
+        };
+        let mut result = self.strike(fault, &mut injected).await;
+        injected.ended_s = seconds();
+        if result.is_ok() {
+            result = self.await_recovery(fault, &mut injected).await;
+        }
+        injected.trouble = result.err().map(|error| format!("{error:#}"));
+        injected
+    }
+
+    fn struck(&self, fault: &Fault) -> Vec<ReplicaId> {
+        match fault.kind {
+            FaultKind::RestartAll => self.rig.charter.replicas().collect(),
+            FaultKind::QuorumLoss => fault.victims.into(),
+            _ => vec![fault.victims[0]],
+        }
+    }
+
+    async fn strike(&self, fault: &Fault, injected: &mut Injected) -> Result<()> {
+        let (cluster, [victim, second]) = (&self.rig.cluster, fault.victims);
+        let folder = cluster.borrow().data_dir(victim);
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(fault.seed);
+        let kill = || cluster.borrow_mut().kill_together(&self.struck(fault));
+        match fault.kind {
+            FaultKind::Pause => {
+                cluster.borrow().pause(victim)?;
+                sleep(fault.length).await;
+                return Ok(cluster.borrow().resume(victim)?);
+            }
+            FaultKind::Partition => {
+                let cut = Cut::ALL[random.random_range(0..Cut::ALL.len())];
+                injected.what = format!("{victim} from {}", cut.name());
+                let switch = rig::switch(&cluster.borrow(), victim);
+                fs::write(&switch, cut.name())?;
+                sleep(fault.length).await;
+                return Ok(fs::write(&switch, "")?);
+            }
+            FaultKind::Kill => {
+                kill()?;
+                sleep(fault.length).await;
+            }
+            FaultKind::RestartAll => {
+                injected.what = "every replica".into();
+                kill()?;
+                sleep(fault.length).await;
+            }
+            FaultKind::QuorumLoss => {
+                injected.what = format!("{victim} and {second}");
+                kill()?;
+                let others = self.others_go_on(victim.shard, fault.length);
+                injected.other_shards_went_on = Some(tokio::join!(others, sleep(fault.length)).0);
+            }
+            FaultKind::Wipe => {
+                kill()?;
+                fs::remove_dir_all(&folder)?;
+            }
+            FaultKind::Corrupt => {
+                kill()?;
+                injected.what = format!("{victim}'s {}", disk::corrupt(&folder, &mut random)?);
+            }
+            FaultKind::Rollback => self.roll_back(victim, fault.length).await?,
+        }
+        let restart = |replica| cluster.borrow_mut().restart(replica);
+        Ok(self.struck(fault).into_iter().try_for_each(restart)?)
+    }
+
+    /// Copies the folder while the replica is frozen, which gives what a crash would have left.
+    async fn roll_back(&self, victim: ReplicaId, age: Duration) -> Result<()> {
+        let cluster = &self.rig.cluster;
+        let folder = cluster.borrow().data_dir(victim);
+        let keep = tempfile::tempdir_in(cluster.borrow().dir())?;
+        let old = keep.path().join("old");
+        let (from, to) = (folder.clone(), old.clone());
+        cluster.borrow().pause(victim)?;
+        let copied = spawn_blocking(move || disk::copy(&from, &to)).await;
+        cluster.borrow().resume(victim)?;
+        copied?.context("cannot copy its folder")?;
+        sleep(age).await;
+        cluster.borrow_mut().kill(victim)?;
+        fs::remove_dir_all(&folder)?;
+        Ok(fs::rename(old, folder)?)
+    }
+
+    /// Looks in the second half of the outage, once what is stuck on the lost shard has piled up.
+    async fn others_go_on(&self, lost: ShardId, length: Duration) -> bool {
+        sleep(length / 2).await;
+        let others = self.rig.charter.shards().filter(|shard| *shard != lost);
+        let probes = try_join_all(others.map(|shard| self.monitor.probe(shard)));
+        matches!(timeout(length / 2, probes).await, Ok(Ok(_)))
+    }
+
+    async fn await_recovery(&self, fault: &Fault, injected: &mut Injected) -> Result<()> {
+        let start = Instant::now();
+        let elapsed_ms = || Some(start.elapsed().as_secs_f64() * 1e3);
+        let mut struck = self.struck(fault);
+        struck.retain(|replica| !self.rig.is_liar(*replica));
+        let mut shards: Vec<ShardId> = struck.iter().map(|replica| replica.shard).collect();
+        shards.dedup();
+        let serving = async {
+            self.monitor.wait_for(struck.iter().copied(), Epoch(0)).await?;
+            injected.serving_after_ms = elapsed_ms();
+            anyhow::Ok(())
+        };
+        let service = async {
+            if struck.len() > 1 {
+                try_join_all(shards.iter().map(|shard| self.await_service(*shard))).await?;
+                injected.service_back_after_ms = elapsed_ms();
+            }
+            Ok(())
+        };
+        tokio::try_join!(serving, service).map(drop)
+    }
+
+    async fn await_service(&self, shard: ShardId) -> Result<()> {
+        let start = Instant::now();
+        while let Err(error) = self.monitor.probe(shard).await {
+            ensure!(start.elapsed() < PATIENCE, "shard {} is still {error}", shard.0);
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,158 @@
+//! A load generator: one process, on one thread, with a client for each member of its slice.
+
+mod hostile;
+mod loading;
+mod offering;
+mod reading;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+use std::{io, process, thread};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use ledgerline_client::{Client, Error, Submission};
+use ledgerline_cluster::Cluster;
+use ledgerline_protocol::{Epoch, MemberId};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use tokio::sync::mpsc;
+use tokio::task::LocalSet;
+
+use crate::facts::{Commit, Doubt, Facts, Reading};
+use crate::job::{Job, Member};
+use crate::orders::{Files, Notice, Order};
+use hostile::HostileClient;
+
+/// How long the work before and after the timed run may go without progress.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// More would only queue at the replicas, which bound their handshakes.
+const MEMBERS_DIALLING: usize = 4;
+
+/// Carries out the orders on standard input, for the job at `files` and the cluster in `cluster`.
+/// The process ends when its input does, so it cannot outlive the benchmark.
+pub fn generate(cluster: &Path, files: &Path) -> Result<()> {
+    let (sender, mut lines) = mpsc::channel(1);
+    thread::spawn(move || {
+        let _ = io::stdin().lines().map_while(Result::ok).try_for_each(|l| sender.blocking_send(l));
+        process::exit(0);
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    LocalSet::new().block_on(&runtime, async {
+        let generator =
+            Rc::new(Generator::new(&Cluster::open(cluster)?, Files(files.into())).await?);
+        while let Some(line) = lines.recv().await {
+            let obeyed = generator.obey(serde_json::from_str(&line)?).await;
+            tell(
+                &obeyed
+                    .map_or_else(|error| Notice::Failed(format!("{error:#}")), |()| Notice::Done),
+            );
+        }
+        Ok(())
+    })
+}
+
+fn tell(notice: &Notice) {
+    // If the benchmark has gone, the end of the input is about to end this process too.
+    let line = serde_json::to_string(notice).expect("a notice is plain data") + "\n";
+    let _ = io::Write::write_all(&mut io::stdout(), line.as_bytes());
+}
+
+struct Generator {
+    files: Files,
+    job: Job,
+    clients: BTreeMap<Member, Client>,
+    /// A member that misbehaves has one of these beside its ordinary client.
+    hostile: BTreeMap<Member, HostileClient>,
+    facts: RefCell<Facts>,
+    doubts: RefCell<Vec<Doubt>>,
+    random: RefCell<Xoshiro256PlusPlus>,
+}
+
+impl Generator {
+    async fn new(cluster: &Cluster, files: Files) -> Result<Generator> {
+        let job = files.read_job()?;
+        let (charter, key) = (cluster.charter(), |member| cluster.member_key(MemberId(member)));
+        let (mut clients, mut hostile) = (BTreeMap::new(), BTreeMap::new());
+        for member in job.members() {
+            clients.insert(member, Client::connect(charter.clone(), key(member)).await?);
+        }
+        for member in job.hostile() {
+            let seed = job.seed ^ u64::from(member);
+            hostile.insert(member, HostileClient::start(charter, key(member), seed)?);
+        }
+        Ok(Generator {
+            random: Xoshiro256PlusPlus::seed_from_u64(job.seed).into(),
+            files,
+            job,
+            clients,
+            hostile,
+            facts: RefCell::default(),
+            doubts: RefCell::default(),
+        })
+    }
+
+    async fn obey(self: &Rc<Self>, order: Order) -> Result<()> {
+        match order {
+            Order::Connect => self.connect().await,
+            Order::Load => self.load().await,
+            Order::Run(clock) => self.offer(clock).await,
+            Order::Cheat => self.cheat().await,
+            Order::ReadBack { epoch } => {
+                self.resolve_doubts().await?;
+                self.read_back(Epoch(epoch)).await
+            }
+            Order::Testify => self.files.write_facts(&self.facts.borrow()),
+        }
+    }
+
+    async fn connect(&self) -> Result<()> {
+        let dialling = stream::iter(self.clients.values()).map(Ok);
+        let warm_up = |client| persist(move || Client::warm_up(client));
+        dialling
+            .try_for_each_concurrent(MEMBERS_DIALLING, warm_up)
+            .await
+            .context("cannot connect")?;
+        self.read_inherited().await
+    }
+
+    fn client(&self, member: Member) -> &Client {
+        &self.clients[&member]
+    }
+
+    /// A generator of its own for one transaction, which can be held across an `await`.
+    fn fork_random(&self) -> Xoshiro256PlusPlus {
+        Xoshiro256PlusPlus::from_rng(&mut *self.random.borrow_mut())
+    }
+
+    fn note_commit(&self, submission: &Submission, reads: Vec<Reading>) {
+        self.facts.borrow_mut().commits.push(Commit::new(submission, reads));
+    }
+
+    fn note_doubt(&self, submission: &Submission, reads: Vec<Reading>) {
+        let (header, commit) = (submission.header.clone(), Commit::new(submission, reads));
+        self.doubts.borrow_mut().push(Doubt { header, commit });
+    }
+}
+
+/// Repeats a call that changes nothing, for as long as it fails in a way that may pass.
+async fn persist<T, Call>(call: impl Fn() -> Call) -> Result<T, Error>
+where
+    Call: Future<Output = Result<T, Error>>,
+{
+    let start = Instant::now();
+    loop {
+        match call().await {
+            Err(Error::Conflict | Error::Unavailable(_) | Error::Unknown { .. })
+                if start.elapsed() < PATIENCE => {}
+            result => return result,
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

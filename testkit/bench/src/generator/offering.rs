@@ -1,0 +1,244 @@
+//! The timed run: each arrival starts when it is due, whatever became of the earlier ones.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::HashSet;
+use futures::future::{join_all, try_join_all};
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_client::{Client, Error, Key, Options, Saved, Transaction};
+use ledgerline_harbor as harbor;
+use ledgerline_history::Operation;
+use tokio::task::JoinSet;
+
+use super::loading::put;
+use super::{Generator, tell};
+use crate::clock::Clock;
+use crate::facts::{Ending, Outcome, Reading};
+use crate::filler::labelled;
+use crate::harbor::{Stage, Task, pay_again};
+use crate::job::{Arrival, Work};
+use crate::orders::Notice;
+
+/// For how long after it was due a transaction is retried. It also bounds how many are in flight.
+const RETRY_US: u64 = 5_000_000;
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(250);
+
+/// How many paid claims each generator tries to pay again.
+const SECOND_PAYMENTS: usize = 16;
+
+/// What the attempts at one arrival have read.
+#[derive(Default)]
+struct Attempts {
+    count: Cell<u32>,
+    last_reads: RefCell<Vec<Reading>>,
+}
+
+impl Generator {
+    pub(super) async fn offer(self: &Rc<Self>, clock: Clock) -> Result<()> {
+        let verifications = || self.clients.values().map(Client::verifications).sum::<u64>();
+        let before = verifications();
+        let arrive = async {
+            let mut running = JoinSet::new();
+            for (place, arrival) in self.job.arrivals.iter().enumerate() {
+                clock.sleep_until(arrival.due_us).await;
+                let generator = self.clone();
+                running.spawn_local(async move { generator.run(place, clock).await });
+                while let Some(ended) = running.try_join_next() {
+                    ended?;
+                }
+            }
+            running.join_all().await;
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            ended = arrive => ended?,
+            () = self.tell_progress() => {}
+        }
+        self.facts.borrow_mut().verifications = verifications() - before;
+        Ok(())
+    }
+
+    async fn tell_progress(&self) {
+        let mut told = 0;
+        loop {
+            tokio::time::sleep(PROGRESS_EVERY).await;
+            let ended = self.facts.borrow().endings.len();
+            tell(&Notice::Progress((ended - std::mem::replace(&mut told, ended)) as u64));
+        }
+    }
+
+    async fn run(&self, place: usize, clock: Clock) {
+        let arrival = &self.job.arrivals[place];
+        let Arrival { id, member, due_us, .. } = *arrival;
+        let (start_us, attempts) = (clock.now_us(), Attempts::default());
+        let outcome = match arrival.misbehave {
+            Some(misbehaviour) => self.misbehave(arrival, misbehaviour, &attempts).await,
+            None => {
+                self.save(arrival, clock.until(due_us.saturating_add(RETRY_US)), &attempts).await
+            }
+        };
+        let end_us = clock.now_us();
+        let reads = match &arrival.work {
+            Work::Trace(steps) => asked_for(steps, attempts.last_reads.take()),
+            Work::Harbor(_) | Work::Contend(_) => Vec::new(),
+        };
+        let attempts = attempts.count.get();
+        let ending = Ending { id, member, due_us, start_us, end_us, outcome, attempts, reads };
+        self.facts.borrow_mut().endings.push(ending);
+    }
+
+    async fn save(&self, arrival: &Arrival, timeout: Duration, attempts: &Attempts) -> Outcome {
+        let steps = if let Work::Trace(steps) = &arrival.work { Some(steps) } else { None };
+        if steps.is_some_and(|steps| steps.iter().all(Vec::is_empty)) {
+            attempts.count.set(1);
+            return Outcome::Saved { fast_path: true, shards: 0 };
+        }
+        let options = Options { timeout, skip_local_checks: steps.is_some(), ..Options::default() };
+        let attempt = |transaction| self.attempt(arrival, transaction, attempts);
+        let result = self.client(arrival.member).transact_with(options, attempt).await;
+        self.note_result(result, attempts.last_reads.borrow().clone())
+    }
+
+    /// Reads as an honest client does, and leaves the rest to the member's hostile one.
+    async fn misbehave(
+        &self,
+        arrival: &Arrival,
+        how: Misbehaviour,
+        attempts: &Attempts,
+    ) -> Outcome {
+        let attempt = |transaction| self.attempt(arrival, transaction, attempts);
+        let drafted = self.client(arrival.member).draft(attempt).await;
+        let reads = attempts.last_reads.borrow().clone();
+        match drafted {
+            Ok(((), submission)) => {
+                self.note_doubt(&submission, reads);
+                self.hostile[&arrival.member].submit(submission, how).await;
+            }
+            Err(_) => self.facts.borrow_mut().stray_reads.extend(reads),
+        }
+        Outcome::Unknown
+    }
+
+    async fn attempt(
+        &self,
+        arrival: &Arrival,
+        transaction: Transaction,
+        attempts: &Attempts,
+    ) -> Result<(), harbor::Error> {
+        attempts.count.update(|count| count + 1);
+        let result = match &arrival.work {
+            Work::Harbor(task) => {
+                task.run(&transaction, &self.job.names, &mut self.fork_random()).await
+            }
+            Work::Trace(steps) => replay(&transaction, arrival.id, steps).await.map_err(Into::into),
+            Work::Contend(key) => contend(&transaction, key).await.map_err(Into::into),
+        };
+        let reads = transaction.reads().into_iter().map(|(key, entry)| Reading::new(key, &entry));
+        let earlier = attempts.last_reads.replace(reads.collect());
+        self.facts.borrow_mut().stray_reads.extend(earlier);
+        result
+    }
+
+    fn note_result(
+        &self,
+        result: Result<Saved<()>, harbor::Error>,
+        reads: Vec<Reading>,
+    ) -> Outcome {
+        let outcome = match result {
+            Ok(Saved { submission, fast, .. }) => {
+                self.note_commit(&submission, reads);
+                return Outcome::Saved { fast_path: fast, shards: submission.parts.len() as u16 };
+            }
+            Err(harbor::Error::Ledger(error)) => match error {
+                Error::Unknown { submission: Some(submission), .. } => {
+                    self.note_doubt(&submission, reads);
+                    return Outcome::Unknown;
+                }
+                Error::Unknown { .. } => Outcome::Unknown,
+                Error::Conflict => Outcome::Conflict,
+                Error::Unavailable(_) | Error::Stranger | Error::Setup(_) => Outcome::Unavailable,
+                Error::Denied(_) | Error::AlreadyExists { .. } | Error::AlreadySaved { .. } => {
+                    Outcome::Denied
+                }
+            },
+            Err(harbor::Error::Missing(_) | harbor::Error::WrongStage { .. }) => Outcome::Orphaned,
+            Err(_) => Outcome::Denied,
+        };
+        self.facts.borrow_mut().stray_reads.extend(reads);
+        outcome
+    }
+
+    /// The schedule pays no claim twice, so by itself it would show little. If one of these is
+    /// saved, the audit finds the payment created twice.
+    pub(super) async fn cheat(&self) -> Result<()> {
+        let saved: HashSet<u64> = {
+            let endings = &self.facts.borrow().endings;
+            endings.iter().filter(|ending| ending.outcome.is_saved()).map(|e| e.id).collect()
+        };
+        let paid = self.job.arrivals.iter().filter_map(|arrival| match arrival.work {
+            Work::Harbor(Task { claim, stage: Stage::Pay }) if saved.contains(&arrival.id) => {
+                Some(claim)
+            }
+            _ => None,
+        });
+        let paid: Vec<_> = paid.collect();
+        let sample = paid.iter().step_by(paid.len().div_ceil(SECOND_PAYMENTS).max(1));
+        join_all(sample.map(|claim| async move {
+            let attempt = |transaction: Transaction| async move {
+                pay_again(&transaction, &self.job.names, *claim);
+                Ok(())
+            };
+            self.note_result(self.client(claim.plan.payer).transact(attempt).await, Vec::new());
+        }))
+        .await;
+        Ok(())
+    }
+}
+
+/// Leaves out what the client read of its own accord, to explain why a create failed.
+fn asked_for(steps: &[Vec<Operation>], mut reads: Vec<Reading>) -> Vec<Reading> {
+    let asked = steps.iter().flatten().filter(|operation| operation.reads());
+    reads.retain(|read| asked.clone().any(|operation| operation.key() == read.key.as_str()));
+    reads
+}
+
+async fn replay(transaction: &Transaction, id: u64, steps: &[Vec<Operation>]) -> Result<(), Error> {
+    for step in steps {
+        let reading = step.iter().filter(|operation| operation.reads());
+        try_join_all(reading.map(|operation| async move {
+            match operation.key() {
+                key if crate::trace::holds_bytes(key) => transaction.get(key).await.map(drop),
+                key => transaction.counter(key).await.map(drop),
+            }
+        }))
+        .await?;
+        for operation in step {
+            match operation {
+                Operation::Get(_) => {}
+                Operation::Put(key, size) => put(transaction, id, key, *size),
+                Operation::Update(key, size) => {
+                    let key = Key::from(key.as_str());
+                    transaction.put(&key, labelled(id, &key, *size));
+                }
+                Operation::Add(key, amount) => transaction.add(key.as_str(), *amount),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes a record back as it is, so that honest work on it stays valid. Reads a counter, which is
+/// the only way to conflict with adds.
+async fn contend(transaction: &Transaction, key: &str) -> Result<(), Error> {
+    let key = Key::from(key);
+    if transaction.client().charter().locate(&key)?.kind().is_counter() {
+        transaction.counter(key).await?;
+    } else if let Some(value) = transaction.get(&key).await? {
+        transaction.put(key, value);
+    }
+    Ok(())
+}

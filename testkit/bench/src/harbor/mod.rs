@@ -1,0 +1,130 @@
+//! The Harbor workload: claims that are submitted, adjudicated, paid and coordinated.
+//!
+//! A schedule holds only numbers, so that millions of arrivals are small. Keys and documents are
+//! made from them when they are due.
+
+mod population;
+mod schedule;
+mod targets;
+#[cfg(test)]
+mod tests;
+mod writing;
+
+use ledgerline_harbor::{ClaimId, ContractId, CoverageId};
+use ledgerline_protocol::Charter;
+use serde::{Deserialize, Serialize};
+
+use crate::job::Member;
+pub(crate) use schedule::Workload;
+pub(crate) use writing::pay_again;
+
+/// A patient's plan with one insurer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub patient: u32,
+    pub region: u16,
+    pub payer: Member,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub id: u64,
+    pub plan: Plan,
+    pub provider: Member,
+}
+
+/// One timed transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub claim: Claim,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Stage {
+    Submit { bytes: u32 },
+    Adjudicate { bytes: u32 },
+    Pay,
+    Coordinate { secondary: Plan },
+}
+
+impl Task {
+    fn author(&self) -> Member {
+        match self.stage {
+            Stage::Submit { .. } => self.claim.provider,
+            _ => self.claim.plan.payer,
+        }
+    }
+
+    fn counterparty(&self) -> Member {
+        match self.stage {
+            Stage::Submit { .. } => self.claim.plan.payer,
+            Stage::Adjudicate { .. } | Stage::Pay => self.claim.provider,
+            Stage::Coordinate { secondary } => secondary.payer,
+        }
+    }
+}
+
+/// What must be there before the run. Each is written blind, so they can be loaded in any order.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// Its coverage and its deductible.
+    Plan(Plan),
+    Contract {
+        payer: Member,
+        provider: Member,
+    },
+    Claim {
+        claim: Claim,
+        bytes: u32,
+    },
+    /// A claim's first status.
+    Submitted(Claim),
+    /// A claim's response, and the status that goes with it.
+    Approval {
+        claim: Claim,
+        bytes: u32,
+    },
+}
+
+/// Turns a schedule's numbers into the names in keys.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Names {
+    run: u64,
+    members: Vec<String>,
+    regions: Vec<String>,
+}
+
+impl Names {
+    fn new(charter: &Charter, run: u64) -> Names {
+        let members = charter.terms().members.iter().map(|member| member.name.clone()).collect();
+        Names { run, members, regions: charter.regions().map(String::from).collect() }
+    }
+
+    fn member(&self, member: Member) -> &str {
+        &self.members[usize::from(member)]
+    }
+
+    fn plan(&self, plan: Plan) -> CoverageId {
+        CoverageId {
+            region: self.regions[usize::from(plan.region)].clone(),
+            patient: format!("p{}-{}", self.run, plan.patient),
+            payer: self.member(plan.payer).into(),
+        }
+    }
+
+    fn contract(&self, payer: Member, provider: Member) -> ContractId {
+        ContractId { payer: self.member(payer).into(), provider: self.member(provider).into() }
+    }
+
+    fn claim(&self, claim: Claim) -> ClaimId {
+        let CoverageId { region, patient, payer } = self.plan(claim.plan);
+        ClaimId {
+            region,
+            patient,
+            provider: self.member(claim.provider).into(),
+            payer,
+            id: claim.id,
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Drawing a whole run of the Harbor workload from its seed.
+
+use std::collections::VecDeque;
+use std::f64::consts::TAU;
+
+use anyhow::{Result, ensure};
+use foldhash::HashSet;
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_harbor::account_key;
+use ledgerline_protocol::{Charter, limits};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, RngExt, SeedableRng};
+
+use super::population::Population;
+use super::{Claim, Names, Plan, Record, Stage, Task, targets};
+use crate::job::{Arrival, Job, Load, Member, Work};
+
+/// The spread of documents' sizes: 1 in 100 is over 3.4 times the mean.
+const DOCUMENT_SIGMA: f64 = 0.6;
+
+/// Leaves room in a value for the fields beside the document.
+const LARGEST_DOCUMENT_BYTES: usize = limits::VALUE_BYTES - 64;
+
+/// The least time between a claim's stages. It is longer than a transaction is retried for, so a
+/// stage never races the one before, and than sealing takes, so claims are read from the store.
+const STAGE_LAG_US: u64 = 6_000_000;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Workload {
+    /// Honest transactions a second.
+    pub rate: f64,
+    pub duration_us: u64,
+    pub seed: u64,
+    pub patients: u32,
+    pub document_bytes: u32,
+    pub hostile_members: usize,
+    pub hostile_percent: f64,
+    pub misbehaviours: Vec<Misbehaviour>,
+}
+
+impl Workload {
+    /// `run` keeps this run's patients apart from those of earlier runs on the same cluster.
+    pub fn draw(&self, charter: &Charter, run: u64) -> Result<Job> {
+        let population = Population::new(charter, self.patients, self.hostile_members, self.seed)?;
+        ensure!(population.has_honest_payer(self.patients), "there are too few patients");
+        let names = Names::new(charter, run);
+        let accounts = (0..).zip(&names.members);
+        let accounts: Vec<_> =
+            accounts.map(|(n, name)| (n, account_key(name).to_string())).collect();
+        let (inherited, watched) = (accounts.clone(), accounts);
+        let (seed, largest_bytes) = (self.seed, 4 * self.document_bytes as usize);
+        let mut drawing = Drawing {
+            workload: self,
+            population: &population,
+            random: Xoshiro256PlusPlus::seed_from_u64(self.seed),
+            job: Job { names, seed, largest_bytes, inherited, watched, ..Job::default() },
+            claims: 0,
+            plans: HashSet::default(),
+            contracts: HashSet::default(),
+            to_adjudicate: Queue::default(),
+            to_pay: Queue::default(),
+            to_coordinate: Queue::default(),
+        };
+        for due_us in poisson(&mut drawing.random, self.rate, self.duration_us) {
+            drawing.arrive(due_us);
+        }
+        let Drawing { mut job, mut random, .. } = drawing;
+        if self.hostile_members > 0 && self.hostile_percent > 0.0 {
+            let rate = self.rate * self.hostile_percent / (100.0 - self.hostile_percent);
+            let times = poisson(&mut random, rate, self.duration_us);
+            let hostile = &population.hostile;
+            targets::attack(&mut job, hostile, &times, &self.misbehaviours, &mut random)?;
+        }
+        Ok(job)
+    }
+
+    /// A run too short for the full lag still takes some claims through every stage.
+    fn stage_lag_us(&self) -> u64 {
+        (self.duration_us / 3).clamp(1_000_000, STAGE_LAG_US)
+    }
+}
+
+fn poisson(random: &mut impl Rng, rate: f64, duration_us: u64) -> Vec<u64> {
+    let mut time_us = 0.0;
+    let times = std::iter::repeat_with(|| {
+        time_us -= (1.0 - random.random::<f64>()).ln() / rate * 1e6;
+        time_us as u64
+    });
+    times.take_while(|time_us| *time_us < duration_us).collect()
+}
+
+/// Claims that wait for a stage, oldest first, each with the time from which it may have it.
+#[derive(Default)]
+struct Queue(VecDeque<(u64, Claim)>);
+
+impl Queue {
+    fn take(&mut self, now_us: u64) -> Option<Claim> {
+        self.0.pop_front_if(|(ready_us, _)| *ready_us <= now_us).map(|(_, claim)| claim)
+    }
+}
+
+struct Drawing<'a> {
+    workload: &'a Workload,
+    population: &'a Population,
+    random: Xoshiro256PlusPlus,
+    job: Job,
+    claims: u64,
+    plans: HashSet<Plan>,
+    contracts: HashSet<(Member, Member)>,
+    to_adjudicate: Queue,
+    to_pay: Queue,
+    to_coordinate: Queue,
+}
+
+impl Drawing<'_> {
+    fn arrive(&mut self, due_us: u64) {
+        let ready_us = due_us + self.workload.stage_lag_us();
+        let (claim, stage) = match self.random.random_range(0..100) {
+            0..40 => (self.submit(ready_us), Stage::Submit { bytes: self.document_bytes() }),
+            40..75 => {
+                let claim = self.to_adjudicate.take(due_us).unwrap_or_else(|| self.submitted());
+                self.to_pay.0.push_back((ready_us, claim));
+                self.to_coordinate.0.push_back((ready_us, claim));
+                (claim, Stage::Adjudicate { bytes: self.document_bytes() })
+            }
+            75..95 => (self.to_pay.take(due_us).unwrap_or_else(|| self.approved()), Stage::Pay),
+            _ => {
+                let claim = self.to_coordinate.take(due_us).unwrap_or_else(|| self.approved());
+                let (_, secondary) = self.population.plans(claim.plan.patient);
+                self.load_plan(secondary);
+                (claim, Stage::Coordinate { secondary })
+            }
+        };
+        let task = Task { claim, stage };
+        let id = self.job.arrivals.len() as u64 + 1;
+        let (member, work) = (task.author(), Work::Harbor(task));
+        self.job.arrivals.push(Arrival { id, due_us, member, work, misbehave: None });
+    }
+
+    /// The next claim of an honest hospital. Those of hostile ones that are drawn on the way are
+    /// loaded beforehand, and those to hostile insurers are never taken further.
+    fn submit(&mut self, ready_us: u64) -> Claim {
+        loop {
+            let claim = self.new_claim();
+            let timed = self.population.is_honest(claim.provider);
+            let pursued = self.population.is_honest(claim.plan.payer);
+            if pursued {
+                self.to_adjudicate.0.push_back((ready_us, claim));
+            }
+            if timed {
+                self.load_terms(claim);
+                return claim;
+            }
+            if pursued {
+                self.load_submitted(claim);
+            }
+        }
+    }
+
+    /// A claim from the backlog, submitted before the run.
+    fn submitted(&mut self) -> Claim {
+        let claim = self.new_claim_to_honest_payer();
+        self.load_submitted(claim);
+        claim
+    }
+
+    /// A claim from the backlog, submitted and approved before the run.
+    fn approved(&mut self) -> Claim {
+        let claim = self.new_claim_to_honest_payer();
+        let (claim_bytes, response_bytes) = (self.document_bytes(), self.document_bytes());
+        self.load(claim.provider, Record::Claim { claim, bytes: claim_bytes });
+        self.load(claim.plan.payer, Record::Approval { claim, bytes: response_bytes });
+        claim
+    }
+
+    fn new_claim_to_honest_payer(&mut self) -> Claim {
+        loop {
+            let claim = self.new_claim();
+            if self.population.is_honest(claim.plan.payer) {
+                return claim;
+            }
+        }
+    }
+
+    fn new_claim(&mut self) -> Claim {
+        self.claims += 1;
+        let (plan, _) = self.population.plans(self.population.draw_patient(&mut self.random));
+        Claim { id: self.claims, plan, provider: self.population.draw_hospital(&mut self.random) }
+    }
+
+    fn load_submitted(&mut self, claim: Claim) {
+        self.load_terms(claim);
+        let bytes = self.document_bytes();
+        self.load(claim.provider, Record::Claim { claim, bytes });
+        self.load(claim.provider, Record::Submitted(claim));
+    }
+
+    fn load_terms(&mut self, claim: Claim) {
+        let (payer, provider) = (claim.plan.payer, claim.provider);
+        self.load_plan(claim.plan);
+        if self.contracts.insert((payer, provider)) {
+            let key = self.job.names.contract(payer, provider).key();
+            self.job.inherited.push((payer, key.to_string()));
+            self.load(payer, Record::Contract { payer, provider });
+        }
+    }
+
+    fn load_plan(&mut self, plan: Plan) {
+        if self.plans.insert(plan) {
+            self.load(plan.payer, Record::Plan(plan));
+        }
+    }
+
+    fn load(&mut self, member: Member, record: Record) {
+        self.job.loads.push((member, Load::Harbor(record)));
+    }
+
+    /// Log-normal, by the Box-Muller transform.
+    fn document_bytes(&mut self) -> u32 {
+        let (radius, angle) = (1.0 - self.random.random::<f64>(), self.random.random::<f64>());
+        let normal = (-2.0 * radius.ln()).sqrt() * (TAU * angle).cos();
+        let factor = (DOCUMENT_SIGMA * normal - DOCUMENT_SIGMA.powi(2) / 2.0).exp();
+        (f64::from(self.workload.document_bytes) * factor).min(LARGEST_DOCUMENT_BYTES as f64) as u32
+    }
+}

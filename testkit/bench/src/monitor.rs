@@ -1,0 +1,202 @@
+//! Watching the replicas from outside: what they use, what they count, and how far they have got.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use ledgerline_client::{Client, Error, Transaction};
+use ledgerline_cluster::Usage;
+use ledgerline_protocol::{Epoch, Health, Key, MemberId, Phase, ReplicaId, ShardId};
+use tokio::time::{sleep, timeout};
+
+use crate::clock::wall_clock;
+use crate::rig::Rig;
+
+/// How long a replica may take to start, to recover from a fault, or to seal.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+const SURVEY_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Count {
+    ReplicaCpuUs,
+    GeneratorCpuUs,
+    WrittenBytes,
+    Verifications,
+    Event(String),
+}
+
+/// What was used and counted since the last [`Monitor::take`].
+#[derive(Debug, Default)]
+pub(crate) struct Totals {
+    pub counts: BTreeMap<Count, u64>,
+    pub replica_rss_bytes: u64,
+}
+
+impl Totals {
+    pub fn of(&self, count: &Count) -> f64 {
+        self.counts.get(count).copied().unwrap_or(0) as f64
+    }
+}
+
+/// Adds up counters that each process starts from 0, across kills and restarts.
+#[derive(Default)]
+struct Meter {
+    last: BTreeMap<(u32, Count), u64>,
+    totals: Totals,
+}
+
+impl Meter {
+    fn observe(&mut self, process: u32, count: Count, value: u64) {
+        let last = self.last.insert((process, count.clone()), value).unwrap_or(0);
+        let total = self.totals.counts.entry(count).or_default();
+        *total = total.saturating_add(value.checked_sub(last).unwrap_or(value));
+    }
+}
+
+pub(crate) struct Monitor<'a> {
+    rig: &'a Rig,
+    client: Client,
+    meter: RefCell<Meter>,
+    /// The replicas that an honest one has caught signing two contradictory statements.
+    accused: RefCell<BTreeSet<ReplicaId>>,
+}
+
+impl<'a> Monitor<'a> {
+    pub async fn new(rig: &'a Rig) -> Result<Monitor<'a>> {
+        let key = rig.cluster.borrow().member_key(MemberId(0)).clone();
+        let client = Client::connect(rig.charter.clone(), &key).await?;
+        Ok(Monitor { rig, client, meter: RefCell::default(), accused: RefCell::default() })
+    }
+
+    /// Keeps the totals up to date, so that little is lost with a replica that is killed.
+    pub async fn watch(&self, generators: &[u32]) {
+        let sampling = async {
+            loop {
+                sleep(SAMPLE_EVERY).await;
+                self.sample(generators);
+            }
+        };
+        let surveying = async {
+            loop {
+                tokio::join!(sleep(SURVEY_EVERY), self.survey());
+            }
+        };
+        tokio::select! { () = sampling => {}, () = surveying => {} }
+    }
+
+    pub fn take(&self) -> Totals {
+        std::mem::take(&mut self.meter.borrow_mut().totals)
+    }
+
+    /// Asks the operating system about every process.
+    pub fn sample(&self, generators: &[u32]) {
+        let (cluster, mut meter) = (self.rig.cluster.borrow(), self.meter.borrow_mut());
+        let usage = |process| Some((process, Usage::of(process)?));
+        for (process, usage) in self.rig.charter.replicas().filter_map(|r| usage(cluster.pid(r)?)) {
+            meter.observe(process, Count::ReplicaCpuUs, usage.cpu.as_micros() as u64);
+            meter.observe(process, Count::WrittenBytes, usage.written_bytes);
+            meter.totals.replica_rss_bytes = meter.totals.replica_rss_bytes.max(usage.rss_bytes);
+        }
+        for (process, usage) in generators.iter().copied().filter_map(usage) {
+            meter.observe(process, Count::GeneratorCpuUs, usage.cpu.as_micros() as u64);
+        }
+    }
+
+    /// Asks every replica about itself, and returns how far behind the slowest honest one's seals are.
+    pub async fn survey(&self) -> Duration {
+        let lags = join_all(self.rig.charter.replicas().map(|replica| async move {
+            let process = self.rig.cluster.borrow().pid(replica)?;
+            let health = self.health(replica).await?;
+            let mut meter = self.meter.borrow_mut();
+            meter.observe(process, Count::Verifications, health.verifications);
+            if self.rig.is_liar(replica) {
+                return None;
+            }
+            for (name, count) in health.events {
+                meter.observe(process, Count::Event(name), count);
+            }
+            self.accused.borrow_mut().extend(health.contradictions.iter().map(|one| one.accused()));
+            let lag = wall_clock().since(self.rig.charter.end_of(health.applied));
+            (health.phase == Phase::Serving).then_some(lag)
+        }));
+        lags.await.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    pub fn accused(&self) -> BTreeSet<ReplicaId> {
+        self.accused.borrow().clone()
+    }
+
+    async fn health(&self, replica: ReplicaId) -> Option<Health> {
+        timeout(ANSWER_WITHIN, self.client.health(replica)).await.ok()?.ok()
+    }
+
+    /// Waits until each of `replicas` is serving, and has the seal of `epoch` in its store.
+    pub async fn wait_for(
+        &self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+        epoch: Epoch,
+    ) -> Result<()> {
+        let (start, mut awaited) = (Instant::now(), Vec::from_iter(replicas));
+        loop {
+            let healths = join_all(awaited.iter().map(|replica| self.health(*replica))).await;
+            let is_there =
+                |health: &Health| health.phase == Phase::Serving && health.applied >= epoch;
+            let mut behind: Vec<_> = awaited.into_iter().zip(healths).collect();
+            behind.retain(|(_, health)| !health.as_ref().is_some_and(is_there));
+            awaited = behind.iter().map(|(replica, _)| *replica).collect();
+            if awaited.is_empty() {
+                return Ok(());
+            }
+            if let Some(death) = self.rig.deaths().pop() {
+                bail!(death);
+            }
+            if start.elapsed() > PATIENCE {
+                let behind: Vec<String> = behind.iter().map(describe).collect();
+                bail!("gave up waiting for service, and for seal {epoch}: {}", behind.join(", "));
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// Runs a transaction that needs `shard`'s votes and no other's, and that writes nothing.
+    pub async fn probe(&self, shard: ShardId) -> Result<(), Error> {
+        let charter = &self.rig.charter;
+        let region = &charter.shard(shard).region;
+        let mut keys = (0u32..).map(|group| Key::from(format!("rec/{region}/probe-{group}/0")));
+        let key = keys.find(|key| charter.locate(key).ok().is_none_or(|at| at.shard == shard));
+        let key = &key.expect("some group is in the shard");
+        let read = |transaction: Transaction| async move { transaction.get(key).await };
+        self.client.transact(read).await.map(drop)
+    }
+}
+
+fn describe((replica, health): &(ReplicaId, Option<Health>)) -> String {
+    match health {
+        Some(Health { phase, applied, undecided, .. }) => {
+            format!("{replica} ({phase:?}, at seal {applied}, {undecided} undecided)")
+        }
+        None => format!("{replica} (no answer)"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counts_add_up_across_restarts() {
+        let mut meter = Meter::default();
+        meter.observe(1, Count::Verifications, 1_000);
+        meter.totals = Totals::default();
+        for (process, value) in [(1, 1_010), (1, 1_030), (2, 5), (2, 7), (2, 3)] {
+            meter.observe(process, Count::Verifications, value);
+        }
+        assert_eq!(meter.totals.of(&Count::Verifications), 30.0 + 7.0 + 3.0);
+    }
+}

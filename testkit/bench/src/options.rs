@@ -1,0 +1,112 @@
+//! The flags of `ledgerline bench`.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use ledgerline_adversary::{LiarKind, Misbehaviour, UnknownName};
+
+use crate::faults::FaultKind;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Shards of 6 replicas.
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..))]
+    pub shards: u16,
+
+    /// Members, each a client of its own [default: 340, or as many as the trace has].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    pub members: Option<u16>,
+
+    /// Honest transactions offered each second. With --find-rate, the first rate to try.
+    #[arg(long, default_value_t = 5_000.0, value_parser = positive)]
+    pub rate: f64,
+
+    /// Search for the highest rate at which p99 is under 250 ms and 99.9% are saved.
+    #[arg(long, conflicts_with = "trace")]
+    pub find_rate: bool,
+
+    /// How long to offer load for. With --find-rate, at each rate.
+    #[arg(long, default_value_t = 30.0, value_parser = positive)]
+    pub seconds: f64,
+
+    /// Decides the data, the arrivals and the faults.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+
+    /// The mean size of a claim or a response.
+    #[arg(long, default_value_t = 1_000, value_name = "BYTES")]
+    pub document_bytes: u32,
+
+    /// Patients, of whom only those with a claim in the run are loaded.
+    #[arg(long, default_value_t = 1_000_000)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000_000))]
+    pub patients: u32,
+
+    /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
+    /// bad-signatures, root-per-vote or mixed.
+    #[arg(long, default_value = "none", value_name = "KIND")]
+    pub liars: Liars,
+
+    /// Hostile members' share of all traffic. It comes on top of --rate.
+    #[arg(long, default_value_t = 0.0, value_parser = percentage, value_name = "P")]
+    pub hostile_percent: f64,
+
+    /// How many members are hostile [default: 10%].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub hostile_members: Option<u16>,
+
+    /// What hostile members do: stall-early, stall-late, partial, equivocate, inside-grace
+    /// [default: all of them].
+    #[arg(long, value_delimiter = ',', value_name = "LIST")]
+    pub misbehave: Vec<Misbehaviour>,
+
+    /// Faults to inject under load, separated by commas.
+    #[arg(long, value_delimiter = ',', value_name = "LIST")]
+    pub faults: Vec<FaultKind>,
+
+    /// Replay this trace instead of the Harbor workload. Its hostile members are its own.
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+
+    /// Write what each client of the trace saw to this file.
+    #[arg(long, value_name = "FILE", requires = "trace")]
+    pub history: Option<PathBuf>,
+
+    /// Replay the trace this many times as fast.
+    #[arg(long, default_value_t = 1.0, value_parser = positive, value_name = "X")]
+    pub speed: f64,
+
+    /// Use the cluster in this folder, and keep it. It is created, and started, if need be.
+    #[arg(long, value_name = "DIR")]
+    pub cluster: Option<PathBuf>,
+
+    /// Load-generating processes [default: by the rate and the number of cores].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub generators: Option<u16>,
+
+    /// End the output with the results as one line of JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// A kind of liar, or `none`.
+#[derive(Clone, Copy, Debug)]
+pub struct Liars(pub Option<LiarKind>);
+
+impl FromStr for Liars {
+    type Err = UnknownName;
+
+    fn from_str(name: &str) -> Result<Liars, UnknownName> {
+        Ok(Liars(if name == "none" { None } else { Some(name.parse()?) }))
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number: &f64| number.is_finite() && *number > 0.0);
+    number.ok_or("it must be a number above 0")
+}
+
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.0..100.0).contains(number));
+    number.ok_or("it must be at least 0, and below 100")
+}

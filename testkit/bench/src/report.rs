@@ -1,0 +1,140 @@
+//! The results, as JSON for tools and as a summary for people. `docs/benchmark.md` defines each.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::faults::Injected;
+use crate::job::Member;
+use crate::latency::{Service, ratio};
+use crate::monitor::Count;
+use crate::trial::{Findings, Trial};
+
+const P99_LIMIT_MS: f64 = 250.0;
+const LEAST_SAVED_SHARE: f64 = 0.999;
+
+/// Seals that are later than this, beyond the charter's own delays, are a queue that is growing.
+const SEAL_SLACK: Duration = Duration::from_secs(3);
+
+const VIOLATIONS_LISTED: usize = 20;
+
+const MEGABYTE: f64 = 1e6;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub shards: usize,
+    pub members: usize,
+    pub generators: usize,
+    pub seed: u64,
+    pub seconds: f64,
+    pub liars: usize,
+    pub liars_caught: usize,
+    pub liars_reformed: bool,
+    pub hostile_members: usize,
+    pub hostile_transactions: usize,
+    #[serde(flatten)]
+    pub service: Service,
+    /// Whether this rate meets the benchmark's conditions.
+    pub holds: bool,
+    pub cpu_us_per_tx: f64,
+    pub replica_cpu_us_per_tx: f64,
+    pub client_cpu_us_per_tx: f64,
+    pub verifications_per_tx: f64,
+    pub client_verifications_per_tx: f64,
+    pub reference_verify_us: f64,
+    pub replica_rss_mb_max: f64,
+    pub disk_written_mb: f64,
+    pub seal_lag_s: f64,
+    pub events: BTreeMap<String, u64>,
+    pub faults_injected: usize,
+    pub faults: Vec<Injected>,
+    pub audited_commits: usize,
+    pub audited_keys: usize,
+    pub violations: usize,
+    pub first_violations: Vec<String>,
+    pub setup_s: f64,
+    pub audit_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub found_rate: Option<f64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub tried: Vec<Tried>,
+}
+
+/// One step of a search.
+#[derive(Clone, Debug, Serialize)]
+pub struct Tried {
+    pub rate: f64,
+    pub held: bool,
+    pub saved_share: f64,
+    pub p99_ms: f64,
+    pub seal_lag_s: f64,
+    pub cpu_us_per_tx: f64,
+}
+
+impl Report {
+    pub(crate) fn new(trial: &Trial, findings: Findings, hostile: &BTreeSet<Member>) -> Report {
+        let Findings { facts, totals, seal_lag, faults, mut violations, .. } = findings;
+        let endings = facts.iter().flat_map(|facts| &facts.endings);
+        let (by_hostile, honest): (Vec<_>, _) = endings.partition(|e| hostile.contains(&e.member));
+        let service = Service::new(honest, trial.duration_us);
+        let per_tx = |total: f64| ratio(total, service.saved as f64);
+        let replica_cpu_us = totals.of(&Count::ReplicaCpuUs);
+        let client_cpu_us = totals.of(&Count::GeneratorCpuUs);
+        let by_clients = facts.iter().map(|facts| facts.verifications).sum::<u64>() as f64;
+        let events = totals.counts.iter().filter_map(|(count, total)| match count {
+            Count::Event(name) if *total > 0 => Some((name.clone(), *total)),
+            _ => None,
+        });
+        let (charter, timing) = (&trial.rig.charter, trial.rig.charter.timing());
+        Report {
+            shards: charter.shards().len(),
+            members: charter.terms().members.len(),
+            generators: facts.len(),
+            seed: trial.options.seed,
+            seconds: trial.duration_us as f64 / 1e6,
+            liars: charter.replicas().count() - trial.rig.honest().count(),
+            liars_caught: findings.liars_caught,
+            liars_reformed: findings.liars_reformed,
+            hostile_members: hostile.len(),
+            hostile_transactions: by_hostile.len(),
+            holds: service.p99_ms < P99_LIMIT_MS
+                && service.saved_share >= LEAST_SAVED_SHARE
+                && !service.latency_growing
+                && seal_lag <= timing.epoch() + timing.close_after() + SEAL_SLACK
+                && violations.is_empty(),
+            cpu_us_per_tx: per_tx(replica_cpu_us + client_cpu_us),
+            replica_cpu_us_per_tx: per_tx(replica_cpu_us),
+            client_cpu_us_per_tx: per_tx(client_cpu_us),
+            verifications_per_tx: per_tx(totals.of(&Count::Verifications) + by_clients),
+            client_verifications_per_tx: per_tx(by_clients),
+            reference_verify_us: 0.0,
+            replica_rss_mb_max: totals.replica_rss_bytes as f64 / MEGABYTE,
+            disk_written_mb: totals.of(&Count::WrittenBytes) / MEGABYTE,
+            seal_lag_s: seal_lag.as_secs_f64(),
+            events: events.collect(),
+            faults_injected: faults.len(),
+            faults,
+            audited_commits: facts.iter().map(|facts| facts.commits.len()).sum(),
+            audited_keys: facts.iter().map(|facts| facts.finals.len()).sum(),
+            violations: violations.len(),
+            first_violations: violations.drain(..).take(VIOLATIONS_LISTED).collect(),
+            setup_s: findings.setup_time.as_secs_f64(),
+            audit_s: findings.audit_time.as_secs_f64(),
+            found_rate: None,
+            tried: Vec::new(),
+            service,
+        }
+    }
+
+    pub(crate) fn as_tried(&self, rate: f64) -> Tried {
+        let Report { holds: held, seal_lag_s, cpu_us_per_tx, .. } = *self;
+        let Service { saved_share, p99_ms, .. } = self.service;
+        Tried { rate, held, saved_share, p99_ms, seal_lag_s, cpu_us_per_tx }
+    }
+
+    /// One line.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a report is plain data")
+    }
+}

@@ -1,0 +1,132 @@
+//! The cluster under test: made, started or merely found, with its liars in their seats.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_history::Trace;
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{Charter, ReplicaId, Seat};
+use tempfile::TempDir;
+
+use crate::Options;
+use crate::faults::FaultKind;
+
+const MEMBERS: u16 = 340;
+
+pub(crate) struct Rig {
+    /// Before the folder, so that the processes have gone by the time that it is removed.
+    pub cluster: RefCell<Cluster>,
+    pub charter: Arc<Charter>,
+    pub binary: PathBuf,
+    /// Whether it may hold data from before.
+    pub reused: bool,
+    /// With the kind of each.
+    liars: BTreeMap<ReplicaId, String>,
+    _temporary: Option<TempDir>,
+}
+
+fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
+    let Some(trace) = trace else {
+        return Ok(Plan::new(options.shards, options.members.unwrap_or(MEMBERS)));
+    };
+    ensure!(trace.members <= u16::MAX.into(), "the trace has too many members");
+    ensure!(
+        trace.regions <= options.shards.into(),
+        "the trace has {} regions, so it needs at least as many shards",
+        trace.regions
+    );
+    let members = options.members.unwrap_or((trace.members as u16).max(REPLICAS as u16));
+    Ok(Plan { regions: trace.regions.max(1) as u16, ..Plan::new(options.shards, members) })
+}
+
+impl Rig {
+    /// Starts nothing yet.
+    pub fn new(binary: &Path, options: &Options, trace: Option<&Trace>) -> Result<Rig> {
+        let (dir, temporary) = match &options.cluster {
+            Some(dir) => (dir.clone(), None),
+            None => {
+                let temporary = TempDir::with_prefix("ledgerline-bench-")?;
+                (temporary.path().to_owned(), Some(temporary))
+            }
+        };
+        let reused = Cluster::exists(&dir);
+        let cluster = match reused {
+            true => Cluster::open(dir)?,
+            false => Cluster::create(dir, &plan(options, trace)?)?,
+        };
+        let charter = cluster.charter().clone();
+        let mut liars = BTreeMap::new();
+        for shard in charter.shards() {
+            let present = shard.replicas().find_map(|one| Some((one, cluster.liar(one)?.into())));
+            let seat = shard.replica(Seat::wrapping(shard.0.into()));
+            let seat = present.as_ref().map_or(seat, |(replica, _)| *replica);
+            liars.extend(options.liars.0.map(|kind| (seat, kind.to_string())).or(present));
+        }
+        let unchanged = liars.iter().all(|(replica, kind)| cluster.liar(*replica) == Some(kind));
+        ensure!(
+            !cluster.is_running() || (unchanged && options.faults.is_empty()),
+            "--liars and --faults restart replicas: stop the cluster, and let the benchmark start it"
+        );
+        let (cluster, binary) = (cluster.into(), binary.to_owned());
+        Ok(Rig { cluster, charter, binary, reused, liars, _temporary: temporary })
+    }
+
+    /// Starts the cluster unless it is running, and seats again any liar that was reformed.
+    pub fn start(&self, options: &Options) -> Result<()> {
+        let mut cluster = self.cluster.borrow_mut();
+        let is_running = cluster.is_running();
+        for (replica, kind) in &self.liars {
+            let words = ["liar", "--kind", kind].map(String::from).into();
+            if cluster.subcommand(*replica) != words {
+                cluster.set_subcommand(*replica, words);
+                if is_running {
+                    cluster.restart(*replica)?;
+                }
+            }
+        }
+        if is_running {
+            return Ok(());
+        }
+        for replica in self.honest().filter(|_| options.faults.contains(&FaultKind::Partition)) {
+            let switch = switch(&cluster, replica);
+            std::fs::write(&switch, "")?;
+            let words = ["bench-replica", "--switch", &switch.to_string_lossy()];
+            cluster.set_subcommand(replica, words.map(String::from).into());
+        }
+        Ok(cluster.start(&self.binary)?)
+    }
+
+    /// Restarts the liars as honest replicas, and says whether there were any.
+    pub fn reform_liars(&self) -> Result<bool> {
+        let mut cluster = self.cluster.borrow_mut();
+        for replica in self.liars.keys() {
+            cluster.set_subcommand(*replica, vec!["replica".into()]);
+            cluster.restart(*replica)?;
+        }
+        Ok(!self.liars.is_empty())
+    }
+
+    pub fn is_liar(&self, replica: ReplicaId) -> bool {
+        self.liars.contains_key(&replica)
+    }
+
+    pub fn honest(&self) -> impl Iterator<Item = ReplicaId> {
+        self.charter.replicas().filter(|replica| !self.is_liar(*replica))
+    }
+
+    /// The replicas that have ended of their own accord, with their last words.
+    pub fn deaths(&self) -> Vec<String> {
+        let cluster = self.cluster.borrow();
+        let death = |replica| format!("replica {replica} died: {}", cluster.last_words(replica));
+        cluster.dead().into_iter().map(death).collect()
+    }
+}
+
+/// The file that says what a replica is cut off from.
+pub(crate) fn switch(cluster: &Cluster, replica: ReplicaId) -> PathBuf {
+    cluster.dir().join(format!("run/{replica}.cut"))
+}

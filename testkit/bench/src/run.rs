@@ -1,0 +1,138 @@
+//! The command as a whole: one trial, a trace's replay, or a search over trials.
+
+use std::fs::File;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_history::Trace;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::clock::wall_clock;
+use crate::harbor::Workload;
+use crate::monitor::Monitor;
+use crate::progress::Progress;
+use crate::report::Report;
+use crate::rig::Rig;
+use crate::search::Search;
+use crate::trial::Trial;
+use crate::{Options, machine, trace};
+
+/// A schedule is held in memory, and so is all that the audit needs.
+const MOST_ARRIVALS: f64 = 1e8;
+
+const LONGEST_RUN_US: u64 = 7 * 86_400 * 1_000_000;
+
+/// Runs the benchmark with the `ledgerline` at `binary` as its replicas and generators. However it
+/// ends, Ctrl-C included, it leaves no process and no temporary folder.
+pub fn run(binary: &Path, options: &Options) -> Result<Report> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            report = benchmark(binary, options) => report,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    })
+}
+
+async fn benchmark(binary: &Path, options: &Options) -> Result<Report> {
+    let progress = &Progress::new();
+    progress.doing("preparing");
+    let trace = options.trace.as_deref().map(trace::read).transpose()?;
+    let reference_verify_us = machine::reference_verify_us();
+    let rig = &Rig::new(binary, options, trace.as_ref())?;
+    let monitor = &Monitor::new(rig).await?;
+    let duration_us = match &trace {
+        Some(trace) => {
+            trace.transactions.last().map_or(0, |last| last.at_us) as f64 / options.speed
+        }
+        None => options.seconds * 1e6,
+    };
+    let duration_us = (duration_us as u64).max(1);
+    ensure!(duration_us <= LONGEST_RUN_US, "the run would take more than a week");
+    let trial = Trial { rig, monitor, options, progress, duration_us };
+    let report = match &trace {
+        Some(trace) => replay(&trial, trace).await?,
+        None if options.find_rate => find_rate(&trial).await?,
+        None => harbor(&trial, options.rate, 0).await?,
+    };
+    Ok(Report { reference_verify_us, ..report })
+}
+
+async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
+    let Trial { rig, options, .. } = trial;
+    ensure!(options.hostile_percent == 0.0, "in a trace, only `misbehave` makes members hostile");
+    let job = trace::job(trace, &rig.charter, options.speed, rig.reused)?;
+    // Before the run, so that a wrong path does not cost one.
+    let create = |path: &Path| {
+        File::create(path).with_context(|| format!("cannot write the history {}", path.display()))
+    };
+    let file = options.history.as_deref().map(create).transpose()?;
+    let hostile = job.hostile();
+    let mut findings = trial.run(job).await?;
+    let history = trace::history(trace, &findings.facts);
+    file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
+    if findings.audited {
+        let anomalies = ledgerline_history::check(trace, &history);
+        findings.violations.extend(anomalies.iter().map(ToString::to_string));
+    }
+    Ok(Report::new(trial, findings, &hostile))
+}
+
+/// `earlier` counts the trials that have run on this cluster just before.
+async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Report> {
+    let Trial { rig, options, duration_us, .. } = *trial;
+    let all_traffic = rate * 100.0 / (100.0 - options.hostile_percent);
+    ensure!(
+        all_traffic * options.seconds <= MOST_ARRIVALS,
+        "that is too many transactions to audit"
+    );
+    let a_tenth = (rig.charter.terms().members.len() / 10).max(1);
+    let hostile_members = options.hostile_members.map_or(a_tenth, usize::from);
+    let chosen = &options.misbehave[..];
+    let workload = Workload {
+        rate,
+        duration_us,
+        seed: options.seed.wrapping_add(earlier),
+        patients: options.patients,
+        document_bytes: options.document_bytes,
+        hostile_members: if options.hostile_percent > 0.0 { hostile_members } else { 0 },
+        hostile_percent: options.hostile_percent,
+        misbehaviours: if chosen.is_empty() { &Misbehaviour::ALL } else { chosen }.to_vec(),
+    };
+    trial.progress.doing("drawing the workload");
+    let is_fresh = !rig.reused && earlier == 0;
+    let run = if is_fresh { 0 } else { rig.charter.epoch_of(wall_clock()).0 };
+    let mut job = workload.draw(&rig.charter, run)?;
+    if is_fresh {
+        job.inherited.clear();
+    }
+    let hostile = job.hostile();
+    Ok(Report::new(trial, trial.run(job).await?, &hostile))
+}
+
+/// Reports the trial at the highest rate that held. If none did, or one found a violation, it
+/// reports the last.
+async fn find_rate(trial: &Trial<'_>) -> Result<Report> {
+    let (mut search, mut rate) = (Search::default(), trial.options.rate);
+    let (mut best, mut tried) = (None, Vec::new());
+    let chosen = loop {
+        let report = harbor(trial, rate, tried.len() as u64).await?;
+        let outcome = report.as_tried(rate);
+        trial.progress.say(&outcome.to_string());
+        let next = search.next(rate, outcome.held);
+        tried.push(outcome);
+        if report.violations > 0 {
+            break report;
+        }
+        let last = if report.holds { best.replace(report).and(None) } else { Some(report) };
+        match next {
+            Some(next) => rate = next,
+            None => break best.or(last).expect("the last trial either held or did not"),
+        }
+    };
+    let found = tried.iter().filter(|one| one.held).map(|one| one.rate).fold(0.0, f64::max);
+    Ok(Report { found_rate: Some(found), tried, ..chosen })
+}
