@@ -1,0 +1,237 @@
+//! Attacks that get a replica to forget what it signed, and then to sign the opposite.
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{Address, Draft, Header, Peer, Phase, Request, Statement, Write};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
+
+/// A transaction that is saved by the narrowest margin, with R's vote and ack, and that no replica
+/// knows the outcome of. C, D and L would abort it, and would seal its epoch without it.
+fn saved_by_a_whisker(world: &mut World) -> Header {
+    let [l, r, a, b, c, d] = cast();
+    world.corrupt(l);
+    stop_finishers(world);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    contest(world, &submission, [c, d]);
+    log(world, &submission.header, Commit, &[l, r, a, b, c]);
+    assert_eq!(world.outcome(&submission.header), Some(Commit));
+    submission.header
+}
+
+/// Tries for R's abort vote, its ack of abort, its view change and its report.
+fn tempt_r(world: &mut World, header: &Header) {
+    let [l, r, ..] = cast();
+    let before = said(world, r, header);
+    world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
+    log(world, header, Abort, &[r]);
+    let signed = world.sign(l, Statement::ViewChange { stamp: header.stamp(), view: 1, decision: Abort });
+    world.send(l, r, Peer::Fallback { header: header.clone(), signed });
+    world.run_for(ms(3_000));
+    assert_eq!(said(world, r, header), before);
+    assert!(!has_reported(world, r, header));
+}
+
+#[test]
+fn attack_10_a_wiped_replica_signs_nothing_about_what_it_may_have_voted_on() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    world.run_for(ms(500));
+    let header = saved_by_a_whisker(&mut world);
+    world.wipe(r);
+    start_and_await(&mut world, r);
+
+    tempt_r(&mut world, &header);
+    world.settle();
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+}
+
+#[test]
+fn attack_11_a_replica_acks_only_once_its_clock_has_reached_the_timestamp() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.set_clock(r, -200);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let header = &submission.header;
+    world.prepare(&submission, [l, a, b, c, d]);
+    log(&mut world, header, Commit, &[r]);
+
+    world.run_for((header.ts() + ms(199)).since(world.now()));
+    assert_eq!(acks(&world, r, header), []);
+    world.run_for(ms(5));
+    assert_eq!(acks(&world, r, header), [(0, Commit)]);
+    world.settle();
+}
+
+#[test]
+fn attack_11_the_fence_covers_what_a_fast_clock_signed_ahead_of_time() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    stop_seals(&mut world);
+    world.set_clock(r, 240);
+    world.run_for(ms(500));
+    let draft = Draft { writes: [(KEY.into(), Write::Put("early".into()))].into(), ..Draft::default() };
+    let mut submission = world.build_at(AUTHOR, &draft, world.now() + ms(230));
+    let (header, (_, part)) = (submission.header, submission.parts.remove(0));
+    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part });
+    assert_eq!(world.vote(r, &header), Some(Commit));
+
+    world.wipe(r);
+    world.set_clock(r, 0);
+    assert!(world.now() + ms(200) < header.ts(), "to every clock it is still in the future");
+    start_and_await(&mut world, r);
+    world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
+    assert_eq!(said(&world, r, &header).len(), 1);
+    world.settle();
+}
+
+#[test]
+fn attack_16_a_proof_that_no_one_was_shown_survives_a_power_cut_everywhere() {
+    let [l, r, a, b, c, d] = cast();
+    for (voters, fast) in [(&[l, r, a, b, c, d][..], true), (&[r, a, b, c, d], false)] {
+        let mut world = World::new(Setup::default());
+        if !fast {
+            world.take_over(l);
+        }
+        let secrecy = world.drop_if(|packet| matches!(packet.request(), Some(Request::Decide { .. })));
+        let header = save(&mut world, KEY, "saved");
+        voters.iter().for_each(|replica| world.crash(*replica));
+        world.lift(secrecy);
+
+        voters.iter().for_each(|replica| world.start(*replica));
+        world.run_until_sealed(header.ts());
+        for replica in voters {
+            assert_eq!(value_at(&mut world, *replica, KEY).as_deref(), Some("saved"));
+        }
+        world.settle();
+    }
+}
+
+#[test]
+fn attack_30_a_position_from_before_a_wipe_does_not_prove_a_later_disk_old() {
+    let mut world = World::new(Setup::default());
+    let [l, r, ..] = cast();
+    world.corrupt(l);
+    world.run_for(ms(1_000));
+
+    // R's last start before the wipe is on a fast clock, and only L hears of it.
+    let unheard = world.drop_if(move |packet| packet.is_from(r) && !packet.is_to(l) && packet.statement().is_some());
+    world.set_clock(r, 240);
+    world.restart(r);
+    world.run_for(ms(10));
+    let secret = world.statements(r).last().cloned();
+    world.wipe(r);
+    world.set_clock(r, 0);
+    world.lift(unheard);
+    let discretion = world.drop_if(move |packet| packet.is_from(l) && packet.is_to(r));
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 1);
+
+    world.lift(discretion);
+    rewrite_peer_from(&mut world, l, move |peer| {
+        if let Peer::Welcome(welcome) = peer {
+            welcome.position = secret.clone();
+        }
+    });
+    world.crash(r);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 1);
+    world.settle();
+}
+
+#[test]
+fn attack_30_a_position_that_the_liar_made_up_proves_nothing() {
+    let mut world = World::new(Setup::default());
+    let [l, r, ..] = cast();
+    world.lie(l, LiarKind::Forge);
+    world.run_for(ms(1_000));
+    world.crash(r);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 0);
+    world.settle();
+}
+
+#[test]
+fn attack_34_the_fence_outlives_the_start_that_set_it() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    world.run_for(ms(500));
+    let header = saved_by_a_whisker(&mut world);
+    world.wipe(r);
+    start_and_await(&mut world, r);
+    world.run_for(ms(500));
+    world.crash(r);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 1, "the second time, its disk is current");
+    tempt_r(&mut world, &header);
+
+    // Not even when it has nothing left to wait for in that epoch, and no seal comes.
+    stop_seals(&mut world);
+    announce_commit(&mut world, &header, &cast());
+    tempt_r(&mut world, &header);
+    world.settle();
+}
+
+#[test]
+fn attack_35_a_replica_without_witnesses_signs_nothing_that_a_rollback_could_erase() {
+    let mut world = World::new(Setup::default());
+    let [_, r, _, _, c, d] = cast();
+    stop_finishers(&mut world);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let header = &submission.header;
+    contest(&mut world, &submission, [c, d]);
+
+    let cut = world.drop_if(move |packet| {
+        packet.involves(r) && matches!((packet.from, packet.to), (Address::Replica(_), Address::Replica(_)))
+    });
+    let image = world.disk_image(r);
+    for _ in 0..60 {
+        world.run_for(ms(1_000));
+        log(&mut world, header, Commit, &[r]);
+    }
+    assert_eq!(value_at(&mut world, r, "rec/r0/g/y"), None, "nor does it answer reads");
+
+    world.roll_back(r, &image);
+    world.lift(cut);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 0, "no one can tell that the disk is old");
+    log(&mut world, header, Abort, &[r]);
+    assert_eq!(acks(&world, r, header), [(0, Abort)]);
+    world.settle();
+}
+
+#[test]
+fn attack_36_a_crash_loop_does_not_carry_an_old_disk_past_its_witnessed_position() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let image = world.disk_image(r);
+    world.run_for(ms(500));
+    let header = saved_by_a_whisker(&mut world);
+    world.roll_back(r, &image);
+
+    let (cut, records) = (world.isolate(r), world.log_records(r));
+    for _ in 0..10 {
+        world.restart(r);
+        world.run_for(ms(2_000));
+    }
+    assert_eq!(world.log_records(r), records);
+    world.lift(cut);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 1);
+    tempt_r(&mut world, &header);
+    world.settle();
+}
+
+#[test]
+fn attack_36_empty_disks_do_not_wait_for_each_other_at_first_boot() {
+    let mut world = World::booting(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    let serving = |world: &World| honest.iter().all(|it| world.phase(*it) == Some(Phase::Serving));
+    assert!(world.run_within(ms(1_000), serving));
+    assert_eq!(honest.map(|replica| world.count(replica, Event::FoundStale)), [0; 5]);
+    save(&mut world, KEY, "saved");
+    world.settle();
+}

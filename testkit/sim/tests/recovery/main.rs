@@ -1,0 +1,11 @@
+//! Attacks on the fallback, on sealing and on restarting, as scripts against the shipped replicas.
+//!
+//! Beside what a script asserts, the world panics if an honest replica ever contradicts itself, or
+//! if two outcomes or two seals could be assembled with the liar's help.
+
+mod evidence;
+mod fallback;
+mod lost_disks;
+mod rejoining;
+mod script;
+mod sealing;

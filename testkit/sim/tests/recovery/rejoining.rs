@@ -1,0 +1,122 @@
+//! Attacks on a replica that is rebuilding itself from its peers.
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_protocol::{Decision, Draft, Listed, Peer, Phase, Write};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms};
+
+use crate::script::*;
+
+#[test]
+fn attack_32_a_wiped_replica_rejoins_while_a_dead_shard_holds_up_its_seals() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [l, r, ..] = cast();
+    let stuck = hold_up_seals(&mut world);
+    world.run_for(ms(1_000));
+    save(&mut world, KEY, "unsealed");
+    world.run_for(ms(8_000));
+
+    world.wipe(r);
+    start_and_await(&mut world, r);
+    assert_eq!(world.seal(SHARD, world.charter().epoch_of(stuck.ts())), None);
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("unsealed"));
+    assert_eq!(world.health(r).undecided, 1, "it holds the keys of the one that is stuck");
+
+    // With another replica down, nothing commits without it.
+    world.crash(l);
+    save(&mut world, KEY, "saved");
+    world.settle();
+}
+
+#[test]
+fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
+    let mut world = World::new(Setup::default());
+    let [l, r, .., d] = cast();
+    world.corrupt(l);
+    world.run_for(ms(500));
+    let draft = Draft { writes: [(KEY.into(), Write::Put("fake".into()))].into(), ..Draft::default() };
+    let mut fake = world.build_at(OTHER, &draft, world.now() + 365 * ms(86_400_000));
+    let fake = Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false };
+    rewrite_peer_from(&mut world, l, move |peer| {
+        if let Peer::HandOver(hand_over) = peer {
+            hand_over.listed.push(fake.clone());
+        }
+    });
+    // R cannot do without the liar's hand-over.
+    world.drop_if(move |packet| packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_))));
+    world.wipe(r);
+    start_and_await(&mut world, r);
+
+    let header = save(&mut world, KEY, "saved");
+    assert_eq!(world.vote(r, &header), Some(Decision::Commit));
+    world.settle();
+}
+
+#[test]
+fn attack_37_a_transaction_that_is_sealed_and_pruned_during_the_copy_is_not_missed() {
+    let mut world = World::new(Setup::default());
+    let [_, r, a, ..] = cast();
+    world.run_for(ms(8_000));
+    let header = save(&mut world, KEY, "saved");
+    let epoch = world.charter().epoch_of(header.ts());
+    world.wipe(r);
+
+    // R copies the state at a seal from before the transaction, and hears of no later one.
+    drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Seal(_) | Peer::Report(_)));
+    let hand_overs = drop_peer(&mut world, |peer| matches!(peer, Peer::WantHandOver { .. }));
+    world.start(r);
+    world.run_until(|world| world.health(a).applied >= epoch && world.health(a).transactions == 0);
+    assert!(world.count(r, Event::CaughtUp) > 0 && world.health(r).applied < epoch);
+
+    let pages = drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Page { .. }));
+    world.lift(hand_overs);
+    assert!(!world.run_within(ms(3_000), |world| world.phase(r) == Some(Phase::Serving)));
+    assert_eq!((world.count(r, Event::Rejoined), world.count(r, Event::HandedOver)), (1, 0));
+    world.lift(pages);
+    start_and_await(&mut world, r);
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+#[test]
+fn a_wiped_replica_is_rebuilt_exactly_beside_every_kind_of_liar() {
+    for kind in LiarKind::ALL {
+        let mut world = World::new(Setup::default());
+        let [l, r, ..] = cast();
+        world.lie(l, kind);
+        let header = save(&mut world, KEY, "saved");
+        world.run_until_sealed(header.ts() + ms(5_000));
+        world.wipe(r);
+        start_and_await(&mut world, r);
+        assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"), "{kind}");
+        assert!(kind != LiarKind::Forge || world.count(r, Event::PageDisputed) > 0);
+        world.settle();
+    }
+}
+
+#[test]
+fn the_scrub_finds_and_repairs_a_flipped_bit() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let header = save(&mut world, KEY, "saved");
+    world.run_until_sealed(header.ts());
+    assert!(world.corrupt_store(r));
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("savee"));
+
+    world.run_for(ms(15_000));
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+    assert_eq!(world.count(r, Event::FoundStale), 0, "its votes were never in doubt");
+    world.settle();
+}
+
+#[test]
+fn a_liar_cannot_talk_the_scrub_into_emptying_a_good_store() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.lie(l, LiarKind::Forge);
+    save(&mut world, KEY, "saved");
+    let falters = |world: &World| honest.iter().any(|it| world.phase(*it) != Some(Phase::Serving));
+    assert!(!world.run_within(ms(30_000), falters));
+    assert!(honest.iter().all(|replica| world.count(*replica, Event::PageScrubbed) >= 10));
+    world.settle();
+}

@@ -1,0 +1,114 @@
+//! Attacks on sealing, and on what must outlive the votes that it prunes.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::{Peer, ShardProof};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms};
+
+use crate::script::*;
+
+#[track_caller]
+fn assert_saved_by_receipt(done: Done) {
+    let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
+    assert!(matches!(proof.shards[..], [ShardProof::Receipt(_)]));
+}
+
+#[test]
+fn attack_15_no_replica_reports_an_epoch_until_it_holds_every_part() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    let parts = drop_peer(&mut world, |peer| matches!(peer, Peer::Part { .. }));
+    let keys = [0, 1, 2, 3, 4].map(|number| format!("rec/r0/g/{number}"));
+    let mut headers = Vec::new();
+    for (first, key) in keys.iter().enumerate() {
+        let submission = world.put(AUTHOR, key, "saved");
+        world.prepare(&submission, honest.into_iter().cycle().skip(first).take(3));
+        log(&mut world, &submission.header, Commit, &honest);
+        announce_commit(&mut world, &submission.header, &honest);
+        headers.push(submission.header);
+    }
+
+    // All five agree on what has committed, and each lacks two of the parts.
+    world.run_for(ms(10_000));
+    assert!(!honest.iter().any(|replica| has_reported(&world, *replica, &headers[0])));
+    world.lift(parts);
+    world.run_until_sealed(headers[0].ts());
+    for (replica, key) in honest.iter().flat_map(|it| keys.iter().map(move |key| (*it, key))) {
+        assert_eq!(value_at(&mut world, replica, key).as_deref(), Some("saved"));
+    }
+    world.settle();
+}
+
+#[test]
+fn attack_31_an_author_that_pauses_until_its_votes_are_pruned_gets_its_proof() {
+    let mut world = World::new(Setup::default());
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+    world.run_for(ms(20_000));
+    assert!(cast().iter().all(|replica| world.health(*replica).transactions == 0));
+
+    assert_saved_by_receipt(world.commit(&submission));
+    world.settle();
+}
+
+#[test]
+fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    let [.., c, d] = honest;
+    world.take_over(l);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    contest(&mut world, &submission, [c, d]);
+    // Only this justification has L's vote in it, and no replica passes it on.
+    log(&mut world, &submission.header, Commit, &honest);
+
+    assert_saved_by_receipt(world.commit(&submission));
+    world.settle();
+}
+
+#[test]
+fn attack_39_split_reports_are_reconciled_after_the_evidence_is_gone() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let header = &submission.header;
+    world.prepare(&submission, [a, b, c]);
+    log(&mut world, header, Commit, &[a, b, c, d]);
+    announce_commit(&mut world, header, &[a, b, c]);
+    world.run_for(ms(500));
+    [a, b, c].into_iter().for_each(|replica| world.restart(replica));
+    assert!(are_settled(&world, &[r, a, b, c, d]), "no one has anything to finish");
+
+    // Three report it and two do not. The liar's report would make a seal, but it gives none.
+    world.run_until_sealed(header.ts());
+    assert!(world.count(r, Event::ReportMismatch) > 0);
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+#[test]
+fn a_shard_whose_seals_are_held_up_commits_on_in_bounded_memory() {
+    const SECONDS: u64 = 40;
+    const PER_SECOND: u64 = 10;
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [_, r, ..] = cast();
+    let stuck = hold_up_seals(&mut world);
+    let key = |number| format!("rec/r0/g/{}", number % 150);
+    for number in 0..SECONDS * PER_SECOND {
+        save(&mut world, &key(number), &number.to_string());
+        world.run_for(ms(1_000 / PER_SECOND));
+        if number == SECONDS * PER_SECOND / 2 {
+            world.restart(r);
+        }
+        // Three closed epochs wait in memory, and up to four more have not been closed.
+        assert!(cast().iter().all(|it| world.health(*it).transactions <= 8 * PER_SECOND));
+    }
+    assert_eq!(world.seal(SHARD, world.charter().epoch_of(stuck.ts())), None);
+
+    // Written at the start, and last 15 seconds ago: both writes are out of memory by now.
+    assert_eq!(value_at(&mut world, r, &key(100)).as_deref(), Some("250"));
+    world.settle();
+}
