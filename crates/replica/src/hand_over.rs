@@ -126,7 +126,8 @@ impl<S: Store> Replica<S> {
             self.events.note(Event::Rejoined);
             (self.stage, self.resume_at) = (Stage::Running, sealed);
             self.standing_mut().stale = false;
-            return;
+            // That syncs the log, so the hand-over is durable before anything is answered from it.
+            return self.publish_position();
         }
         // During a long copy the seals usually pass the fence, and leave nothing to hand over.
         if self.ledger.applied() < self.resume_at {

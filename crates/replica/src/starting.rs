@@ -100,8 +100,9 @@ impl<S: Store> Replica<S> {
         }
         let after_the_last =
             proven.max(self.standing().position).started + Duration::from_micros(1);
-        self.standing_mut().position =
-            Position { started: self.clock.max(after_the_last), sequence: 0 };
+        // A liar may hold back a position from a lost disk. It started no later than the fence.
+        let started = self.clock.max(after_the_last).max(self.standing().fence);
+        self.standing_mut().position = Position { started, sequence: 0 };
         for seal in answers.0.into_iter().filter_map(|answer| answer?.seal) {
             self.offer_seal(seal);
         }

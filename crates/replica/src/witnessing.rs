@@ -90,7 +90,7 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn publish_position(&mut self) {
+    pub(crate) fn publish_position(&mut self) {
         self.standing_mut().position.sequence += 1;
         let position = self.standing().position;
         self.lease.sent.truncate(BEATS_PER_LEASE as usize);
