@@ -81,7 +81,8 @@ fn an_honest_replica_cannot_be_framed() {
 }
 
 #[test]
-fn a_liar_and_a_client_that_equivocate_together_force_the_fallback_and_only_the_liar_is_convicted() {
+fn a_liar_and_a_client_that_equivocate_together_force_the_fallback_and_only_the_liar_is_convicted()
+{
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     world.lie(l, LiarKind::Equivocate);

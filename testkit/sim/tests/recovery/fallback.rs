@@ -104,7 +104,9 @@ fn attack_26_a_leader_that_proposes_both_decisions_gets_one_ack_from_each_replic
     let orders = [([Commit, Abort], vec![b, c, d]), ([Abort, Commit], vec![r, a])];
     for (order, replicas) in orders {
         for replica in replicas {
-            order.into_iter().for_each(|decision| world.send(l, replica, proposal(&world, decision)));
+            order
+                .into_iter()
+                .for_each(|decision| world.send(l, replica, proposal(&world, decision)));
             world.run_for(ms(3));
             assert_eq!(acks(&world, replica, &header)[1..], [(1, order[0])]);
         }
@@ -144,7 +146,11 @@ fn attack_26_a_client_and_a_liar_cannot_demand_new_views() {
         let statement = Statement::ViewChange { stamp: header.stamp(), view, decision: Abort };
         let signed = world.sign(l, statement);
         for replica in [r, a, b] {
-            world.send(l, replica, Peer::Fallback { header: header.clone(), signed: signed.clone() });
+            world.send(
+                l,
+                replica,
+                Peer::Fallback { header: header.clone(), signed: signed.clone() },
+            );
         }
     }
     assert_eq!([r, a, b].map(|replica| view(&world, replica, &header)), [0; 3]);

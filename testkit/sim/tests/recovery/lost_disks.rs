@@ -27,7 +27,8 @@ fn tempt_r(world: &mut World, header: &Header) {
     let before = said(world, r, header);
     world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
     log(world, header, Abort, &[r]);
-    let signed = world.sign(l, Statement::ViewChange { stamp: header.stamp(), view: 1, decision: Abort });
+    let signed =
+        world.sign(l, Statement::ViewChange { stamp: header.stamp(), view: 1, decision: Abort });
     world.send(l, r, Peer::Fallback { header: header.clone(), signed });
     world.run_for(ms(3_000));
     assert_eq!(said(world, r, header), before);
@@ -72,7 +73,8 @@ fn attack_11_the_fence_covers_what_a_fast_clock_signed_ahead_of_time() {
     stop_seals(&mut world);
     world.set_clock(r, 240);
     world.run_for(ms(500));
-    let draft = Draft { writes: [(KEY.into(), Write::Put("early".into()))].into(), ..Draft::default() };
+    let draft =
+        Draft { writes: [(KEY.into(), Write::Put("early".into()))].into(), ..Draft::default() };
     let mut submission = world.build_at(AUTHOR, &draft, world.now() + ms(230));
     let (header, (_, part)) = (submission.header, submission.parts.remove(0));
     world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part });
@@ -95,7 +97,8 @@ fn attack_16_a_proof_that_no_one_was_shown_survives_a_power_cut_everywhere() {
         if !fast {
             world.take_over(l);
         }
-        let secrecy = world.drop_if(|packet| matches!(packet.request(), Some(Request::Decide { .. })));
+        let secrecy =
+            world.drop_if(|packet| matches!(packet.request(), Some(Request::Decide { .. })));
         let header = save(&mut world, KEY, "saved");
         voters.iter().for_each(|replica| world.crash(*replica));
         world.lift(secrecy);
@@ -117,7 +120,9 @@ fn attack_30_a_position_from_before_a_wipe_does_not_prove_a_later_disk_old() {
     world.run_for(ms(1_000));
 
     // R's last start before the wipe is on a fast clock, and only L hears of it.
-    let unheard = world.drop_if(move |packet| packet.is_from(r) && !packet.is_to(l) && packet.statement().is_some());
+    let unheard = world.drop_if(move |packet| {
+        packet.is_from(r) && !packet.is_to(l) && packet.statement().is_some()
+    });
     world.set_clock(r, 240);
     world.restart(r);
     world.run_for(ms(10));
@@ -184,7 +189,8 @@ fn attack_35_a_replica_without_witnesses_signs_nothing_that_a_rollback_could_era
     contest(&mut world, &submission, [c, d]);
 
     let cut = world.drop_if(move |packet| {
-        packet.involves(r) && matches!((packet.from, packet.to), (Address::Replica(_), Address::Replica(_)))
+        packet.involves(r)
+            && matches!((packet.from, packet.to), (Address::Replica(_), Address::Replica(_)))
     });
     let image = world.disk_image(r);
     for _ in 0..60 {

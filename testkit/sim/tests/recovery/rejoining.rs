@@ -34,7 +34,8 @@ fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
     let [l, r, .., d] = cast();
     world.corrupt(l);
     world.run_for(ms(500));
-    let draft = Draft { writes: [(KEY.into(), Write::Put("fake".into()))].into(), ..Draft::default() };
+    let draft =
+        Draft { writes: [(KEY.into(), Write::Put("fake".into()))].into(), ..Draft::default() };
     let mut fake = world.build_at(OTHER, &draft, world.now() + 365 * ms(86_400_000));
     let fake = Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false };
     rewrite_peer_from(&mut world, l, move |peer| {
@@ -43,7 +44,9 @@ fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
         }
     });
     // R cannot do without the liar's hand-over.
-    world.drop_if(move |packet| packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_))));
+    world.drop_if(move |packet| {
+        packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
     world.wipe(r);
     start_and_await(&mut world, r);
 

@@ -2,8 +2,9 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Address, Answer, Decision, Draft, Entry, Evidence, Header, Justification, MemberId, Message, Peer, Phase, Query,
-    ReplicaId, Reply, Request, ShardId, Statement, Submission, Target, View, Write,
+    Address, Answer, Decision, Draft, Entry, Evidence, Header, Justification, MemberId, Message,
+    Peer, Phase, Query, ReplicaId, Reply, Request, ShardId, Statement, Submission, Target, View,
+    Write,
 };
 use ledgerline_sim::{Fate, Rule, World, ms, raw, replica};
 
@@ -152,7 +153,11 @@ pub fn value_at(world: &mut World, replica: ReplicaId, key: &str) -> Option<Stri
 }
 
 /// Has a corrupted replica change what it tells its peers.
-pub fn rewrite_peer_from(world: &mut World, liar: ReplicaId, rewrite: impl Fn(&mut Peer) + 'static) {
+pub fn rewrite_peer_from(
+    world: &mut World,
+    liar: ReplicaId,
+    rewrite: impl Fn(&mut Peer) + 'static,
+) {
     assert!(world.is_faulty(liar));
     world.rule(move |packet| {
         if let (true, Message::Peer(peer)) = (packet.is_from(liar), &mut packet.message) {
@@ -165,7 +170,8 @@ pub fn rewrite_peer_from(world: &mut World, liar: ReplicaId, rewrite: impl Fn(&m
 /// Kills the second shard, and leaves the first with a transaction that only the second can decide.
 pub fn hold_up_seals(world: &mut World) -> Header {
     ShardId(1).replicas().for_each(|replica| world.crash(replica));
-    let writes = ["rec/r0/g/stuck", "rec/r1/g/stuck"].map(|key| (key.into(), Write::Put("stuck".into())));
+    let writes =
+        ["rec/r0/g/stuck", "rec/r1/g/stuck"].map(|key| (key.into(), Write::Put("stuck".into())));
     let submission = world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() });
     world.prepare(&submission, cast());
     submission.header
