@@ -2,6 +2,7 @@
 
 mod bench;
 mod dev;
+mod liar;
 mod replica;
 mod verify;
 
@@ -41,6 +42,9 @@ enum Command {
     BenchGenerator(bench::GeneratorArguments),
     #[command(hide = true)]
     BenchReplica(bench::ReplicaArguments),
+    /// Run one replica that lies.
+    #[command(hide = true)]
+    Liar(liar::Arguments),
 }
 
 fn main() -> ExitCode {
@@ -67,6 +71,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),
         Command::BenchReplica(arguments) => bench::run_replica(arguments),
+        Command::Liar(arguments) => liar::run(arguments),
     }
 }
 
