@@ -1,6 +1,7 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
 mod bench;
+mod demo;
 mod dev;
 mod liar;
 mod replica;
@@ -30,6 +31,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Settle claims on a temporary cluster, check a proof, and try to cheat.
+    Demo(demo::Arguments),
     /// Run a whole cluster on this machine, until Ctrl-C.
     Dev(dev::Arguments),
     /// Check a commit proof offline, and show who signed it and what was written.
@@ -65,6 +68,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
     start_logging();
     use_allowed_descriptors();
     match arguments.command {
+        Command::Demo(arguments) => demo::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),

@@ -1,0 +1,165 @@
+//! The demo's honest members, and the claims that they settle.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use ledgerline_client::{Client, MemberId, Options, Saved, ShardId, Transaction};
+use ledgerline_cluster::Cluster;
+use ledgerline_harbor::{
+    Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
+    FeeSchedule, Operation, Pay, Procedure, Record, Ruling, Stage, Status, Submit, account_key,
+    agree, enrol,
+};
+
+const KNEE_SCAN: Procedure = 73_721;
+const BILLED: Cents = 185_000;
+const FEE: Cents = 120_000;
+const DEDUCTIBLE: Cents = 20_000;
+const COINSURANCE_PERCENT: u8 = 20;
+
+/// The demo may be sharing a small machine with a compiler.
+pub fn unhurried() -> Options {
+    Options { timeout: Duration::from_secs(60), ..Options::default() }
+}
+
+pub struct Exchange {
+    pub hospital: Client,
+    pub insurer: Client,
+    pub other_insurer: Client,
+}
+
+impl Exchange {
+    /// Connects three members, each with its own key, and gives two of them a contract.
+    pub async fn open(cluster: &Cluster) -> anyhow::Result<Exchange> {
+        let connect = async |member| {
+            let key = cluster.member_key(MemberId(member));
+            let client = Client::connect(cluster.charter().clone(), key).await?;
+            client.warm_up().await?;
+            anyhow::Ok(client)
+        };
+        let (insurer, other_insurer) = (connect(0).await?, connect(1).await?);
+        let hospital = connect(super::MEMBERS - 1).await?;
+        let contract =
+            ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
+        let fees = FeeSchedule { fees: [(KNEE_SCAN, FEE)].into() };
+        write(&insurer, |transaction| agree(transaction, &contract, &fees)).await?;
+        Ok(Exchange { hospital, insurer, other_insurer })
+    }
+
+    fn claim(&self, region: &str, patient: &str) -> ClaimId {
+        let (provider, payer) = (self.hospital.name().into(), self.insurer.name().into());
+        ClaimId { region: region.into(), patient: patient.into(), provider, payer, id: 1 }
+    }
+
+    /// Returns the claim and its payment.
+    pub async fn settle_step_by_step(&self) -> anyhow::Result<(ClaimId, Saved<Cents>)> {
+        let (hospital, insurer) = (self.hospital.name(), self.insurer.name());
+        let other = self.other_insurer.name();
+        let claim = self.claim("r0", "ada");
+        let secondary = CoverageId { region: "r1".into(), payer: other.into(), ..claim.coverage() };
+        cover(&self.insurer, &claim.coverage()).await?;
+        cover(&self.other_insurer, &secondary).await?;
+        println!(
+            "Ada is insured by {insurer} in region r0, and by {other} in region r1. A patient's"
+        );
+        println!("records never leave their region; contracts and accounts are spread everywhere.");
+
+        println!("\nHospital {hospital} bills {} for a scan of her knee.", dollars(BILLED));
+        let allowed = narrate(&self.hospital, submit(&claim)).await?.value;
+        println!("Insurer {insurer} adjudicates. Its contract allows {}.", dollars(allowed));
+        let ruling = narrate(&self.insurer, adjudicate(&claim)).await?.value;
+        let Ruling::Approved { insurer_owes, patient_owes } = ruling else {
+            bail!("it was denied")
+        };
+        let (owed, share) = (dollars(insurer_owes), dollars(patient_owes));
+        println!("After Ada's deductible and coinsurance, {insurer} owes {owed}, and pays.");
+        let payment = narrate(&self.insurer, pay(&claim)).await?;
+        println!("It passes Ada's {share} on to {other}, with a small fee for the trouble.");
+        let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
+        narrate(&self.insurer, coordinate).await?;
+        Ok((claim, payment))
+    }
+
+    /// Takes a new patient's claim all the way, and returns what was paid.
+    pub async fn settle(&self, region: &str, patient: &str) -> anyhow::Result<Cents> {
+        let claim = self.claim(region, patient);
+        cover(&self.insurer, &claim.coverage()).await?;
+        save(&self.hospital, submit(&claim)).await?;
+        save(&self.insurer, adjudicate(&claim)).await?;
+        Ok(save(&self.insurer, pay(&claim)).await?.value)
+    }
+
+    pub async fn stage(&self, claim: &ClaimId) -> anyhow::Result<Stage> {
+        let value = self.hospital.get(claim.status_key()).await?.context("it has no status")?;
+        Ok(Status::from_value(&value).context("its status is malformed")?.stage)
+    }
+
+    pub async fn show_balances(&self) -> anyhow::Result<()> {
+        let mut sum = 0;
+        for client in [&self.hospital, &self.insurer, &self.other_insurer] {
+            let balance = client.counter(account_key(client.name())).await?;
+            println!("  {:<14}{:>12}", title(client), dollars(balance));
+            sum += balance;
+        }
+        println!("  {:<14}{:>12}", "sum", dollars(sum));
+        ensure!(sum == 0, "money was made or lost");
+        Ok(())
+    }
+}
+
+/// Such as "hospital m33".
+pub fn title(client: &Client) -> String {
+    format!("{} {}", client.charter().member(client.member()).role, client.name())
+}
+
+pub fn dollars(cents: impl Into<i128>) -> String {
+    let cents: i128 = cents.into();
+    let sign = if cents < 0 { "-" } else { "" };
+    format!("{sign}${}.{:02}", cents.unsigned_abs() / 100, cents.unsigned_abs() % 100)
+}
+
+fn submit(claim: &ClaimId) -> Submit {
+    let (claim, document) = (claim.clone(), b"MRI, left knee, no contrast".into());
+    Submit { claim, procedure: KNEE_SCAN, billed: BILLED, document, note: Vec::new() }
+}
+
+fn adjudicate(claim: &ClaimId) -> Adjudicate {
+    Adjudicate { claim: claim.clone(), document: b"in network".into(), note: Vec::new() }
+}
+
+fn pay(claim: &ClaimId) -> Pay {
+    Pay { claim: claim.clone(), note: b"with thanks".into() }
+}
+
+async fn cover(insurer: &Client, id: &CoverageId) -> anyhow::Result<()> {
+    let coverage = Coverage { active: true, details: Vec::new() };
+    let (remaining, coinsurance_percent) = (DEDUCTIBLE, COINSURANCE_PERCENT);
+    let deductible = Deductible { remaining, coinsurance_percent, details: Vec::new() };
+    write(insurer, |transaction| enrol(transaction, id, &coverage, &deductible)).await
+}
+
+async fn write(client: &Client, writes: impl Fn(&Transaction)) -> anyhow::Result<()> {
+    let work = |transaction| {
+        writes(&transaction);
+        std::future::ready(anyhow::Ok(()))
+    };
+    client.transact_with(unhurried(), work).await.map(drop)
+}
+
+async fn save<O: Operation>(client: &Client, operation: O) -> anyhow::Result<Saved<O::Output>> {
+    let operation = &operation;
+    let work = |transaction| async move { operation.run(&transaction).await };
+    Ok(client.transact_with(unhurried(), work).await?)
+}
+
+/// Saves it, and says how long that took and who signed.
+async fn narrate<O: Operation>(client: &Client, operation: O) -> anyhow::Result<Saved<O::Output>> {
+    let began = Instant::now();
+    let saved = save(client, operation).await?;
+    let ms = began.elapsed().as_secs_f64() * 1e3;
+    let name = |shard: ShardId| format!("{} ({})", shard.0, client.charter().shard(shard).region);
+    let shards: Vec<String> = saved.proof.header.shards().map(name).collect();
+    let plural = if shards.len() == 1 { "" } else { "s" };
+    println!("  saved in {ms:.1} ms, with a proof signed by shard{plural} {}", shards.join(", "));
+    Ok(saved)
+}
