@@ -1,0 +1,91 @@
+//! Harbor's members, and one contract between them.
+
+use ledgerline_client::{Client, Error, Options, Saved, Transaction};
+use ledgerline_harbor::{
+    Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, FeeSchedule,
+    Operation, Pay, Procedure, Submit, account_key, agree, enrol,
+};
+
+use super::{PATIENCE, TestCluster, patiently};
+
+/// The one procedure in the contract, which allows 10,000 for it.
+pub const PROCEDURE: Procedure = 7;
+
+pub struct Exchange {
+    pub insurer: Client,
+    pub other_insurer: Client,
+    pub hospital: Client,
+    pub other_hospital: Client,
+}
+
+impl Exchange {
+    pub async fn open(cluster: &TestCluster) -> Exchange {
+        let (insurer, other_insurer) = (cluster.client(0).await, cluster.client(1).await);
+        let (hospital, other_hospital) = (cluster.client(2).await, cluster.client(3).await);
+        let contract =
+            ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
+        let fees = FeeSchedule { fees: [(PROCEDURE, 10_000)].into() };
+        write(&insurer, |transaction| agree(transaction, &contract, &fees)).await.unwrap();
+        Exchange { insurer, other_insurer, hospital, other_hospital }
+    }
+
+    pub fn claim(&self, region: &str, patient: &str, id: u64) -> ClaimId {
+        let (provider, payer) = (self.hospital.name().into(), self.insurer.name().into());
+        ClaimId { region: region.into(), patient: patient.into(), provider, payer, id }
+    }
+
+    /// Enrols the patient with 20% coinsurance.
+    pub async fn cover(&self, id: &CoverageId, active: bool, deductible: Cents) {
+        let insurers = [&self.insurer, &self.other_insurer];
+        let insurer = insurers.into_iter().find(|client| client.name() == id.payer).unwrap();
+        let coverage = Coverage { active, details: Vec::new() };
+        let deductible =
+            Deductible { remaining: deductible, coinsurance_percent: 20, details: Vec::new() };
+        write(insurer, |transaction| enrol(transaction, id, &coverage, &deductible)).await.unwrap();
+    }
+
+    /// The insurer's, the other insurer's and the hospital's.
+    pub async fn balances(&self) -> [i128; 3] {
+        let balance = async |client: &Client| {
+            patiently(|| client.counter(account_key(client.name()))).await.unwrap()
+        };
+        let insurers = (balance(&self.insurer).await, balance(&self.other_insurer).await);
+        [insurers.0, insurers.1, balance(&self.hospital).await]
+    }
+}
+
+pub fn submit(claim: &ClaimId) -> Submit {
+    let (claim, document) = (claim.clone(), b"the bill".into());
+    Submit { claim, procedure: PROCEDURE, billed: 15_000, document, note: Vec::new() }
+}
+
+pub fn adjudicate(claim: &ClaimId) -> Adjudicate {
+    Adjudicate { claim: claim.clone(), document: b"the reasons".into(), note: Vec::new() }
+}
+
+pub fn pay(claim: &ClaimId) -> Pay {
+    Pay { claim: claim.clone(), note: Vec::new() }
+}
+
+/// The client checks nothing, so whatever is denied was denied by the replicas.
+fn unchecked() -> Options {
+    Options { skip_local_checks: true, timeout: PATIENCE, ..Options::default() }
+}
+
+pub async fn save<O: Operation>(
+    client: &Client,
+    operation: O,
+) -> Result<Saved<O::Output>, ledgerline_harbor::Error> {
+    let operation = &operation;
+    client
+        .transact_with(unchecked(), |transaction| async move { operation.run(&transaction).await })
+        .await
+}
+
+pub async fn write(client: &Client, writes: impl Fn(&Transaction)) -> Result<(), Error> {
+    let work = |transaction| {
+        writes(&transaction);
+        std::future::ready(Ok(()))
+    };
+    client.transact_with(unchecked(), work).await.map(drop)
+}

@@ -1,0 +1,282 @@
+//! Claims are settled, and the replicas refuse every way of cheating at it.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::direct::Direct;
+use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, write};
+use common::{TestCluster, patiently};
+use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
+use ledgerline_cluster::Plan;
+use ledgerline_harbor::{
+    Claim, ClaimId, Coordinate, CoverageId, Error, Link, Operation, Record, Ruling, Stage, Status,
+    Submit, account_key,
+};
+use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
+
+/// Two regions, and a covered patient's claim that has not been submitted yet.
+async fn start() -> (TestCluster, Exchange, ClaimId) {
+    let cluster = TestCluster::start(&Plan::new(2, 8));
+    let exchange = Exchange::open(&cluster).await;
+    let claim = exchange.claim("r0", "ada", 1);
+    exchange.cover(&claim.coverage(), true, 5_000).await;
+    (cluster, exchange, claim)
+}
+
+async fn start_adjudicated() -> (TestCluster, Exchange, ClaimId) {
+    let (cluster, exchange, claim) = start().await;
+    save(&exchange.hospital, submit(&claim)).await.unwrap();
+    save(&exchange.insurer, adjudicate(&claim)).await.unwrap();
+    (cluster, exchange, claim)
+}
+
+async fn read<R: Record>(client: &Client, key: Key) -> Option<R> {
+    let value = patiently(|| client.get(&key)).await.unwrap()?;
+    Some(R::from_value(&value).unwrap())
+}
+
+async fn stage(exchange: &Exchange, claim: &ClaimId) -> Option<Stage> {
+    read::<Status>(&exchange.hospital, claim.status_key()).await.map(|status| status.stage)
+}
+
+fn status(stage: Stage) -> Value {
+    Status { stage, note: Vec::new() }.to_value()
+}
+
+/// Checks the tables of the records that it read, and of all that it wrote, in alphabetical order.
+#[track_caller]
+fn assert_touches<T>(saved: &Saved<T>, reads: &str, writes: &str) {
+    let items = || saved.submission.parts.iter().flat_map(|(_, part)| &part.items);
+    let tables = |keys: Vec<&Key>| {
+        let mut tables: Vec<_> = keys.iter().filter_map(|key| key.prefixes().next()).collect();
+        tables.sort();
+        tables.join(" ").replace('/', "")
+    };
+    let read = items().filter(|item| matches!(item.read, Some(Version::Written(_))));
+    assert_eq!(tables(read.map(|item| &item.key).collect()), reads);
+    let written = items().filter(|item| item.write.is_some());
+    assert_eq!(tables(written.map(|item| &item.key).collect()), writes);
+}
+
+async fn assert_denied(cheat: &Client, violation: Violation, writes: impl Fn(&Transaction)) {
+    assert_eq!(write(cheat, writes).await, Err(LedgerError::Denied(violation)));
+}
+
+#[tokio::test]
+async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
+    let (_cluster, exchange, claim) = start().await;
+    let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
+
+    let submitted = save(hospital, submit(&claim)).await.unwrap();
+    assert_touches(&submitted, "contract coverage", "claim status");
+    assert_eq!(submitted.value, 10_000);
+    assert_eq!(stage(&exchange, &claim).await, Some(Stage::Submitted));
+
+    let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
+    assert_touches(&adjudicated, "claim contract deductible status", "deductible response status");
+    assert_eq!(adjudicated.value, Ruling::Approved { insurer_owes: 4_000, patient_owes: 6_000 });
+    assert_eq!(stage(&exchange, &claim).await, Some(Stage::Approved));
+
+    let paid = save(insurer, pay(&claim)).await.unwrap();
+    assert_touches(&paid, "response status", "account account payment status");
+    assert_eq!(stage(&exchange, &claim).await, Some(Stage::Paid));
+    assert_eq!(exchange.balances().await, [-4_000, 0, 4_000]);
+
+    let payer = other_insurer.name().to_owned();
+    let secondary = CoverageId { region: "r1".into(), payer, ..claim.coverage() };
+    exchange.cover(&secondary, true, 0).await;
+    let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
+    let coordinated = save(insurer, coordinate.clone()).await.unwrap();
+    assert_touches(&coordinated, "coverage response", "account account link");
+    assert_eq!(coordinated.proof.header.shards().len(), 2);
+    let link = read(other_insurer, claim.link_key(other_insurer.name())).await;
+    assert_eq!(link, Some(Link { balance: 6_000, fee: 150, note: Vec::new() }));
+    let again = save(insurer, coordinate).await;
+    assert!(matches!(again, Err(Error::Ledger(LedgerError::AlreadyExists { .. }))), "{again:?}");
+    assert_eq!(exchange.balances().await, [-4_150, 150, 4_000]);
+
+    let next = ClaimId { id: 2, ..claim };
+    submit(&next).save(hospital).await.unwrap();
+    let ruling = adjudicate(&next).save(insurer).await.unwrap().value;
+    assert_eq!(ruling, Ruling::Approved { insurer_owes: 8_000, patient_owes: 2_000 });
+}
+
+#[tokio::test]
+async fn claims_that_earn_nothing_move_no_money() {
+    let (_cluster, exchange, claim) = start().await;
+    let Exchange { insurer, hospital, .. } = &exchange;
+
+    let unlisted = save(hospital, Submit { procedure: PROCEDURE + 1, ..submit(&claim) }).await;
+    assert!(matches!(unlisted, Err(Error::NoFee(_))), "{unlisted:?}");
+    let lapsed = exchange.claim("r1", "bob", 1);
+    exchange.cover(&lapsed.coverage(), false, 0).await;
+    assert!(matches!(save(hospital, submit(&lapsed)).await, Err(Error::NotCovered)));
+
+    // The deductible takes all of it.
+    save(hospital, Submit { billed: 3_000, ..submit(&claim) }).await.unwrap();
+    assert!(matches!(save(insurer, pay(&claim)).await, Err(Error::Missing("response"))));
+    save(insurer, adjudicate(&claim)).await.unwrap();
+    assert_eq!(save(insurer, pay(&claim)).await.unwrap().value, 0);
+
+    // A hospital that skips the eligibility check, for someone who was never enrolled.
+    let invented = exchange.claim("r1", "nobody", 1);
+    let bill = Claim { procedure: PROCEDURE, billed: 9_000, document: Vec::new() };
+    let file = |transaction: &Transaction| {
+        transaction.create(invented.claim_key(), bill.to_value());
+        transaction.create(invented.status_key(), status(Stage::Submitted));
+    };
+    write(hospital, file).await.unwrap();
+    assert_eq!(save(insurer, adjudicate(&invented)).await.unwrap().value, Ruling::Denied);
+    assert!(matches!(save(insurer, pay(&invented)).await, Err(Error::ClaimDenied)));
+    assert_eq!(exchange.balances().await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_hospital_cannot_adjudicate_or_pay_itself() {
+    let (_cluster, exchange, approved) = start_adjudicated().await;
+    let hospital = &exchange.hospital;
+    let denied = async |writes: &dyn Fn(&Transaction)| {
+        assert_denied(hospital, Violation::MayNotWrite, writes).await;
+    };
+
+    let paid = save(hospital, pay(&approved)).await;
+    assert!(matches!(paid, Err(Error::Ledger(LedgerError::Denied(Violation::MayNotWrite)))));
+    denied(&|cheat| cheat.put(approved.status_key(), status(Stage::Submitted))).await;
+    denied(&|cheat| cheat.delete(approved.status_key())).await;
+
+    let unfiled = ClaimId { id: 2, ..approved.clone() };
+    let as_its_own_payer = ClaimId { payer: hospital.name().into(), ..unfiled.clone() };
+    for claim in [&unfiled, &as_its_own_payer] {
+        denied(&|cheat| cheat.create(claim.status_key(), status(Stage::Approved))).await;
+        denied(&|cheat| cheat.create(claim.response_key(), "approved")).await;
+        denied(&|cheat| cheat.create(claim.payment_key(), "paid")).await;
+        denied(&|cheat| cheat.create(claim.link_key("m1"), "passed on")).await;
+        denied(&|cheat| cheat.put(claim.contract().key(), "higher fees")).await;
+        denied(&|cheat| cheat.put(claim.coverage().coverage_key(), "covered")).await;
+        denied(&|cheat| cheat.put(claim.coverage().deductible_key(), "met")).await;
+        assert_eq!(stage(&exchange, claim).await, None);
+    }
+    assert_eq!(stage(&exchange, &approved).await, Some(Stage::Approved));
+    assert_eq!(exchange.balances().await, [0, 0, 0]);
+}
+
+#[tokio::test]
+async fn no_one_can_alter_a_claim_or_a_response() {
+    let (_cluster, exchange, claim) = start_adjudicated().await;
+    let Exchange { insurer, other_insurer, hospital, other_hospital } = &exchange;
+    let before: Option<Claim> = read(hospital, claim.claim_key()).await;
+
+    for cheat in [insurer, hospital] {
+        for key in [claim.claim_key(), claim.response_key()] {
+            assert_denied(cheat, Violation::WriteOnce, |cheat| cheat.put(&key, "other")).await;
+            assert_denied(cheat, Violation::WriteOnce, |cheat| cheat.delete(&key)).await;
+        }
+    }
+    let unfiled = ClaimId { id: 2, ..claim.clone() };
+    let as_its_own_provider = ClaimId { provider: insurer.name().into(), ..claim.clone() };
+    for (cheat, key) in [
+        (insurer, claim.claim_key()),
+        (insurer, unfiled.claim_key()),
+        (insurer, as_its_own_provider.claim_key()),
+        (other_hospital, unfiled.claim_key()),
+        (other_insurer, unfiled.response_key()),
+        (other_insurer, claim.payment_key()),
+    ] {
+        assert_denied(cheat, Violation::MayNotWrite, |cheat| cheat.create(&key, "forged")).await;
+    }
+    assert_eq!(read(hospital, claim.claim_key()).await, before);
+}
+
+#[tokio::test]
+async fn every_replica_keeps_a_claim_from_all_but_its_two_parties() {
+    let (cluster, exchange, claim) = start_adjudicated().await;
+    save(&exchange.insurer, pay(&claim)).await.unwrap();
+    let keys = [claim.claim_key(), claim.status_key(), claim.response_key(), claim.payment_key()];
+    let shard = cluster.charter().locate(&keys[0]).unwrap().shard;
+    let refused = Err(Refusal::Denied(Violation::MayNotRead));
+
+    let mut party = Direct::connect(&cluster, exchange.insurer.member().0);
+    for snoop in [&exchange.other_insurer, &exchange.other_hospital] {
+        let mut snoop = Direct::connect(&cluster, snoop.member().0);
+        for replica in shard.replicas() {
+            for key in keys.iter().chain([&claim.coverage().deductible_key()]) {
+                assert!(party.read(replica, Target::Key(key.clone())).is_ok());
+                assert_eq!(snoop.read(replica, Target::Key(key.clone())), refused, "{key}");
+            }
+            let range = KeyRange::prefix("claim/r0/ada/");
+            assert_eq!(snoop.read(replica, Target::Range { range, limit: 10 }), refused);
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_claim_is_paid_twice() {
+    let (cluster, exchange, claim) = start_adjudicated().await;
+    let (insurer, twin) = (&exchange.insurer, &cluster.client(0).await);
+
+    let (first, second) = tokio::join!(save(insurer, pay(&claim)), save(twin, pay(&claim)));
+    let loser = if first.is_ok() { second } else { first };
+    assert!(matches!(loser, Err(Error::WrongStage { found: Stage::Paid, .. })), "{loser:?}");
+
+    // The status is the insurer's to set back, but the payment is there for good.
+    let set_back = |cheat: &Transaction| cheat.put(claim.status_key(), status(Stage::Approved));
+    write(insurer, set_back).await.unwrap();
+    let again = save(insurer, pay(&claim)).await;
+    assert!(matches!(again, Err(Error::Ledger(LedgerError::AlreadyExists { .. }))), "{again:?}");
+    let key = claim.payment_key();
+    assert_denied(insurer, Violation::WriteOnce, |cheat| cheat.put(&key, "again")).await;
+    assert_denied(insurer, Violation::WriteOnce, |cheat| cheat.delete(&key)).await;
+    assert_eq!(exchange.balances().await, [-4_000, 0, 4_000]);
+}
+
+#[tokio::test]
+async fn money_is_neither_made_nor_taken() {
+    let (_cluster, exchange, _) = start().await;
+    let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
+    for (cheat, violation, debit, credit) in [
+        (hospital, Violation::MayNotWrite, 100, 100),
+        (other_insurer, Violation::MayNotWrite, 100, 100),
+        (insurer, Violation::Unbalanced, 1, 100),
+        (insurer, Violation::Unbalanced, 100, 1),
+    ] {
+        let transfer = |cheat: &Transaction| {
+            cheat.add(account_key(insurer.name()), -debit);
+            cheat.add(account_key(hospital.name()), credit);
+        };
+        assert_denied(cheat, violation, transfer).await;
+    }
+    let own = account_key(hospital.name());
+    assert_denied(hospital, Violation::Unbalanced, |cheat| cheat.add(&own, 100)).await;
+    assert_denied(hospital, Violation::WrongKind, |cheat| cheat.put(&own, "rich")).await;
+    assert_eq!(exchange.balances().await, [0, 0, 0]);
+}
+
+#[test]
+fn patients_stay_in_their_region_and_contracts_and_accounts_are_everywhere() {
+    let cluster = TestCluster::create(&Plan::new(16, 340));
+    let charter = cluster.charter();
+    let shard = |key: Key| charter.locate(&key).unwrap().shard;
+    let (mut patients, mut contracts, mut accounts) =
+        <(BTreeSet<_>, BTreeSet<_>, BTreeSet<_>)>::default();
+    let mut crossing = 0;
+    for number in 0..1_000 {
+        let (region, patient) = (format!("r{}", number % 4), format!("p{number}"));
+        let (provider, payer) = (format!("m{}", 40 + number % 300), format!("m{}", number % 37));
+        let claim = ClaimId { region, patient, provider, payer, id: number };
+        let home = shard(claim.claim_key());
+        assert_eq!(charter.shard(home).region, claim.region);
+        let (coverage, link) = (claim.coverage(), claim.link_key("m39"));
+        let plan = [coverage.coverage_key(), coverage.deductible_key(), link];
+        let progress = [claim.status_key(), claim.response_key(), claim.payment_key()];
+        assert!(plan.into_iter().chain(progress).all(|key| shard(key) == home));
+
+        patients.insert(home);
+        contracts.insert(shard(claim.contract().key()));
+        accounts.insert(shard(account_key(&claim.provider)));
+        crossing += usize::from(shard(claim.contract().key()) != home);
+    }
+    assert_eq!([patients.len(), contracts.len(), accounts.len()], [16; 3]);
+    // Submitting and adjudicating touch the fewest shards: the patient's and the contract's.
+    assert!(crossing >= 700, "{crossing}");
+}
