@@ -1,0 +1,142 @@
+//! A replica that has fallen behind, or whose disk cannot be trusted, repairs itself under load.
+
+mod common;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use common::load::Load;
+use common::{TestCluster, eventually, files_in, replica};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Phase, ReplicaId};
+
+/// One shard under load, with some of it sealed, and the replica that is about to suffer.
+async fn start() -> (TestCluster, Load, ReplicaId) {
+    let cluster = TestCluster::start(&Plan::default());
+    let load = Load::start(&cluster, 1_000).await;
+    advance(&cluster, &load, &cluster.replicas());
+    (cluster, load, replica(0, 2))
+}
+
+/// Returns once `replicas` have sealed transactions that began after this call.
+fn advance(cluster: &TestCluster, load: &Load, replicas: &[ReplicaId]) {
+    load.wait_for_more(100);
+    cluster.wait_until_sealed_by(replicas);
+}
+
+fn advance_without(cluster: &TestCluster, load: &Load, victim: ReplicaId) {
+    advance(cluster, load, &victim.peers().collect::<Vec<_>>());
+}
+
+/// With another replica dead, nothing commits without the victim's vote.
+async fn assert_repaired(mut cluster: TestCluster, load: Load, victim: ReplicaId) {
+    cluster.wait_until_sealed();
+    cluster.kill(replica(0, 4)).unwrap();
+    load.wait_for_more(100);
+    load.audit(&cluster).await.assert_held_by(&cluster, victim);
+    assert_eq!(cluster.dead(), []);
+}
+
+/// Starts it on a disk that may have lost votes, which it must notice before it serves.
+fn restart_stale(cluster: &mut TestCluster, victim: ReplicaId) {
+    let earlier = cluster.log(victim).len();
+    cluster.restart(victim).unwrap();
+    cluster.wait_for(&[victim], |health| health.phase == Phase::Serving).unwrap();
+    let log = cluster.log(victim).split_off(earlier);
+    assert!(log.contains("Rejoining"), "it took its disk for current:\n{log}");
+}
+
+fn files_ending(dir: &Path, extensions: &[&str]) -> Vec<PathBuf> {
+    let mut files = files_in(dir);
+    files.retain(|file| extensions.iter().any(|wanted| file.extension() == Some(wanted.as_ref())));
+    files
+}
+
+fn flip_a_bit_in_each(files: Vec<PathBuf>, offset: impl Fn(&[u8]) -> usize) {
+    assert!(!files.is_empty());
+    for file in files {
+        let mut bytes = fs::read(&file).unwrap();
+        let offset = offset(&bytes);
+        if let Some(byte) = bytes.get_mut(offset) {
+            *byte ^= 1;
+        }
+        fs::write(file, bytes).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paused_replica_catches_up() {
+    let (cluster, load, victim) = start().await;
+    cluster.pause(victim).unwrap();
+    advance_without(&cluster, &load, victim);
+    cluster.resume(victim).unwrap();
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_down_catches_up() {
+    let (mut cluster, load, victim) = start().await;
+    cluster.kill(victim).unwrap();
+    advance_without(&cluster, &load, victim);
+    cluster.restart(victim).unwrap();
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_replica_rebuilds_itself() {
+    let (mut cluster, load, victim) = start().await;
+    cluster.kill(victim).unwrap();
+    fs::remove_dir_all(cluster.data_dir(victim)).unwrap();
+    restart_stale(&mut cluster, victim);
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_rolled_back_to_an_old_copy_of_its_folder_notices_and_rebuilds_itself() {
+    let (mut cluster, load, victim) = start().await;
+    cluster.kill(victim).unwrap();
+    let dir = cluster.data_dir(victim);
+    let backup: Vec<_> = files_in(&dir).into_iter().map(|file| (fs::read(&file), file)).collect();
+    cluster.restart(victim).unwrap();
+    cluster.wait_ready().unwrap();
+    advance(&cluster, &load, &cluster.replicas());
+
+    cluster.kill(victim).unwrap();
+    files_in(&dir).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    backup.into_iter().for_each(|(bytes, file)| fs::write(file, bytes.unwrap()).unwrap());
+    restart_stale(&mut cluster, victim);
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_a_flipped_bit_in_its_vote_log_rebuilds_itself() {
+    const AMONG_THE_FIRST_RECORDS: usize = 100;
+    let (mut cluster, load, victim) = start().await;
+    cluster.kill(victim).unwrap();
+    let segments = files_ending(&cluster.data_dir(victim).join("log"), &["segment"]);
+    flip_a_bit_in_each(segments, |_| AMONG_THE_FIRST_RECORDS);
+    restart_stale(&mut cluster, victim);
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_a_flipped_bit_in_a_stored_value_refills_its_store() {
+    const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";
+    let find_value = |bytes: &[u8]| bytes.windows(VALUE.len()).position(|window| window == VALUE);
+    let (mut cluster, load, victim) = start().await;
+    let store = cluster.data_dir(victim).join("store");
+    // The load's values repeat their keys, and are large enough to go in blob files.
+    eventually("the value is flushed", || {
+        let blobs = files_ending(&store, &["blob"]);
+        blobs.iter().any(|blob| find_value(&fs::read(blob).unwrap_or_default()).is_some())
+    });
+    advance(&cluster, &load, &[victim]);
+    cluster.kill(victim).unwrap();
+    let blobs = files_ending(&store, &["blob"]);
+    flip_a_bit_in_each(blobs, |bytes| find_value(bytes).map_or(usize::MAX, |start| start + 500));
+
+    // No one reads that value, so it is for the scrub to find.
+    cluster.restart(victim).unwrap();
+    eventually("it has found the damage", || cluster.log(victim).contains("the store is damaged"));
+    assert_repaired(cluster, load, victim).await;
+}
