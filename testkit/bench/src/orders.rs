@@ -6,7 +6,7 @@ use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use ledgerline_protocol::{decode, encode};
+use ledgerline_protocol::encode;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Clock;
@@ -69,6 +69,8 @@ impl Files {
 
     pub fn read_facts(&self) -> Result<Facts> {
         let path = self.0.with_extension("facts");
-        decode(&std::fs::read(&path).with_context(about(&path))?).with_context(about(&path))
+        // Not the protocol's `decode`, which takes no more than one message may hold.
+        borsh::from_slice(&std::fs::read(&path).with_context(about(&path))?)
+            .with_context(about(&path))
     }
 }
