@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 };
 
 use crate::driver::{Handle, now};
+use crate::queues::Queues;
 use crate::transaction::{Reading, record_of, total_of};
 use crate::{Error, Outage, Snapshot, Transaction};
 
@@ -29,6 +30,7 @@ struct Shared {
     charter: Arc<Charter>,
     member: MemberId,
     driver: Handle,
+    queues: Queues,
 }
 
 /// What became of a transaction, for good.
@@ -45,7 +47,7 @@ impl Client {
             return Err(Error::Stranger);
         };
         let driver = Handle::spawn(&charter, key)?;
-        Ok(Client(Arc::new(Shared { charter, member, driver })))
+        Ok(Client(Arc::new(Shared { charter, member, driver, queues: Queues::default() })))
     }
 
     pub fn charter(&self) -> &Arc<Charter> {
@@ -68,6 +70,10 @@ impl Client {
 
     pub(crate) fn driver(&self) -> &Handle {
         &self.0.driver
+    }
+
+    pub(crate) fn queues(&self) -> &Queues {
+        &self.0.queues
     }
 
     /// Dials every replica now, and returns once a quorum of every shard has answered.

@@ -28,6 +28,7 @@
 mod client;
 mod driver;
 mod error;
+mod queues;
 mod snapshot;
 mod transact;
 mod transaction;

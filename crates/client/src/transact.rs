@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 
 use crate::client::TIMEOUT;
 use crate::driver::now;
+use crate::queues::Place;
 use crate::transaction::{Footprint, Reading};
 use crate::{Client, Error, Outage, Transaction};
 
@@ -192,6 +193,8 @@ struct Setback {
     error: Error,
     /// What the replicas said, if they agreed.
     reason: Option<Reason>,
+    /// Whether the replicas aborted it. Otherwise it never got as far as their votes.
+    aborted: bool,
 }
 
 impl Setback {
@@ -203,13 +206,13 @@ impl Setback {
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
         };
-        Setback { error, reason }
+        Setback { error, reason, aborted: true }
     }
 }
 
 impl From<Error> for Setback {
     fn from(error: Error) -> Setback {
-        Setback { error, reason: None }
+        Setback { error, reason: None, aborted: false }
     }
 }
 
@@ -227,6 +230,8 @@ struct Run<'a> {
     /// Aborts in a row that were put down to a stale read.
     stale: u32,
     taken: BTreeMap<Key, Entry>,
+    /// Since a conflict, it is first among this client's transactions that update these keys.
+    places: Vec<Place<'a>>,
 }
 
 impl<'a> Run<'a> {
@@ -245,6 +250,7 @@ impl<'a> Run<'a> {
             overtaken: 0,
             stale: 0,
             taken: BTreeMap::new(),
+            places: Vec::new(),
         }
     }
 
@@ -266,6 +272,9 @@ impl<'a> Run<'a> {
     async fn save(&self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
         if now() >= self.deadline {
             return Err(Error::from(Outage::TimedOut).into());
+        }
+        if self.places.is_empty() && self.client.queues().has_any(footprint.updates()) {
+            return Err(Error::Conflict.into());
         }
         self.vote(footprint.draft()).await
     }
@@ -300,13 +309,16 @@ impl<'a> Run<'a> {
 
     /// Gets ready for another attempt, or says why there is not to be one.
     async fn recover(&mut self, setback: Setback, footprint: &Footprint) -> Result<(), Error> {
-        let Setback { error, reason } = setback;
+        let Setback { error, reason, aborted } = setback;
         self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
         let least = match error {
             Error::Conflict => {
                 self.conflicts += 1;
-                self.overtaken += u32::from(reason != Some(Reason::StaleRead));
-                self.check_assumptions(footprint, reason).await?;
+                self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
+                if aborted && reason != Some(Reason::Overtaken) {
+                    self.check_assumptions(footprint).await?;
+                }
+                self.queue_up(footprint).await?;
                 Duration::ZERO
             }
             // The time ran out in the middle of an attempt, because conflicts had used it up.
@@ -316,7 +328,10 @@ impl<'a> Run<'a> {
                 return Err(Error::Conflict);
             }
             Error::Unavailable(Outage::Stopped | Outage::Rejected(_)) => return Err(error),
-            Error::Unavailable(_) => OUTAGE_PAUSE,
+            Error::Unavailable(_) => {
+                self.places.clear();
+                OUTAGE_PAUSE
+            }
             _ => return Err(error),
         };
         let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
@@ -331,19 +346,21 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    async fn queue_up(&mut self, footprint: &Footprint) -> Result<(), Error> {
+        if self.places.is_empty() {
+            let front = self.client.queues().reach_front(footprint.updates().cloned().collect());
+            let places = tokio::time::timeout(self.deadline.since(now()), front).await;
+            self.places = places.map_err(|_| Error::Conflict)?;
+        }
+        Ok(())
+    }
+
     /// Looks whether a conflict came from creating a key that is taken.
     ///
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
     /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
-    async fn check_assumptions(
-        &mut self,
-        footprint: &Footprint,
-        reason: Option<Reason>,
-    ) -> Result<(), Error> {
+    async fn check_assumptions(&mut self, footprint: &Footprint) -> Result<(), Error> {
         let keys = &footprint.assumed_absent;
-        if reason == Some(Reason::Overtaken) {
-            return Ok(());
-        }
         let reading = self.reading();
         let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
         let (mut unreadable, mut all_known) = (None, true);

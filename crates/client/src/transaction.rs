@@ -70,6 +70,11 @@ impl Footprint {
         draft
     }
 
+    /// The keys that it both read and writes, in order.
+    pub fn updates(&self) -> impl Iterator<Item = &Key> {
+        self.writes.keys().filter(|key| self.seen.contains_key(*key))
+    }
+
     fn write(&mut self, key: Key, write: Write) {
         let write = match (self.writes.get(&key), write) {
             (Some(Write::Add(sum)), Write::Add(amount)) => Write::Add(sum.saturating_add(amount)),

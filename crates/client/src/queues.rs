@@ -1,0 +1,96 @@
+//! Taking turns at a record that many of one client's transactions want to update.
+//!
+//! Of all the updates that read one version, at most one can commit. So once one has met a conflict,
+//! the client's others queue behind it, and the replicas see one contender from each client.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use ledgerline_protocol::Key;
+use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
+
+/// A key has a queue only while someone is in it.
+#[derive(Default)]
+pub(crate) struct Queues(Mutex<HashMap<Key, Queue>>);
+
+#[derive(Default)]
+struct Queue {
+    places: usize,
+    turn: Arc<Turn<()>>,
+}
+
+/// A place in one key's queue, which is given up by dropping it.
+pub(crate) struct Place<'a> {
+    queues: &'a Queues,
+    key: Key,
+    turn: Option<OwnedMutexGuard<()>>,
+}
+
+impl Queues {
+    fn lock(&self) -> MutexGuard<'_, HashMap<Key, Queue>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn has_any<'a>(&self, mut keys: impl Iterator<Item = &'a Key>) -> bool {
+        let queues = self.lock();
+        !queues.is_empty() && keys.any(|key| queues.contains_key(key))
+    }
+
+    /// Waits until it is first in the queue of each of `keys`. They must be sorted, and the caller
+    /// must hold no other place, so that waits form no cycle.
+    pub async fn reach_front(&self, keys: Vec<Key>) -> Vec<Place<'_>> {
+        let mut places = Vec::new();
+        for key in keys {
+            let turn = self.join(&key);
+            let mut place = Place { queues: self, key, turn: None };
+            place.turn = Some(turn.lock_owned().await);
+            places.push(place);
+        }
+        places
+    }
+
+    fn join(&self, key: &Key) -> Arc<Turn<()>> {
+        let mut queues = self.lock();
+        let queue = queues.entry(key.clone()).or_default();
+        queue.places += 1;
+        queue.turn.clone()
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut queues = self.queues.lock();
+        let queue = queues.get_mut(&self.key).expect("a queue outlives its places");
+        queue.places -= 1;
+        if queue.places == 0 {
+            queues.remove(&self.key);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn turns_come_in_order_and_an_empty_queue_is_forgotten() {
+        let queues = Queues::default();
+        let wait = |keys: &[&str]| {
+            Box::pin(queues.reach_front(keys.iter().copied().map(Key::from).collect()))
+        };
+        let first = wait(&["b"]).await;
+        let (mut impatient, mut second, mut third) =
+            (wait(&["b"]), wait(&["a", "b"]), wait(&["b"]));
+        assert!(poll!(&mut impatient).is_pending() && poll!(&mut second).is_pending());
+        assert!(poll!(&mut third).is_pending());
+        assert!(queues.has_any([Key::from("a")].iter()));
+
+        drop((impatient, first));
+        assert!(poll!(&mut third).is_pending());
+        drop(second.await);
+        drop(third.await);
+        assert!(queues.lock().is_empty());
+    }
+}
