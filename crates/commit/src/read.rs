@@ -132,7 +132,7 @@ impl Read {
         }
         let all_answered = self.exchanges.iter().all(|exchange| !exchange.pending);
         if timed_out {
-            self.ask_again(turn);
+            self.time_out(turn);
         } else if all_answered {
             self.widen(turn);
         }
@@ -190,32 +190,30 @@ impl Read {
         }
     }
 
-    fn ask_again(&mut self, turn: &mut Turn) {
+    fn time_out(&mut self, turn: &mut Turn) {
         let answers = self.exchanges.iter().filter(|exchange| exchange.digest.is_some()).count();
-        let disagreed = self.replies() >= RESPONSIVE;
-        self.disagreements += u32::from(disagreed && answers >= OVERLAP);
-        // The first timeout is only a hedge, too early to take anything for lost.
-        if self.timeouts > 1 || disagreed {
-            for seat in self.order {
-                let exchange = self.exchanges[seat.index()];
-                if exchange.pending && self.timeouts > 1 {
-                    turn.roster.missed(self.shard.replica(seat), turn.now);
-                }
-                let holds_answer = self.answers[seat.index()].is_some();
-                let full = disagreed || (!exchange.pending && !holds_answer) || exchange.full;
-                if exchange.pending || !holds_answer || disagreed {
-                    self.ask(seat, full, turn);
-                }
-            }
-        } else {
-            self.widen(turn);
+        let all_heard = self.replies() >= RESPONSIVE;
+        let mut wait = turn.roster.retry_after(self.shard, self.timeouts - 1);
+        if all_heard && answers >= OVERLAP {
+            self.disagreements += 1;
+            wait = turn.roster.hedge_after(self.shard);
         }
-        let wait = if disagreed && answers >= OVERLAP {
-            turn.roster.hedge_after(self.shard)
-        } else {
-            turn.roster.retry_after(self.shard, self.timeouts - 1)
-        };
         self.timeout_at = turn.now + wait;
+
+        // The first timeout is only a hedge, too early to take anything for lost.
+        let is_hedge = self.timeouts == 1;
+        if is_hedge && !all_heard {
+            return self.widen(turn);
+        }
+        for seat in self.order {
+            let pending = self.exchanges[seat.index()].pending;
+            if pending && !is_hedge {
+                turn.roster.missed(self.shard.replica(seat), turn.now);
+            }
+            if all_heard || pending || self.answers[seat.index()].is_none() {
+                self.ask(seat, true, turn);
+            }
+        }
     }
 
     fn replies(&self) -> usize {

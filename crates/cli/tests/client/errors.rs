@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
-use ledgerline_client::{Charter, Outage, Outcome, SecretKey, ShardId, Violation};
+use ledgerline_client::{
+    Charter, Kind, MemberId, Outage, Outcome, SecretKey, ShardId, TableTerms, Violation,
+};
 
 use super::*;
-use crate::common::replica;
+use crate::common::{BINARY, replica};
 
 #[tokio::test]
 async fn a_broken_rule_is_denied_by_the_client_and_without_it_by_the_replicas() {
     let cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     type Cheat = fn(&Transaction);
     let cheats: [(Cheat, _); 4] = [
         (|cheat| cheat.add("acct/m0/main", 1), Violation::Unbalanced),
@@ -39,7 +41,7 @@ async fn a_broken_rule_is_denied_by_the_client_and_without_it_by_the_replicas() 
 #[tokio::test]
 async fn creating_a_key_that_is_taken_fails_and_writes_nothing() {
     let cluster = start(1);
-    let (first, second) = (connect(&cluster, 0).await, connect(&cluster, 1).await);
+    let (first, second) = (cluster.client(0).await, cluster.client(1).await);
     for key in ["once/r0/g/deed", "rec/r0/g/deed"] {
         write(&first, patient(), |transaction| transaction.create(key, "first")).await.unwrap();
         let again = write(&second, patient(), |transaction| {
@@ -53,9 +55,27 @@ async fn creating_a_key_that_is_taken_fails_and_writes_nothing() {
 }
 
 #[tokio::test]
+async fn a_key_is_found_taken_even_by_a_member_that_may_not_read_it() {
+    let mut cluster = TestCluster::create(&Plan::default());
+    let mut terms = cluster.charter().terms().clone();
+    let ballots = TableTerms::new("ballot/{id}", Kind::WriteOnce, &["id"]);
+    terms.tables.push(ballots.written_by(&["anyone"]));
+    let charter = Arc::new(Charter::new(terms).unwrap());
+    std::fs::write(cluster.charter_path(), charter.to_toml()).unwrap();
+    cluster.start(BINARY).unwrap();
+
+    let client = Client::connect(charter, cluster.member_key(MemberId(0))).await.unwrap();
+    cluster.wait_ready().unwrap();
+    let cast = |transaction: &Transaction| transaction.create("ballot/1", "aye");
+    write(&client, patient(), cast).await.unwrap();
+    let again = write(&client, patient(), cast).await;
+    assert_eq!(again.unwrap_err(), Error::AlreadyExists { key: "ballot/1".into() });
+}
+
+#[tokio::test]
 async fn a_transaction_that_is_always_overtaken_ends_in_a_conflict() {
     let cluster = start(1);
-    let (slow, rival) = (connect(&cluster, 0).await, &connect(&cluster, 1).await);
+    let (slow, rival) = (cluster.client(0).await, &cluster.client(1).await);
     let work = |transaction: Transaction| async move {
         transaction.get("rec/r0/g/hot").await?;
         put(rival, "rec/r0/g/hot", "rival").await;
@@ -82,7 +102,7 @@ impl From<Error> for Audit {
 #[tokio::test]
 async fn the_closures_own_error_is_returned_only_if_what_it_read_was_true() {
     let cluster = start(1);
-    let (auditor, rival) = (connect(&cluster, 0).await, &connect(&cluster, 1).await);
+    let (auditor, rival) = (cluster.client(0).await, &cluster.client(1).await);
     let mut attempts = 0;
     let audit = |transaction: Transaction| {
         attempts += 1;
@@ -108,7 +128,7 @@ async fn the_closures_own_error_is_returned_only_if_what_it_read_was_true() {
 #[tokio::test]
 async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() {
     let mut cluster = start(2);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     client.warm_up().await.unwrap();
     cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
     // By the time that this is saved, the client has seen the two connections close.
@@ -130,7 +150,7 @@ async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() 
 #[tokio::test]
 async fn an_unknown_outcome_is_not_run_again_and_can_be_learnt_later() {
     let cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     put(&client, "rec/r0/g/x", "before").await;
     cluster.replicas().iter().for_each(|replica| cluster.pause(*replica).unwrap());
 
@@ -147,7 +167,7 @@ async fn an_unknown_outcome_is_not_run_again_and_can_be_learnt_later() {
     assert_eq!(attempts, 1);
 
     cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
-    let successor = connect(&cluster, 0).await;
+    let successor = cluster.client(0).await;
     let outcome = until("it is decided", async || successor.outcome(&header).await.ok()).await;
     let expected = if outcome == Outcome::Aborted { "before" } else { "maybe" };
     assert_eq!(read(&successor, "rec/r0/g/x").await.as_deref(), Some(expected));

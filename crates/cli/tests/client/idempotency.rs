@@ -16,7 +16,7 @@ async fn pay(client: &Client, invoice: &str) -> Result<Saved<()>, Error> {
 #[tokio::test]
 async fn of_concurrent_duplicates_one_is_saved_and_the_others_get_its_proof() {
     let cluster = start(2);
-    let clients = join_all([0; 5].map(|member| connect(&cluster, member))).await;
+    let clients = join_all([0; 5].map(|member| cluster.client(member))).await;
     let results = join_all(clients.iter().map(|client| pay(client, "invoice 1"))).await;
 
     let [saved] = results.iter().flatten().collect::<Vec<_>>()[..] else { panic!("{results:?}") };
@@ -27,7 +27,7 @@ async fn of_concurrent_duplicates_one_is_saved_and_the_others_get_its_proof() {
     assert_eq!(clients[0].counter("acct/m7/main").await, Ok(10));
 
     pay(&clients[0], "invoice 2").await.unwrap();
-    pay(&connect(&cluster, 1).await, "invoice 1").await.unwrap();
+    pay(&cluster.client(1).await, "invoice 1").await.unwrap();
     assert_eq!(clients[0].counter("acct/m7/main").await, Ok(30));
 }
 
@@ -39,7 +39,7 @@ fn a_payment_that_is_repeated_after_a_crash_is_made_once() {
     for turns in 0..20 {
         let invoice = format!("invoice {turns}");
         runtime().block_on(async {
-            let client = connect(&cluster, 0).await;
+            let client = cluster.client(0).await;
             client.warm_up().await.unwrap();
             let crash = async {
                 for _ in 0..turns {
@@ -53,7 +53,7 @@ fn a_payment_that_is_repeated_after_a_crash_is_made_once() {
             }
         });
         runtime().block_on(async {
-            let client = connect(&cluster, 0).await;
+            let client = cluster.client(0).await;
             let result = pay(&client, &invoice).await;
             assert!(
                 matches!(result, Ok(_) | Err(Error::AlreadySaved { proof: Some(_) })),
@@ -67,7 +67,7 @@ fn a_payment_that_is_repeated_after_a_crash_is_made_once() {
 #[tokio::test]
 async fn a_repeat_is_recognized_even_if_the_first_run_makes_its_closure_fail() {
     let cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     let settle = |transaction: Transaction| async move {
         let paid = transaction.get("rec/r0/g/paid").await?.is_some();
         transaction.put("rec/r0/g/paid", "yes");

@@ -26,7 +26,7 @@ async fn race(
                 Ok(())
             }
         };
-        run(&connect(cluster, member).await, attempt).await.unwrap().attempts
+        run(&cluster.client(member).await, attempt).await.unwrap().attempts
     };
     join_all((0..count).map(racer)).await.into_iter().sum()
 }
@@ -47,13 +47,28 @@ async fn no_update_is_lost() {
         Ok(())
     });
     assert!(attempts.await >= 8 + 7);
-    assert_eq!(read(&connect(&cluster, 0).await, "rec/r0/g/count").await.as_deref(), Some("8"));
+    assert_eq!(read(&cluster.client(0).await, "rec/r0/g/count").await.as_deref(), Some("8"));
+}
+
+#[tokio::test]
+async fn one_clients_updates_of_a_hot_record_take_turns() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let increment = |transaction: Transaction| async move {
+        let count = number(&transaction, "rec/r0/g/count").await?;
+        transaction.put("rec/r0/g/count", (count + 1).to_string());
+        Ok(())
+    };
+    let saved = join_all((0..200).map(|_| run(&client, increment))).await;
+    let attempts: u32 = saved.into_iter().map(|saved| saved.unwrap().attempts).sum();
+    assert!(attempts < 3 * 200, "{attempts}");
+    assert_eq!(read(&client, "rec/r0/g/count").await.as_deref(), Some("200"));
 }
 
 #[tokio::test]
 async fn there_is_no_write_skew_even_across_shards() {
     let cluster = start(2);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     for round in 0..10 {
         let away = [0, 1].map(|doctor| format!("rec/r{doctor}/away/{round}"));
         race(&cluster, 2, async |transaction, doctor| {
@@ -77,7 +92,7 @@ async fn there_are_no_phantoms() {
         Ok(())
     })
     .await;
-    assert_eq!(group(&connect(&cluster, 0).await, "rec/r0/beds/").await, 3);
+    assert_eq!(group(&cluster.client(0).await, "rec/r0/beds/").await, 3);
 }
 
 #[tokio::test]
@@ -90,7 +105,7 @@ async fn a_key_that_was_chosen_from_a_stale_read_is_chosen_again_and_not_reporte
         Ok(())
     })
     .await;
-    assert_eq!(group(&connect(&cluster, 0).await, "once/r0/invoices/").await, 8);
+    assert_eq!(group(&cluster.client(0).await, "once/r0/invoices/").await, 8);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -100,7 +115,7 @@ async fn concurrent_transfers_conserve_money_at_every_moment() {
     let cluster = start(2);
     let mut payers = Vec::new();
     for member in 0..PURSES {
-        let client = connect(&cluster, member).await;
+        let client = cluster.client(member).await;
         payers.push(tokio::spawn(async move {
             for round in 0..25 {
                 let (payee, amount) =
@@ -118,7 +133,7 @@ async fn concurrent_transfers_conserve_money_at_every_moment() {
         }));
     }
 
-    let auditor = connect(&cluster, 7).await;
+    let auditor = cluster.client(7).await;
     let audit = |transaction: Transaction| async move {
         let purses = transaction.get_many((0..PURSES).map(purse)).await?.into_iter();
         Ok(purses.map(|held| text(held).map_or(0, |held| held.parse().unwrap())).collect())

@@ -11,7 +11,7 @@ mod sealed;
 
 use std::time::{Duration, Instant};
 
-use ledgerline_client::{Client, Error, MemberId, Options, Saved, Transaction, Value};
+use ledgerline_client::{Client, Error, Options, Saved, Transaction, Value};
 use ledgerline_cluster::Plan;
 
 use crate::common::{PATIENCE, TestCluster};
@@ -19,11 +19,6 @@ use crate::common::{PATIENCE, TestCluster};
 /// Shard 0 holds region `r0`, and shard 1, if there is one, `r1`.
 fn start(shards: u16) -> TestCluster {
     TestCluster::start(&Plan::new(shards, 8))
-}
-
-async fn connect(cluster: &TestCluster, member: u16) -> Client {
-    let key = cluster.member_key(MemberId(member));
-    Client::connect(cluster.charter().clone(), key).await.unwrap()
 }
 
 fn patient() -> Options {

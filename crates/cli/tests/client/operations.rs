@@ -13,7 +13,7 @@ async fn names(transaction: &Transaction, range: KeyRange, limit: usize) -> Resu
 #[tokio::test]
 async fn what_one_member_saves_another_reads_at_once() {
     let cluster = start(2);
-    let (writer, reader) = (connect(&cluster, 0).await, connect(&cluster, 1).await);
+    let (writer, reader) = (cluster.client(0).await, cluster.client(1).await);
     writer.warm_up().await.unwrap();
     put(&writer, "rec/r0/g/gone", "soon").await;
     let large = "x".repeat(limits::VALUE_BYTES);
@@ -43,7 +43,7 @@ async fn what_one_member_saves_another_reads_at_once() {
 #[tokio::test]
 async fn a_transaction_reads_its_own_writes() {
     let cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     for name in ["a", "b", "c", "d", "e"] {
         put(&client, &format!("rec/r0/g/{name}"), "old").await;
     }
@@ -76,7 +76,7 @@ async fn a_transaction_reads_its_own_writes() {
 #[tokio::test]
 async fn a_scan_goes_on_across_pages_and_keeps_to_its_bounds() {
     let cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     let key = |number: usize| format!("rec/r0/g/{number:04}");
     let count = 2 * limits::SCAN_ROWS + 500;
     for first in (0..count).step_by(500) {
@@ -102,7 +102,7 @@ async fn a_scan_goes_on_across_pages_and_keeps_to_its_bounds() {
 #[tokio::test]
 async fn a_transaction_that_is_dropped_after_it_was_sent_is_still_finished() {
     let mut cluster = start(1);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     put(&client, "rec/r0/g/x", "first").await;
     // With one replica gone it takes the slow path, so there is a second round left to drive.
     cluster.kill(common::replica(0, 0)).unwrap();

@@ -13,7 +13,7 @@ async fn snapshot_after(client: &Client, ts: Timestamp) -> Snapshot {
 #[tokio::test]
 async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
     let cluster = start(2);
-    let client = connect(&cluster, 0).await;
+    let client = cluster.client(0).await;
     let advance = async |round: i64| {
         let writes = |transaction: &Transaction| {
             transaction.put("rec/r0/g/round", round.to_string());
@@ -49,7 +49,7 @@ async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
 #[tokio::test]
 async fn anyone_can_learn_an_outcome_before_the_seal_and_after_it() {
     let cluster = start(2);
-    let (author, other) = (connect(&cluster, 0).await, connect(&cluster, 1).await);
+    let (author, other) = (cluster.client(0).await, cluster.client(1).await);
     let both = |transaction: &Transaction| {
         transaction.put("rec/r0/g/x", "both");
         transaction.put("rec/r1/g/y", "both");
