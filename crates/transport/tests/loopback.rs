@@ -3,7 +3,7 @@
 mod common;
 
 use std::collections::HashSet;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::time::Instant;
 
@@ -17,6 +17,7 @@ use ledgerline_transport::bounds::{
     REPLICA_CONNECTIONS, SHARE_BYTES,
 };
 use ledgerline_transport::{Event, Frame, Inbox, Rejection, TransportError};
+use rustls::{ClientConnection, StreamOwned};
 
 fn bulky(tag: u64, bytes: usize) -> Message {
     let query = Query { target: Target::Key(Key::from("k".repeat(bytes))), at: None };
@@ -43,6 +44,15 @@ fn last_words(mut stream: impl Read) -> Option<Frame> {
     let _closed = stream.read_to_end(&mut bytes);
     Inbox::default().feed(&bytes, &mut frames).unwrap();
     frames.pop()
+}
+
+/// Takes in what has arrived, without waiting, and without first writing what was cut off.
+fn has_ended(stream: &mut StreamOwned<ClientConnection, TcpStream>) -> bool {
+    stream.sock.set_nonblocking(true).unwrap();
+    let read = stream.conn.read_tls(&mut stream.sock);
+    stream.sock.set_nonblocking(false).unwrap();
+    stream.conn.process_new_packets().unwrap();
+    read.map_or_else(|error| error.kind() != ErrorKind::WouldBlock, |count| count == 0)
 }
 
 #[test]
@@ -219,19 +229,24 @@ fn a_member_at_its_connection_limit_is_told_and_others_still_get_in() {
 fn unfinished_frames_are_bounded_over_all_of_a_members_connections() {
     let mut server = Node::server();
     let mut streams: Vec<_> = (0..4).map(|_| server.raw_member(0)).collect();
-    let almost_whole = &framed(&bulky(1, FRAME_BYTES - 100))[..FRAME_BYTES - 1_000];
-    let last_words = server.serve(|| {
+    let frame = framed(&bulky(1, FRAME_BYTES - 100));
+    let (almost_whole, end) = frame.split_at(FRAME_BYTES - 1_000);
+    server.serve(|| {
         for stream in &mut streams {
             let _may_be_cut_off = stream.write_all(almost_whole).and_then(|()| stream.flush());
         }
-        let mut last = streams.pop().unwrap();
-        // Reading through the stream would first try to write what was cut off.
-        while last.conn.read_tls(&mut last.sock).is_ok_and(|count| count > 0) {
-            last.conn.process_new_packets().unwrap();
-        }
-        last_words(last.conn.reader())
     });
-    assert_eq!(last_words, Some(Frame::Goodbye(Rejection::TooMuchUnderWay)));
+    // Sockets hold megabytes, so the one read last, and closed, need not be the one written last.
+    let mut closed = None;
+    run(&mut [&mut server], |_| {
+        closed = streams.iter_mut().position(has_ended);
+        closed.is_some()
+    });
+    let goodbye = last_words(streams.remove(closed.unwrap()).conn.reader());
+    assert_eq!(goodbye, Some(Frame::Goodbye(Rejection::TooMuchUnderWay)));
+
+    streams.iter_mut().for_each(|stream| stream.write_all(end).unwrap());
+    run(&mut [&mut server], |nodes| nodes[0].messages().count() == 3);
 }
 
 #[test]
