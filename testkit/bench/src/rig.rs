@@ -130,3 +130,9 @@ impl Rig {
 pub(crate) fn switch(cluster: &Cluster, replica: ReplicaId) -> PathBuf {
     cluster.dir().join(format!("run/{replica}.cut"))
 }
+
+#[cfg(test)]
+pub(crate) fn charter_of(shards: u16, members: u16) -> Arc<Charter> {
+    let dir = tempfile::tempdir().unwrap();
+    Cluster::create(&dir, &Plan::new(shards, members)).unwrap().charter().clone()
+}
