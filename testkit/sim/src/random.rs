@@ -12,13 +12,15 @@ mod sweep;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{Header, MemberId, ReplicaId, Timestamp};
+use ledgerline_protocol::{Header, MemberId, Phase, ReplicaId, Timestamp};
+use ledgerline_replica::Event;
 
 use crate::dice::Dice;
 use crate::{DiskImage, Rule, Ticket, Weather, World, ms};
 use errands::Errand;
 use faults::DiskTrouble;
 pub use paths::Coverage;
+use paths::Path;
 use plan::{Plan, Traitor};
 pub use sweep::{Failure, Sweep, sweep};
 
@@ -167,12 +169,14 @@ impl Run {
         self.agenda.clear();
         self.world.set_weather(Weather { loss: 0.0, strays: 0.0, ..self.plan.weather });
         self.world.heal();
+        let mut reformed = Vec::new();
         for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
             // A stale disk beside a traitor is two faults, so progress waits for the traitor.
             if self.disks[usize::from(replica.shard.0)].is_some() {
                 self.world.reform(replica);
                 self.world.start(replica);
                 self.world.resume(replica);
+                reformed.push(replica);
             }
             if traitor == Traitor::WildClock {
                 self.world.set_clock(replica, 0);
@@ -181,9 +185,21 @@ impl Run {
         while !self.tickets.is_empty() {
             self.run_agenda(ms(50));
         }
-        self.world.settle();
-        self.resolve_unknowns();
-        self.commit_afresh();
+        if reformed.into_iter().any(|traitor| self.cannot_reform(traitor)) {
+            self.coverage.add(Path::TwoFaultsForGood);
+            self.world.run_for(ms(3_000));
+        } else {
+            self.world.settle();
+            self.resolve_unknowns();
+            self.commit_afresh();
+        }
         self.world.auditor.replay();
+    }
+
+    /// A traitor that has signed a position beyond its own log has made its own disk stale, and
+    /// cannot take that back. Its shard is then owed safety, but no progress.
+    fn cannot_reform(&mut self, traitor: ReplicaId) -> bool {
+        self.world.run_within(ms(1_000), |world| world.phase(traitor) != Some(Phase::Starting));
+        self.world.is_faulty(traitor) && self.world.count(traitor, Event::FoundStale) > 0
     }
 }

@@ -46,7 +46,10 @@ fn main() -> ExitCode {
     let threads = options.threads.or(std::thread::available_parallelism().ok());
     let (began, bar) = (Instant::now(), ProgressBar::new(options.seeds));
     let threads = threads.map_or(1, NonZeroUsize::get);
-    let sweep = random::sweep(seeds, threads, options.failures.get(), |_| bar.inc(1));
+    let sweep = random::sweep(seeds, threads, options.failures.get(), |failure| {
+        bar.inc(1);
+        failure.into_iter().for_each(|failure| bar.suspend(|| eprintln!("{failure}\n")));
+    });
     bar.finish_and_clear();
 
     print_coverage(&sweep);
@@ -57,9 +60,8 @@ fn main() -> ExitCode {
         sweep.simulated.as_secs_f64() / 3_600.0,
         began.elapsed().as_secs_f64()
     );
-    for failure in &sweep.failures {
-        println!("\nseed {} FAILED: {}", failure.seed, failure.violation);
-        println!("replay it with: ledgerline-sim --from {} --trace", failure.seed);
+    if let Some(first) = sweep.failures.first() {
+        println!("\n{first}");
     }
     let unreached = sweep.coverage.unreached();
     let has_gaps = sweep.passed >= THOROUGH_SEEDS && !unreached.is_empty();

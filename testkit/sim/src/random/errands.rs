@@ -5,8 +5,8 @@ use std::time::Duration;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::{
-    Answer, Draft, Entry, Header, Key, KeyRange, MemberId, Query, Scan, ShardId, Target, Timestamp,
-    Value, Version, Write, scan_version,
+    Answer, Draft, Entry, Header, Key, KeyRange, MemberId, Query, Reason, Scan, ShardId, Target,
+    Timestamp, Value, Version, Write, scan_version,
 };
 
 use super::paths::Path;
@@ -244,7 +244,9 @@ impl Run {
             }
             Done::Committed { fast: true, .. } => self.coverage.add(Path::FastCommit),
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
-            Done::Aborted { .. } => {
+            Done::Aborted { reason, .. } => {
+                let framed = self.plan.is_fair && reason == Some(Reason::Throttled);
+                assert!(!framed, "attackers have got honest {:?} throttled", errand.member);
                 self.coverage.add(Path::Abort);
                 errand.attempt += 1;
                 if errand.attempt < ATTEMPTS {

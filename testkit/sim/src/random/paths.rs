@@ -48,6 +48,7 @@ paths! {
     DamagedLog "fault: damaged log",
     DamagedStore "fault: damaged store",
     CorruptStore "fault: silently corrupt store",
+    TwoFaultsForGood "fault: two that last, so only safety is checked",
     ViewOne "seen: ack in view 1",
     ViewTwo "seen: ack in view 2",
     ViewThree "seen: ack in view 3 or later",

@@ -1,6 +1,7 @@
 //! Many seeds on many threads. Each run is still one thread, and the same wherever it runs.
 
 use std::any::Any;
+use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::Mutex;
@@ -14,6 +15,13 @@ pub struct Failure {
     pub violation: String,
 }
 
+impl fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "seed {} FAILED: {}", self.seed, self.violation)?;
+        write!(formatter, "replay it with: ledgerline-sim --from {} --trace", self.seed)
+    }
+}
+
 #[derive(Debug, Default)]
 pub struct Sweep {
     pub passed: u64,
@@ -23,13 +31,13 @@ pub struct Sweep {
     pub simulated: Duration,
 }
 
-/// Runs `seeds` until they are done or `most_failures` have failed, and shows `progress` the
-/// state after each.
+/// Runs `seeds` until they are done or `most_failures` have failed, and tells `progress` of each
+/// as it ends.
 pub fn sweep(
     seeds: Range<u64>,
     threads: usize,
     most_failures: usize,
-    progress: impl Fn(&Sweep) + Sync,
+    progress: impl Fn(Option<&Failure>) + Sync,
 ) -> Sweep {
     let shared = Mutex::new((seeds, Sweep::default()));
     let lock = || shared.lock().expect("nothing panics while it holds the lock");
@@ -40,6 +48,8 @@ pub fn sweep(
     let work = || {
         while let Some(seed) = next_seed() {
             let result = catch_unwind(|| run(seed, false));
+            let result = result.map_err(|panic| Failure { seed, violation: message(&*panic) });
+            progress(result.as_ref().err());
             let (_, sweep) = &mut *lock();
             match result {
                 Ok(summary) => {
@@ -47,9 +57,8 @@ pub fn sweep(
                     sweep.simulated += summary.simulated;
                     sweep.coverage.merge(&summary.coverage);
                 }
-                Err(panic) => sweep.failures.push(Failure { seed, violation: message(&*panic) }),
+                Err(failure) => sweep.failures.push(failure),
             }
-            progress(sweep);
         }
     };
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));

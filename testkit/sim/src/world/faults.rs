@@ -167,7 +167,7 @@ impl World {
             let last = value.last_mut().filter(|_| super::settle::is_record_row(key));
             last.map(|byte| *byte ^= 1).is_some()
         });
-        node.tainted |= changed;
+        (node.tainted, node.doubtful_state) = (node.tainted || changed, None);
         changed
     }
 }

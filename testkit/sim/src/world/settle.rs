@@ -52,8 +52,11 @@ impl World {
             rows.filter(|(key, _)| is_shared_row(key, epoch)).for_each(|row| row.hash(&mut hasher));
             let state = hasher.finish();
             if node.tainted {
-                let usual = self.states.get(&(id.shard, epoch));
-                node.tainted = usual.is_none_or(|(usual, _)| *usual != state);
+                // No other replica may have come this far yet, so it is judged an epoch later.
+                let previous = node.doubtful_state.replace((epoch, state));
+                node.tainted = previous.is_none_or(|(epoch, state)| {
+                    self.states.get(&(id.shard, epoch)).is_none_or(|(usual, _)| *usual != state)
+                });
             } else {
                 let (usual, first) = *self.states.entry((id.shard, epoch)).or_insert((state, id));
                 assert!(usual == state, "the stores of {first} and {id} differ at epoch {epoch}");

@@ -1,0 +1,61 @@
+//! A slice of the random simulator, and checks on the simulator itself.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::num::NonZeroUsize;
+
+use ledgerline_sim::planted::{self, repository};
+use ledgerline_sim::random;
+
+/// About a minute's work for one core.
+const SEEDS_PER_CORE: u64 = 500;
+
+#[test]
+fn a_slice_of_seeds_passes() {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let seeds = SEEDS_PER_CORE * cores.min(8) as u64;
+    let sweep = random::sweep(0..seeds, cores, 1, |_| {});
+    if let Some(failure) = sweep.failures.first() {
+        panic!(
+            "{}\nreplay it with: ledgerline-sim --from {} --trace",
+            failure.violation, failure.seed
+        );
+    }
+    assert_eq!(sweep.passed, seeds);
+}
+
+#[test]
+fn a_seed_runs_the_same_every_time_and_on_any_thread() {
+    let run_all = || (0..40).map(|seed| random::run(seed, false)).collect::<Vec<_>>();
+    let elsewhere = std::thread::spawn(run_all);
+    let here = run_all();
+    assert_eq!(here, elsewhere.join().expect("no seed fails"));
+    let fingerprints: BTreeSet<u64> = here.iter().map(|summary| summary.fingerprint).collect();
+    assert_eq!(fingerprints.len(), here.len(), "every seed is a run of its own");
+}
+
+#[test]
+fn every_planted_bug_still_applies_to_the_source() {
+    let bugs = planted::bugs().unwrap();
+    let tests = sources_under(&repository().join("testkit/sim/tests"));
+    for bug in &bugs {
+        bug.planted().unwrap();
+        for test in bug.test.iter().filter_map(|path| path.rsplit("::").next()) {
+            assert!(
+                tests.contains(&format!("fn {test}(")),
+                "{}: there is no test {test}",
+                bug.name
+            );
+        }
+    }
+    let names: BTreeSet<&str> = bugs.iter().map(|bug| bug.name.as_str()).collect();
+    assert_eq!(names.len(), bugs.len(), "every bug has a name of its own");
+    assert!(bugs.iter().filter(|bug| bug.test.is_none()).count() >= 15);
+}
+
+fn sources_under(path: &std::path::Path) -> String {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| sources_under(&entry.unwrap().path())).collect(),
+        Err(_) => fs::read_to_string(path).unwrap(),
+    }
+}
