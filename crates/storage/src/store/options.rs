@@ -12,6 +12,10 @@ const MEMTABLES: i32 = 3;
 /// Values of this size and more go to blob files, where compaction seldom has to copy them.
 const BLOB_BYTES: u64 = 512;
 
+/// Compaction empties this oldest share of the blob files. Most large values are never replaced, so
+/// a larger share would mostly copy live ones.
+const BLOB_COLLECTION_SHARE: f64 = 0.05;
+
 const OPEN_FILES: i32 = 256;
 
 pub fn options() -> Options {
@@ -29,6 +33,7 @@ pub fn options() -> Options {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(BLOB_BYTES);
     options.set_enable_blob_gc(true);
+    options.set_blob_gc_age_cutoff(BLOB_COLLECTION_SHARE);
 
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
