@@ -77,12 +77,11 @@ impl Log for VoteLog {
     /// is damage: never a shorter log, and never a damaged one made to look whole.
     fn clear(&mut self) -> io::Result<()> {
         self.writer = None;
-        let synced = self.folder.synced()?.map(|place| place.segment);
-        let used = self.folder.numbers()?.into_iter().chain(self.folder.first()?).chain(synced);
-        let first = used.max().unwrap_or(0).checked_add(2);
+        let first = self.folder.numbers()?.last().unwrap_or(&0).checked_add(2);
         let first = first.ok_or_else(|| io::Error::other("the log has run out of numbers"))?;
         let segment = self.folder.prepare(first, 0)?;
         self.folder.start_at(first)?;
+        self.folder.forget_synced()?;
         self.folder.remove_spares(first, 0)?;
         self.writer = Some(Writer::new(self.folder.clone(), VecDeque::new(), Tail::new(segment))?);
         Ok(())

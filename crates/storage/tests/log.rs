@@ -231,6 +231,20 @@ fn a_damaged_log_takes_nothing_until_it_is_cleared() {
 }
 
 #[test]
+fn clearing_does_not_believe_the_notes_of_a_damaged_log() {
+    for (name, bytes) in [("first", 8), ("synced", 16)] {
+        let mut note = vec![0xff; bytes];
+        note.extend(crc32fast::hash(&note).to_le_bytes());
+        let directory = Image([(name.into(), note)].into()).restore();
+        let mut opened = open(directory.path());
+        assert_eq!(opened.condition, Damaged);
+        opened.log.clear().unwrap();
+        drop(opened);
+        assert_eq!(open(directory.path()).condition, Intact);
+    }
+}
+
+#[test]
 fn a_crash_while_the_log_is_first_made_leaves_an_empty_log() {
     let image = Image([("unfinished".into(), vec![7; 5_000])].into());
     let directory = image.restore();

@@ -81,27 +81,26 @@ fn open(directory: &Path) -> io::Result<(VoteLog, Seen)> {
 /// An empty piece is a missing file.
 fn lay_out(directory: &Path, input: &[u8]) -> io::Result<()> {
     let Some((mend, mut rest)) = input.split_first() else { return Ok(()) };
-    for place in 0..NOTES.len() + SEGMENTS {
-        let Some((length, after)) = rest.split_first_chunk() else { break };
+    let mut next_piece = |mend_piece: fn(&mut [u8])| {
+        let (length, after) = rest.split_first_chunk()?;
         let (piece, after) = after.split_at(after.len().min(u16::from_le_bytes(*length).into()));
         rest = after;
         let mut piece = piece.to_vec();
-        match place.checked_sub(NOTES.len()) {
-            _ if piece.is_empty() => {}
-            None => {
-                if mend % 2 == 1 {
-                    mend_checksum(&mut piece);
-                }
-                fs::write(directory.join(NOTES[place]), piece)?;
-            }
-            Some(number) => {
-                if mend % 2 == 1 {
-                    mend_segment(&mut piece);
-                }
-                let mut file = File::create(directory.join(format!("{number:012}.segment")))?;
-                file.write_all(&piece)?;
-                file.set_len((256 << 10) << number)?;
-            }
+        if mend % 2 == 1 {
+            mend_piece(&mut piece);
+        }
+        (!piece.is_empty()).then_some(piece)
+    };
+    for name in NOTES {
+        if let Some(piece) = next_piece(mend_checksum) {
+            fs::write(directory.join(name), piece)?;
+        }
+    }
+    for number in 0..SEGMENTS {
+        if let Some(piece) = next_piece(mend_segment) {
+            let mut file = File::create(directory.join(format!("{number:012}.segment")))?;
+            file.write_all(&piece)?;
+            file.set_len((256 << 10) << number)?;
         }
     }
     Ok(())

@@ -84,6 +84,10 @@ impl Folder {
         File::options().write(true).create(true).truncate(false).open(self.0.join(SYNCED))
     }
 
+    pub fn forget_synced(&self) -> io::Result<()> {
+        File::create(self.0.join(SYNCED))?.sync_all()
+    }
+
     /// Atomically and durably turns the segments before `first` into spares.
     pub fn start_at(&self, first: u64) -> io::Result<()> {
         let unfinished = self.0.join(UNFINISHED);

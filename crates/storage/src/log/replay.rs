@@ -158,7 +158,7 @@ fn has_salt(file: &File, salt: &Salt, mut offset: u64) -> io::Result<bool> {
         if read < salt.len() {
             return Ok(false);
         }
-        if buffer[..read].windows(salt.len()).any(|window| window == salt) {
+        if memchr::memmem::find(&buffer[..read], salt).is_some() {
             return Ok(true);
         }
         offset += (read + 1 - salt.len()) as u64;
