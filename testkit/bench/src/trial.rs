@@ -20,8 +20,9 @@ use crate::progress::Progress;
 use crate::rig::Rig;
 use crate::{machine, trace};
 
-/// About what one generator can offer on half a core, so that it is not what holds a run back.
-const RATE_PER_GENERATOR: f64 = 1_200.0;
+/// On a full machine a generator gets no more of it than a replica does, which is a fraction of a
+/// core. With too few of them, it would be the generators that a run measured.
+const RATE_PER_GENERATOR: f64 = 300.0;
 
 /// Time enough for every generator to hear when the start is.
 const COUNTDOWN: Duration = Duration::from_millis(200);

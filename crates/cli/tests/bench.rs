@@ -1,0 +1,245 @@
+//! `ledgerline bench` on small clusters. How fast they are is no concern of these tests.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+
+use common::{BINARY, TestCluster, assert_fails_with, eventually, files_in};
+use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_history::{History, Outcome, Trace, Workload, generate};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::{TempDir, tempdir};
+
+/// Keys that outside tools depend on.
+const KEYS: [&str; 13] = [
+    "offered_per_s",
+    "saved_per_s",
+    "saved_share",
+    "p50_ms",
+    "p99_ms",
+    "max_ms",
+    "fast_path_share",
+    "cpu_us_per_tx",
+    "verifications_per_tx",
+    "replica_rss_mb_max",
+    "faults_injected",
+    "violations",
+    "reference_verify_us",
+];
+
+/// Runs in `dir`, with its temporary folders in `dir/temporary`.
+fn command(dir: &Path, flags: &str) -> Command {
+    fs::create_dir_all(dir.join("temporary")).unwrap();
+    let mut command = Command::new(BINARY);
+    command.arg("bench").args(flags.split(' ')).arg("--json");
+    command.current_dir(dir).env("TMPDIR", dir.join("temporary"));
+    command
+}
+
+fn report(output: &Output) -> Value {
+    let said = String::from_utf8_lossy(&output.stdout);
+    let last = said.lines().last().and_then(|line| serde_json::from_str(line).ok());
+    last.unwrap_or_else(|| panic!("{said}{}", String::from_utf8_lossy(&output.stderr)))
+}
+
+fn leftovers(dir: &Path) -> usize {
+    fs::read_dir(dir.join("temporary")).unwrap().count()
+}
+
+/// The report of a run that saved something, found no violation, and cleaned up.
+#[track_caller]
+fn clean_run(dir: &TempDir, flags: &str) -> Value {
+    let output = command(dir.path(), flags).output().unwrap();
+    let report = report(&output);
+    assert!(output.status.success() && report["violations"] == 0, "{report}");
+    assert!(KEYS.iter().all(|key| report[key].is_number()), "{report}");
+    assert!(number(&report, "saved") > 0.0 && number(&report, "audited_keys") > 0.0, "{report}");
+    assert_eq!(leftovers(dir.path()), 0);
+    report
+}
+
+fn number(report: &Value, key: &str) -> f64 {
+    report[key].as_f64().unwrap()
+}
+
+fn replay(trace: &str, flags: &str) -> (Value, History) {
+    let dir = tempdir().unwrap();
+    fs::write(dir.path().join("trace"), trace).unwrap();
+    let report = clean_run(&dir, &format!("--trace trace --history history {flags}"));
+    let history = File::open(dir.path().join("history")).unwrap();
+    (report, History::read(BufReader::new(history)).unwrap())
+}
+
+#[test]
+fn harbor_runs_twice_on_a_cluster_that_is_kept() {
+    let dir = tempdir().unwrap();
+    for _ in 0..2 {
+        let flags = "--shards 2 --members 10 --rate 40 --seconds 4 --generators 3 --cluster kept";
+        let report = clean_run(&dir, flags);
+        for key in
+            ["cpu_us_per_tx", "verifications_per_tx", "replica_rss_mb_max", "cross_shard_share"]
+        {
+            assert!(number(&report, key) > 0.0, "{report}");
+        }
+        assert!(report["outcomes"]["denied"].is_null(), "{report}");
+        assert!(!Cluster::open(dir.path().join("kept")).unwrap().is_running());
+    }
+}
+
+#[test]
+fn harbor_stays_correct_beside_a_liar_and_hostile_members() {
+    let flags = "--shards 1 --members 20 --rate 40 --seconds 4 --liars mixed --hostile-percent 20";
+    let report = clean_run(&tempdir().unwrap(), flags);
+    assert_eq!((&report["liars"], &report["hostile_members"]), (&1.into(), &2.into()));
+    assert!(number(&report["events"], "finisher_started") > 0.0, "{report}");
+}
+
+#[track_caller]
+fn survives(fault: &str) -> Value {
+    let flags = format!("--shards 1 --members 8 --rate 20 --seconds 6 --faults {fault}");
+    let report = clean_run(&tempdir().unwrap(), &flags);
+    assert!(report["faults_injected"] == 1 && report["faults"][0]["kind"] == fault, "{report}");
+    report
+}
+
+#[test]
+fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost() {
+    for fault in ["kill", "pause", "partition"] {
+        let report = survives(fault);
+        assert!(number(&report, "fast_path_share") < 1.0, "{report}");
+    }
+}
+
+#[test]
+fn a_replica_whose_disk_is_wiped_old_or_corrupt_rebuilds_itself() {
+    for fault in ["wipe", "rollback", "corrupt"] {
+        let report = survives(fault);
+        assert!(report["faults"][0]["serving_after_ms"].is_number(), "{report}");
+    }
+}
+
+#[test]
+fn service_returns_after_the_quorum_was_lost() {
+    for fault in ["restart-all", "quorum-loss"] {
+        let report = survives(fault);
+        assert!(report["faults"][0]["service_back_after_ms"].is_number(), "{report}");
+    }
+}
+
+/// Each line touches keys of its own, so that what becomes of it does not depend on timing.
+const RULES: &str = r#"{"trace": 1, "name": "rules", "members": 3, "regions": 2}
+{"load": "rec/r0/a/large", "size": 1048576}
+{"load": "once/r1/a/taken", "size": 8}
+{"id": 1, "at_us": 0, "member": 0, "steps": [[["update", "rec/r0/a/large", 1048576], ["get", "rec/r1/a/none"]], [["get", "acct/m2/none"]]]}
+{"id": 2, "at_us": 10, "member": 1, "steps": [[["add", "acct/m1/a", -120], ["add", "acct/m2/a", 120]]]}
+{"id": 3, "at_us": 20, "member": 1, "steps": [[["add", "acct/m0/b", -5], ["add", "acct/m1/b", 5]]]}
+{"id": 4, "at_us": 30, "member": 1, "steps": [[["add", "acct/m1/c", 5]]]}
+{"id": 5, "at_us": 40, "member": 0, "steps": [[["put", "once/r1/a/taken", 20]]]}
+{"id": 6, "at_us": 50, "member": 0, "steps": [[["put", "once/r1/a/free", 20]]]}
+{"id": 7, "at_us": 60, "member": 0, "steps": [[["put", "rec/r1/a/huge", 1048577]]]}
+{"id": 8, "at_us": 2000000, "member": 2, "steps": [[["put", "once/r0/a/stalled", 9]]], "misbehave": "stall-late"}
+"#;
+
+#[test]
+fn a_history_says_what_became_of_each_line_of_a_trace() {
+    use Outcome::{Denied, Saved, Unknown};
+    let (report, history) = replay(RULES, "--shards 2 --speed 2");
+    let outcomes: Vec<_> = history.records.iter().map(|record| record.outcome).collect();
+    assert_eq!(outcomes, [Saved, Saved, Denied, Denied, Denied, Saved, Denied, Unknown]);
+    assert_eq!((&report["offered"], history.records[7].due_us), (&7.into(), 1_000_000));
+
+    let reads: Vec<_> = history.records.iter().flat_map(|record| record.reads.values()).collect();
+    assert_eq!(reads, [&Some(0), &Some(0), &None]);
+    let last = |key| history.finals.iter().find(|last| last.key == key).unwrap().value;
+    let keys = ["rec/r0/a/large", "acct/m1/a", "acct/m0/b", "once/r1/a/taken", "rec/r1/a/huge"];
+    assert_eq!(keys.map(last), [Some(1), Some(-120), Some(0), Some(0), None]);
+    assert_eq!(history.finals.len(), 10);
+}
+
+#[test]
+fn a_contended_trace_with_misbehaviour_passes_the_checker() {
+    let (transactions, per_second) = (200, 50);
+    let workload =
+        Workload { transactions, per_second, misbehaving_percent: 5, ..Workload::default() };
+    let mut trace = Vec::new();
+    generate(&workload, 1).write(&mut trace).unwrap();
+    let (_, history) =
+        replay(str::from_utf8(&trace).unwrap(), "--shards 2 --liars forge --generators 2");
+    assert_eq!(history.records.len(), 200);
+    assert_eq!(ledgerline_history::check(&Trace::read(&trace[..]).unwrap(), &history), []);
+}
+
+#[test]
+fn a_bad_trace_is_refused_with_its_reason() {
+    let dir = tempdir().unwrap();
+    let header = r#"{"trace": 1, "name": "bad", "members": 6, "regions": 1}"#;
+    let getting =
+        |key| format!(r#"{{"id": 7, "at_us": 0, "member": 0, "steps": [[["get", "{key}"]]]}}"#);
+    for (line, reason) in [
+        ("{".into(), "line 2"),
+        (getting("rec/r1/a/b"), "transaction 7 of the trace is wrong: `rec/r1/a/b` has no shard"),
+        (getting("account/m0"), "is not in `rec/`, `once/` or `acct/`"),
+        (r#"{"load": "rec/r0/a/b", "size": 1048577}"#.into(), "loads over 1 MiB"),
+    ] {
+        fs::write(dir.path().join("trace"), format!("{header}\n{line}\n")).unwrap();
+        assert_fails_with(
+            &command(dir.path(), "--shards 1 --trace trace").output().unwrap(),
+            reason,
+        );
+        assert_eq!(leftovers(dir.path()), 0);
+    }
+}
+
+/// An outsider changes a key after the benchmark has loaded it, and before it is read back.
+#[tokio::test]
+async fn a_write_that_the_audit_cannot_account_for_fails_the_run() {
+    let (dir, cluster) = (tempdir().unwrap(), TestCluster::start(&Plan::default()));
+    let trace = r#"{"trace": 1, "name": "tampered", "members": 6, "regions": 1}
+{"load": "rec/r0/a/b", "size": 50}
+{"id": 1, "at_us": 600000000, "member": 0, "steps": [[["update", "rec/r0/a/b", 50]]]}"#;
+    fs::write(dir.path().join("trace"), trace).unwrap();
+    let flags = format!("--trace trace --speed 60 --cluster {}", cluster.dir().display());
+    let bench = command(dir.path(), &flags).stdout(Stdio::piped()).spawn().unwrap();
+
+    let client = cluster.client(7).await;
+    while common::patiently(|| client.get("rec/r0/a/b")).await.unwrap().is_none() {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    let tamper = |transaction: ledgerline_client::Transaction| async move {
+        transaction.put("rec/r0/a/b", [0; 50]);
+        Ok(())
+    };
+    common::patiently(|| client.transact(tamper)).await.unwrap();
+
+    let output = bench.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    let violation = report(&output)["first_violations"][0].to_string();
+    assert!(
+        violation.contains("rec/r0/a/b was read with a value that no committed"),
+        "{violation}"
+    );
+    assert!(cluster.is_running());
+    assert_fails_with(&command(dir.path(), &flags).output().unwrap(), "needs its keys empty");
+}
+
+#[test]
+fn ctrl_c_leaves_no_process_and_no_folder() {
+    let dir = tempdir().unwrap();
+    let mut command = command(dir.path(), "--shards 1 --members 8 --rate 20 --seconds 600");
+    let bench = command.stderr(Stdio::piped()).spawn().unwrap();
+    let folder = dir.path().to_str().unwrap();
+    let processes = || {
+        let lines = fs::read_dir("/proc").unwrap().flatten().map(|at| at.path().join("cmdline"));
+        lines.flat_map(fs::read_to_string).filter(|line| line.contains(folder)).count()
+    };
+    eventually("six replicas and a generator run", || processes() == 7);
+
+    kill_process(Pid::from_child(&bench), Signal::INT).unwrap();
+    assert_fails_with(&bench.wait_with_output().unwrap(), "interrupted");
+    eventually("they have all gone", || processes() == 0);
+    assert_eq!(files_in(dir.path()), [] as [&Path; 0]);
+}
