@@ -16,10 +16,7 @@ fn a_slice_of_seeds_passes() {
     let seeds = SEEDS_PER_CORE * cores.min(8) as u64;
     let sweep = random::sweep(0..seeds, cores, 1, |_| {});
     if let Some(failure) = sweep.failures.first() {
-        panic!(
-            "{}\nreplay it with: ledgerline-sim --from {} --trace",
-            failure.violation, failure.seed
-        );
+        panic!("{failure}");
     }
     assert_eq!(sweep.passed, seeds);
 }
