@@ -37,6 +37,9 @@ impl<S: Store> Replica<S> {
             self.events.note(Event::EpochApplied);
             self.reach(applying.seal);
         } else {
+            if applying.next_row > 1 {
+                self.events.note(Event::FurtherSlice);
+            }
             self.apply_slice(&slice, rows::history(applying.epoch(), applying.next_row));
             applying.next_row += 1;
             self.applying = Some(applying);

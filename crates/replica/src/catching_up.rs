@@ -341,7 +341,13 @@ impl<S: Store> Replica<S> {
                 replay.keys.extend(self.keys_changed_in(&page));
             }
         }
-        self.ledger.mark.frontier = query.at;
+        if page.more {
+            self.events.note(Event::FullPageCopied);
+        }
+        let before = std::mem::replace(&mut self.ledger.mark.frontier, query.at);
+        if self.ledger.applied() < before && before < query.at {
+            self.events.note(Event::SnapshotChanged);
+        }
         let change = |(key, value)| match value {
             Some(value) => Change::Put { key, value },
             None => Change::Delete { key },

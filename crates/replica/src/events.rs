@@ -44,12 +44,18 @@ events! {
     ReportMismatch "report_mismatch",
     ReportedAgain "reported_again",
     EpochApplied "epoch_applied",
+    /// An epoch took more than one slice to apply.
+    FurtherSlice "further_slice",
     AnsweredFromSeal "answered_from_seal",
     HistoryPruned "history_pruned",
     Spilled "spilled",
     Restored "restored",
     CaughtUp "caught_up",
     FullCopy "full_copy",
+    /// Copied a page that was not the last of its kind.
+    FullPageCopied "full_page_copied",
+    /// A copy went on from a newer snapshot than it began with.
+    SnapshotChanged "snapshot_changed",
     /// A peer's page, or its digest, was not the one that others vouched for.
     PageDisputed "page_disputed",
     PageScrubbed "page_scrubbed",
@@ -58,6 +64,8 @@ events! {
     FoundStale "found_stale",
     /// Took a transaction from a hand-over.
     HandedOver "handed_over",
+    /// A peer's hand-over took more than one page.
+    HandOverContinued "hand_over_continued",
     Rejoined "rejoined",
 }
 

@@ -162,6 +162,9 @@ impl<S: Store> Replica<S> {
         for signed in Vec::from_iter(others.take(Seat::all().count())) {
             self.witness(signed);
         }
+        if after.is_some() {
+            self.events.note(Event::HandOverContinued);
+        }
         let last = listed.last().map(|listed| listed.header.stamp());
         for listed in listed.into_iter().take(PAGE_ROWS) {
             self.take_over(peer.seat, listed);

@@ -54,6 +54,10 @@ impl MemoryLog {
         self.records.len()
     }
 
+    pub fn oldest_epoch(&self) -> Option<Epoch> {
+        self.records.iter().map(|(epoch, _)| *epoch).min()
+    }
+
     pub fn unsynced(&self) -> usize {
         self.records.len() - self.synced
     }
@@ -190,6 +194,10 @@ impl MemoryStore {
             contents.flushing = Some((contents.written, now + hardware.flush));
             contents.flush_due = now + hardware.flush_every;
         }
+    }
+
+    pub(crate) fn batches_written(&self) -> u64 {
+        self.0.borrow().written
     }
 
     pub(crate) fn unflushed(&self) -> u64 {

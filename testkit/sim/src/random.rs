@@ -46,6 +46,9 @@ enum Action {
     Inquire(Header),
     Split(Header),
     Fault,
+    /// A crash or a cut for a replica that is in the middle of rebuilding itself.
+    Interrupt(ReplicaId),
+    MoveClock(ReplicaId),
     Start(ReplicaId),
     Resume(ReplicaId),
     Lift(Rule),
@@ -102,7 +105,10 @@ impl Run {
                 Traitor::Liar(kind) => self.world.lie(replica, kind),
                 Traitor::Twins => self.world.add_twin(replica),
                 Traitor::Sleeper => self.world.corrupt(replica),
-                Traitor::WildClock => {}
+                Traitor::WildClock => (0..3).for_each(|_| {
+                    let delay = self.dice.up_to(self.plan.storm);
+                    self.schedule(delay, Action::MoveClock(replica));
+                }),
             }
             self.coverage.add(traitor.path());
         }
@@ -156,10 +162,12 @@ impl Run {
             Action::Inquire(header) => self.inquire_everywhere(&header),
             Action::Split(header) => self.split(&header),
             Action::Fault => self.strike(),
+            Action::Interrupt(replica) => self.interrupt(replica),
+            Action::MoveClock(replica) => self.move_clock(replica),
             Action::Start(replica) => self.start_and_question(replica),
             Action::Resume(replica) => self.world.resume(replica),
             Action::Lift(rule) => self.world.lift(rule),
-            Action::RollBack(replica, image) => self.roll_back(replica, &image),
+            Action::RollBack(replica, image) => self.roll_back(replica, *image),
         }
     }
 
@@ -192,6 +200,9 @@ impl Run {
             self.world.settle();
             self.resolve_unknowns();
             self.commit_afresh();
+            if self.dice.chance(0.05) {
+                self.world.wait_for_pruning();
+            }
         }
         self.world.auditor.replay();
     }

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 };
 
 use super::paths::Path;
+use super::plan::Cargo;
 use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
 use crate::auditor::covered;
 use crate::{Ticket, ms};
@@ -18,6 +19,10 @@ use crate::{Ticket, ms};
 const PROMISED: Duration = Duration::from_secs(5);
 
 const ATTEMPTS: u32 = 3;
+
+/// Two of either fill a page or a slice of the replica's.
+const LARGE_VALUE_BYTES: usize = 600 << 10;
+const MANY_KEYS: u64 = 900;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -121,6 +126,9 @@ impl Run {
             Kind::SnapshotRead => errand.to_read = vec![Target::Key(account), self.any_range()],
             _ => (0..self.dice.within(1..=3)).for_each(|_| self.add_operation(&mut errand)),
         }
+        if !errand.draft.writes.is_empty() && self.dice.chance(0.4) {
+            self.load(&mut errand);
+        }
         if matches!(errand.kind, Kind::Hostile(_)) && self.dice.chance(0.3) {
             self.cheat(&mut errand);
         }
@@ -152,6 +160,27 @@ impl Run {
             errand.read(&record);
         }
         errand.draft.writes.extend(write.map(|write| (record, write)));
+    }
+
+    /// Adds the plan's cargo, in a group of its own.
+    fn load(&mut self, errand: &mut Errand) {
+        let (keys, value) = match self.plan.cargo {
+            Cargo::Light => return,
+            Cargo::LargeValues => (1, self.dice.bytes().repeat(LARGE_VALUE_BYTES / 32)),
+            Cargo::ManyKeys => (MANY_KEYS, self.dice.bytes().to_vec()),
+        };
+        let write = self.dice.weighted(&[(5, Write::Put(value.into())), (1, Write::Delete)]);
+        let first = self.dice.within(0..=4 * keys);
+        let key = |number| Key::from(format!("rec/r0/cargo/k{number:04}"));
+        errand
+            .draft
+            .writes
+            .extend((first..first + keys).map(|number| (key(number), write.clone())));
+        if self.dice.chance(0.2) {
+            let range =
+                KeyRange { after: Some(key(first / 2)), ..KeyRange::prefix("rec/r0/cargo/") };
+            errand.to_read.push(Target::Range { range, limit: 300 });
+        }
     }
 
     /// Adds something that the replicas must not let commit.

@@ -196,7 +196,7 @@ impl Run {
         });
     }
 
-    fn move_clock(&mut self, victim: ReplicaId) {
+    pub(super) fn move_clock(&mut self, victim: ReplicaId) {
         if let Some((wild, Traitor::WildClock)) = self.traitor(victim.shard) {
             self.coverage.add(Path::WildClock);
             let offset_ms = self.dice.pick(&[700, 5_000, 3_600_000]) * self.dice.pick(&[1, -1]);
@@ -258,11 +258,17 @@ impl Run {
     }
 
     /// A replica that is serving has had a position from the last second witnessed.
-    pub(super) fn roll_back(&mut self, victim: ReplicaId, image: &DiskImage) {
+    pub(super) fn roll_back(&mut self, victim: ReplicaId, mut image: DiskImage) {
         let is_witnessed =
             self.world.phase(victim) == Some(Phase::Serving) && !self.world.is_paused(victim);
         if is_witnessed && self.disk_victim(victim) == Some(victim) {
-            self.world.roll_back(victim, image);
+            let present = self.world.disk_image(victim);
+            match self.dice.within(1..=4) {
+                1 => image.log = present.log,
+                2 => image.store = present.store,
+                _ => {}
+            }
+            self.world.roll_back(victim, &image);
             let outage = self.outage() / 4;
             self.disk_failed(victim, Path::RollBack, outage);
         }
@@ -272,5 +278,23 @@ impl Run {
         self.coverage.add(path);
         self.disks[usize::from(replica.shard.0)] = Some(DiskTrouble { replica, back: None });
         self.schedule(outage, Action::Start(replica));
+        if self.dice.chance(0.5) {
+            self.schedule(outage, Action::Interrupt(replica));
+        }
+    }
+
+    /// Waits for a few more writes to its store, to strike between the pages of a copy.
+    pub(super) fn interrupt(&mut self, victim: ReplicaId) {
+        let writes = self.world.store_writes(victim) + self.dice.within(2..=8);
+        self.world.run_within(ms(400), |world| world.store_writes(victim) >= writes);
+        if matches!(self.world.phase(victim), Some(Phase::Rejoining | Phase::CatchingUp)) {
+            self.coverage.add(Path::InterruptedRebuild);
+        }
+        let outage = self.dice.up_to(ms(1_500));
+        if self.dice.chance(0.6) {
+            self.crash(victim, outage / 2);
+        } else {
+            self.isolate(victim, outage);
+        }
     }
 }

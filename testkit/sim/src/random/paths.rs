@@ -42,6 +42,7 @@ paths! {
     Censorship "fault: one kind of message lost",
     QuorumLoss "fault: quorum lost",
     WildClockSeat "fault: shard with an unreliable clock",
+    InterruptedRebuild "fault: rebuild interrupted",
     WildClock "fault: clock set wildly wrong",
     Wipe "fault: wipe",
     RollBack "fault: rollback",

@@ -34,6 +34,14 @@ impl Traitor {
     }
 }
 
+/// How much a transaction may carry. It takes the heavy kinds to fill a page or a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cargo {
+    Light,
+    LargeValues,
+    ManyKeys,
+}
+
 #[derive(Debug)]
 pub struct Plan {
     pub setup: Setup,
@@ -55,17 +63,27 @@ pub struct Plan {
     pub mutation: f64,
     /// Records in each group. The fewer, the more conflicts.
     pub keys: u64,
+    pub cargo: Cargo,
 }
 
 impl Plan {
     pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
-        let storm = ms(dice.weighted(&[(50, 600), (32, 2_000), (15, 5_000), (3, 20_000)]));
+        let cargo =
+            dice.weighted(&[(96, Cargo::Light), (2, Cargo::LargeValues), (2, Cargo::ManyKeys)]);
+        let is_heavy = cargo != Cargo::Light;
+        let storm = dice.weighted(&[(50, 600), (33, 2_000), (15, 5_000), (2, 20_000)]);
+        let storm = ms(if is_heavy { 2_500 } else { storm });
         let is_long = storm > ms(10_000);
         let shards = dice.weighted(&[(if is_long { 20 } else { 65 }, 1), (30, 2), (5, 3)]);
-        let is_fair = !is_long && dice.chance(0.15);
+        let shards = if is_heavy { 1 } else { shards };
+        let is_fair = !is_long && !is_heavy && dice.chance(0.15);
         let timing = timing(dice, is_long);
         let seconds = storm.as_secs().max(1);
-        let kinds = dice.within(1..=4);
+        let mut kinds_of_fault: Vec<Fault> =
+            (0..dice.within(1..=4)).map(|_| dice.pick(&Fault::ALL)).collect();
+        if is_heavy {
+            kinds_of_fault.extend([Fault::Wipe, Fault::Isolate]);
+        }
         Plan {
             setup: Setup {
                 seed,
@@ -83,11 +101,12 @@ impl Plan {
             storm,
             bursts: dice.within(2..=4 + 2 * seconds),
             faults: if is_fair { 0 } else { dice.within(1..=3 + seconds.min(8)) },
-            kinds_of_fault: (0..kinds).map(|_| dice.pick(&Fault::ALL)).collect(),
+            kinds_of_fault,
             schemes: dice.pick(&[0, 5, 20]),
             hostility: dice.pick(&[0.0, 0.2, 0.5]),
             mutation: dice.weighted(&[(6, 0.0), (2, 0.03), (1, 0.3)]),
             keys: dice.pick(&[1, 2, 4]),
+            cargo,
         }
     }
 }
@@ -96,7 +115,11 @@ fn timing(dice: &mut Dice, is_long: bool) -> Timing {
     let (close_after_ms, grace_ms, skew_ms) =
         dice.weighted(&[(5, (300, 40, 20)), (4, (700, 100, 100)), (1, (2_000, 200, 250))]);
     Timing {
-        epoch_ms: dice.pick(if is_long { &[500, 1_000] } else { &[100, 250, 250, 500, 1_000] }),
+        epoch_ms: dice.pick(if is_long {
+            &[100, 500, 1_000, 1_000]
+        } else {
+            &[100, 250, 250, 500, 1_000]
+        }),
         close_after_ms,
         grace_ms,
         skew_ms,

@@ -49,6 +49,10 @@ impl World {
         self.node(replica).tainted
     }
 
+    pub(crate) fn store_writes(&self, replica: ReplicaId) -> u64 {
+        self.node(replica).store.batches_written()
+    }
+
     pub(crate) fn is_syncing(&self, replica: ReplicaId) -> bool {
         self.node(replica).is_syncing()
     }

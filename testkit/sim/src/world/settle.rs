@@ -12,6 +12,9 @@ use ledgerline_protocol::{
 use super::PATIENCE;
 use crate::{Weather, World, ms, raw};
 
+/// Of more keys than this, a sample is read back. Whole stores are compared at every epoch anyway.
+const KEYS_READ_BACK: usize = 100;
+
 /// Who reads everything back at the end.
 const READER: MemberId = MemberId(0);
 
@@ -144,11 +147,21 @@ impl World {
         self.auditor.replay();
     }
 
+    /// Waits until no honest replica's log holds anything about the epochs sealed by now.
+    pub(crate) fn wait_for_pruning(&mut self) {
+        let replicas = self.honest_replicas();
+        let sealed = self.charter.shards().map(|shard| self.auditor.sealed(shard)).min();
+        self.wait_for_all(&replicas, "the log is not pruned", |world, replica| {
+            world.node(replica).log.oldest_epoch() > sealed
+        });
+    }
+
     /// Has each replica answer for every key that anyone tried to write.
     fn read_back(&mut self, replicas: &[ReplicaId]) {
         let mut questions = Vec::new();
-        for key in self.auditor.written_keys() {
-            let location = self.charter.locate(&key).expect("only valid keys are listed");
+        let keys = self.auditor.written_keys();
+        for key in keys.iter().step_by(1 + keys.len() / KEYS_READ_BACK) {
+            let location = self.charter.locate(key).expect("only valid keys are listed");
             if location.may_read(self.charter.member(READER)) {
                 let holders = replicas.iter().filter(|replica| replica.shard == location.shard);
                 questions.extend(holders.map(|replica| (*replica, key.clone())));
