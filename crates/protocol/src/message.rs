@@ -164,7 +164,7 @@ pub enum Reason {
     Closed,
     #[error("something that it read has changed")]
     StaleRead,
-    #[error("a conflicting transaction with a later timestamp got there first")]
+    #[error("a conflicting transaction got there first")]
     Overtaken,
     #[error("its author did not deliver it in time")]
     Abandoned,

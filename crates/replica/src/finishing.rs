@@ -6,18 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_commit::{Done, Goal, Session};
-use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Address, Charter, Decision, Header, MemberId, Message, ReplicaId, Reply, Stamp, Tag, Timestamp,
+    TransactionId,
 };
 
 use crate::alarms::Alarm;
 use crate::claims::Hold;
+use crate::pace::Pace;
 use crate::{Event, Replica, Store};
-
-/// Bounds on what counts as the usual time from our vote to the outcome.
-const SHORTEST_USUAL: Duration = Duration::from_millis(5);
-const LONGEST_USUAL: Duration = Duration::from_millis(250);
 
 /// In multiples of the usual time: when a transaction is finished if someone is waiting for it, when
 /// its author is blamed for that, and when it is finished even if no one is.
@@ -38,24 +36,17 @@ pub(crate) struct Finishing {
     session: Session,
     tags: BTreeMap<Stamp, Tag>,
     headers: BTreeMap<Tag, Header>,
-    /// A running estimate of the median time from our vote to the outcome.
-    usual: Duration,
+    pace: Pace,
 }
 
 impl Finishing {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishing {
         let (tags, headers) = Default::default();
-        Finishing { session: Session::new(charter, seed), tags, headers, usual: 4 * SHORTEST_USUAL }
+        Finishing { session: Session::new(charter, seed), tags, headers, pace: Pace::new() }
     }
 
     pub fn next_wake(&self) -> Timestamp {
         self.session.next_wake()
-    }
-
-    fn observe(&mut self, took: Duration) {
-        let step = self.usual / 32;
-        let usual = if took > self.usual { self.usual + step } else { self.usual - step };
-        self.usual = usual.clamp(SHORTEST_USUAL, LONGEST_USUAL);
     }
 }
 
@@ -71,7 +62,7 @@ impl<S: Store> Replica<S> {
         transaction.pending.prepared_at = Some(self.now);
         let log_shard_goes_first =
             if transaction.header.log_shard() == self.me.shard { 0 } else { 3 };
-        let patience = IDLE_PATIENCE.max(self.finishing.usual * IDLE_AFTER)
+        let patience = IDLE_PATIENCE.max(self.finishing.pace.usual() * IDLE_AFTER)
             + IDLE_STAGGER * (self.turn(stamp) + log_shard_goes_first);
         self.alarms.set(stamp, Alarm::Finish, self.now + patience);
 
@@ -83,7 +74,7 @@ impl<S: Store> Replica<S> {
 
     /// Someone is waiting for a prepared transaction: a reader, or a transaction of the `victim`'s.
     pub(crate) fn hasten(&mut self, stamp: Stamp, victim: Option<MemberId>) {
-        let delay = self.finishing.usual * (HASTEN_AFTER + self.turn(stamp));
+        let delay = self.finishing.pace.usual() * (HASTEN_AFTER + self.turn(stamp));
         let Some(transaction) = self.transactions.get_mut(&stamp) else { return };
         let Some(prepared_at) = transaction.pending.prepared_at else { return };
         let is_wronged = |victim: MemberId| {
@@ -103,7 +94,9 @@ impl<S: Store> Replica<S> {
         if self.finishing.tags.len() >= FINISHERS {
             return self.alarms.set(stamp, Alarm::Finish, self.now + FINISHER_REST);
         }
-        self.finish(known.header.clone());
+        let (header, now) = (known.header.clone(), self.now);
+        self.find_or_add(&header).pending.chased_at.get_or_insert(now);
+        self.finish(header);
     }
 
     pub(crate) fn finish(&mut self, header: Header) {
@@ -119,7 +112,22 @@ impl<S: Store> Replica<S> {
     pub(crate) fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
         match reply {
             Reply::NewestSeal { seal: Some(seal), .. } => self.on_foreign_seal(*seal),
+            Reply::Blocked { id, .. } => {
+                self.hear_excuse(from, id);
+                self.finishing.session.receive(from, reply);
+            }
             reply => self.finishing.session.receive(from, reply),
+        }
+    }
+
+    /// A replica says that a transaction which we are finishing is waiting there for another member.
+    fn hear_excuse(&mut self, from: ReplicaId, id: TransactionId) {
+        let stamp = self.finishing.tags.keys().find(|stamp| stamp.id == id);
+        if let Some(known) = stamp.and_then(|stamp| self.transactions.get_mut(stamp))
+            && known.header.touches(from.shard)
+            && !known.pending.excused_by.contains(&from)
+        {
+            known.pending.excused_by.push(from);
         }
     }
 
@@ -163,12 +171,16 @@ impl<S: Store> Replica<S> {
             return;
         };
         let (author, took) = (transaction.header.author(), self.now.since(prepared_at));
-        let slow = took > self.finishing.usual * BLAME_AFTER;
-        self.finishing.observe(took);
-        match (slow, pending.blocking_since) {
-            (true, Some(since)) => self.budgets.blame(author, part, since, self.now),
-            (true, None) => {}
-            (false, _) => self.budgets.repay(author, self.now),
+        let usual = self.finishing.pace.usual();
+        self.finishing.pace.observe(author, took, self.now);
+        // Someone else may be holding it up in another shard, so that shard is heard first.
+        let has_asked = pending.chased_at.is_some_and(|at| self.now.since(at) >= usual);
+        let excuses = |shard| pending.excused_by.iter().filter(|it| it.shard == shard).count();
+        let excused = transaction.header.shards().any(|shard| excuses(shard) >= VOUCH);
+        if took <= usual * BLAME_AFTER {
+            self.budgets.repay(author, self.now);
+        } else if let Some(since) = pending.blocking_since.filter(|_| has_asked && !excused) {
+            self.budgets.blame(author, part, since, self.now);
         }
     }
 

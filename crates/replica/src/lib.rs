@@ -41,6 +41,7 @@ mod disk;
 mod effects;
 mod events;
 mod ledger;
+mod pace;
 mod peers;
 mod record;
 mod replica;

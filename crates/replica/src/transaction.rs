@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Address, Decision, Epoch, Header, Justification, Part, Reason, Stamp, Statement, Timestamp,
-    View,
+    Address, Decision, Epoch, Header, Justification, Part, Reason, ReplicaId, Stamp, Statement,
+    Timestamp, View,
 };
 
 use crate::claims::Hold;
@@ -84,7 +84,13 @@ pub(crate) struct Pending {
     pub charged: bool,
     /// Whether we have asked our peers for a version that it read.
     pub waited_for_version: bool,
+    /// The transaction that it is queued behind.
+    pub waits_for: Option<Stamp>,
     pub prepared_at: Option<Timestamp>,
+    /// When we first set about finishing it.
+    pub chased_at: Option<Timestamp>,
+    /// Replicas that said that it is waiting there through no fault of its author's.
+    pub excused_by: Vec<ReplicaId>,
     /// Since when it has been in the way of another member.
     pub blocking_since: Option<Timestamp>,
 }

@@ -17,6 +17,11 @@ use crate::{Event, Replica, Store};
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
+/// A member's transaction does not queue behind more than this many of its own, among so many ahead
+/// of it. Otherwise it could hold a key with a long row of stalls, each too short to be blamed.
+const OWN_AHEAD: usize = 2;
+const QUEUE_SEARCHED: usize = 64;
+
 enum Verdict {
     Vote(Vote),
     /// Refuse it for this later transaction.
@@ -85,6 +90,9 @@ impl<S: Store> Replica<S> {
         }
         self.answer_with_vote(from, header);
         self.send_statement(from, ack);
+        if let Address::Replica(_) = from {
+            self.excuse(header, &[from]);
+        }
         Ok(())
     }
 
@@ -143,6 +151,10 @@ impl<S: Store> Replica<S> {
                 self.events.note(Event::Waited);
                 self.set_hold(stamp, Hold::Queued);
                 self.waiters.insert((earlier, stamp));
+                let pending = &mut self.find_or_add(header).pending;
+                pending.waits_for = Some(earlier);
+                let askers = pending.vote_askers.clone();
+                self.excuse(header, &askers);
                 self.note_blocked(header, earlier);
             }
             Verdict::Behind(writer) => {
@@ -183,10 +195,38 @@ impl<S: Store> Replica<S> {
         };
         match (self.compare_reads(part), earlier) {
             (Reads::Stale, _) => abort(Reason::StaleRead),
+            (_, Some(earlier)) if self.own_ahead(header, earlier) > OWN_AHEAD => {
+                abort(Reason::Overtaken)
+            }
             (_, Some(earlier)) => Verdict::WaitFor(earlier),
             (Reads::Current, None) => Verdict::Vote(Vote::Commit),
             (Reads::Ahead(writer), None) if may_fetch(writer) => Verdict::Behind(writer),
             (Reads::Ahead(_) | Reads::Different, None) => abort(Reason::StaleRead),
+        }
+    }
+
+    /// The transaction that this one is queued behind, if it is queued.
+    fn ahead_of(&self, stamp: Stamp) -> Option<&Header> {
+        let queued = self.transactions.get(&stamp).filter(|it| it.hold == Hold::Queued)?;
+        Some(&self.transactions.get(&queued.pending.waits_for?)?.header)
+    }
+
+    /// How many of its author's transactions are in the queue that ends with `last`.
+    fn own_ahead(&self, header: &Header, last: Stamp) -> usize {
+        let last = self.transactions.get(&last).map(|known| &known.header);
+        let queue = std::iter::successors(last, |later| self.ahead_of(later.stamp()));
+        queue.take(QUEUE_SEARCHED).filter(|ahead| ahead.author() == header.author()).count()
+    }
+
+    /// Tells the replicas among `askers` that a transaction is waiting for another member, so that
+    /// they do not blame its author. A member in debt is no excuse, as it may be an accomplice.
+    fn excuse(&mut self, header: &Header, askers: &[Address]) {
+        let is_excuse = |by: &&Header| {
+            by.author() != header.author() && !self.budgets.is_in_debt(by.author(), self.now)
+        };
+        let Some(by) = self.ahead_of(header.stamp()).filter(is_excuse).cloned() else { return };
+        for asker in askers.iter().filter(|asker| matches!(asker, Address::Replica(_))) {
+            self.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.clone() });
         }
     }
 
@@ -229,7 +269,8 @@ impl<S: Store> Replica<S> {
         else {
             return;
         };
-        for asker in &self.transactions[&header.stamp()].pending.vote_askers {
+        let askers = &self.transactions[&header.stamp()].pending.vote_askers;
+        for asker in askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
             self.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.header.clone() });
         }
         self.hasten(blocker, Some(header.author()));

@@ -1,0 +1,44 @@
+//! How long a transaction usually takes from our vote to its outcome.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_protocol::{MemberId, Timestamp};
+
+const SHORTEST: Duration = Duration::from_millis(5);
+const LONGEST: Duration = Duration::from_millis(250);
+
+/// The most members that have a say, and for how long each keeps it.
+const VOICES: usize = 64;
+const VOICE_LIFE: Duration = Duration::from_secs(1);
+
+/// A running estimate of the median. It is over members rather than transactions, or one member
+/// could make its stalls seem usual by stalling a great many.
+pub(crate) struct Pace {
+    usual: Duration,
+    /// Each member's latest transaction: when it ended and what it took. Oldest first.
+    latest: VecDeque<(MemberId, Timestamp, Duration)>,
+}
+
+impl Pace {
+    pub fn new() -> Pace {
+        Pace { usual: 4 * SHORTEST, latest: VecDeque::new() }
+    }
+
+    pub fn usual(&self) -> Duration {
+        self.usual
+    }
+
+    pub fn observe(&mut self, author: MemberId, took: Duration, now: Timestamp) {
+        self.latest.retain(|(member, at, _)| *member != author && now.since(*at) < VOICE_LIFE);
+        if self.latest.len() == VOICES {
+            self.latest.pop_front();
+        }
+        self.latest.push_back((author, now, took));
+        let slower = self.latest.iter().filter(|(.., took)| *took > self.usual).count();
+        let step = self.usual / 32;
+        let usual =
+            if 2 * slower > self.latest.len() { self.usual + step } else { self.usual - step };
+        self.usual = usual.clamp(SHORTEST, LONGEST);
+    }
+}

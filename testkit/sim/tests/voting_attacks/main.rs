@@ -1,0 +1,9 @@
+//! Attacks on reading and voting, numbered as in `docs/attacks.md`, each run against the state
+//! machines that ship. `planted/voting.toml` removes each defence, and names the test that notices.
+
+mod budgets;
+mod cheating;
+mod replaying;
+mod script;
+mod stopping_others;
+mod wrong_answers;
