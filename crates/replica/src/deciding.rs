@@ -87,10 +87,13 @@ impl<S: Store> Replica<S> {
             }
     }
 
-    pub(crate) fn on_decide(&mut self, header: &Header, evidence: &Evidence) {
+    pub(crate) fn on_decide(&mut self, from: Address, header: &Header, evidence: &Evidence) {
         if self.wants_outcome(header)
             && let Ok(outcome) = evidence.verify(header, &mut self.verifier)
         {
+            if from.party() == Party::Member(header.author()) {
+                self.keep_pace(header.stamp());
+            }
             self.learn(header, outcome.decision());
         }
     }

@@ -160,6 +160,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Notes how long an author took to tell us the outcome. What replicas finished does not count:
+    /// they wait longer than is usual, and so would push it up without end.
+    pub(crate) fn keep_pace(&mut self, stamp: Stamp) {
+        if let Some(known) = self.transactions.get(&stamp)
+            && let Some(prepared_at) = known.pending.prepared_at
+        {
+            let took = self.now.since(prepared_at);
+            self.finishing.pace.observe(known.header.author(), took, self.now);
+        }
+    }
+
     /// Blames or credits the author of a transaction whose outcome we have just learned.
     pub(crate) fn account_for_delay(&mut self, stamp: Stamp) {
         let transaction = &self.transactions[&stamp];
@@ -172,7 +183,6 @@ impl<S: Store> Replica<S> {
         };
         let (author, took) = (transaction.header.author(), self.now.since(prepared_at));
         let usual = self.finishing.pace.usual();
-        self.finishing.pace.observe(author, took, self.now);
         // Someone else may be holding it up in another shard, so that shard is heard first.
         let has_asked = pending.chased_at.is_some_and(|at| self.now.since(at) >= usual);
         let excuses = |shard| pending.excused_by.iter().filter(|it| it.shard == shard).count();

@@ -38,7 +38,9 @@ impl<S: Store> Replica<S> {
                 return self.effects.reply(from, Reply::NewestSeal { tag, seal });
             }
             Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
-            Request::Decide { header, evidence } => return self.on_decide(&header, &evidence),
+            Request::Decide { header, evidence } => {
+                return self.on_decide(from, &header, &evidence);
+            }
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),
         };
         if let Err(refusal) = result {
