@@ -3,12 +3,15 @@
 mod common;
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use common::load::Load;
 use common::{TestCluster, eventually, files_in, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Phase, ReplicaId};
+use ledgerline_protocol::{Epoch, Phase, ReplicaId};
+use ledgerline_replica::{Change, Store};
+use ledgerline_storage::RocksStore;
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -46,9 +49,9 @@ fn restart_stale(cluster: &mut TestCluster, victim: ReplicaId) {
     assert!(log.contains("Rejoining"), "it took its disk for current:\n{log}");
 }
 
-fn files_ending(dir: &Path, extensions: &[&str]) -> Vec<PathBuf> {
+fn files_ending(dir: &Path, extension: &str) -> Vec<PathBuf> {
     let mut files = files_in(dir);
-    files.retain(|file| extensions.iter().any(|wanted| file.extension() == Some(wanted.as_ref())));
+    files.retain(|file| file.extension() == Some(extension.as_ref()));
     files
 }
 
@@ -62,6 +65,40 @@ fn flip_a_bit_in_each(files: Vec<PathBuf>, offset: impl Fn(&[u8]) -> usize) {
         }
         fs::write(file, bytes).unwrap();
     }
+}
+
+/// Where one of the load's first values begins. They repeat their keys.
+fn find_value(bytes: &[u8]) -> Option<usize> {
+    const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";
+    bytes.windows(VALUE.len()).position(|window| window == VALUE)
+}
+
+/// The load's values are large enough to go in blob files.
+fn wait_until_the_value_is_flushed(cluster: &TestCluster, load: &Load, victim: ReplicaId) {
+    eventually("the value is flushed", || {
+        let blobs = files_ending(&cluster.data_dir(victim).join("store"), "blob");
+        blobs.iter().any(|blob| find_value(&fs::read(blob).unwrap_or_default()).is_some())
+    });
+    advance(cluster, load, &[victim]);
+}
+
+/// Changes the value through the store itself, as bad memory would, so that every checksum holds.
+fn change_the_value(dir: &Path) {
+    let mut store = RocksStore::open(dir).unwrap();
+    let mut changes = Vec::new();
+    store.scan(None, &[], &[u8::MAX], &mut |key, row| {
+        if let Some(start) = find_value(row) {
+            let (key, mut value) = (key.to_vec(), row.to_vec());
+            value[start] ^= 1;
+            changes.push(Change::Put { key, value });
+        }
+        ControlFlow::Continue(())
+    });
+    assert!(!changes.is_empty());
+    store.write(changes);
+    store.pin(Epoch(1));
+    store.flush();
+    eventually("the change is on disk", || store.durable().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -113,7 +150,7 @@ async fn a_replica_with_a_flipped_bit_in_its_vote_log_rebuilds_itself() {
     const AMONG_THE_FIRST_RECORDS: usize = 100;
     let (mut cluster, load, victim) = start().await;
     cluster.kill(victim).unwrap();
-    let segments = files_ending(&cluster.data_dir(victim).join("log"), &["segment"]);
+    let segments = files_ending(&cluster.data_dir(victim).join("log"), "segment");
     flip_a_bit_in_each(segments, |_| AMONG_THE_FIRST_RECORDS);
     restart_stale(&mut cluster, victim);
     assert_repaired(cluster, load, victim).await;
@@ -121,22 +158,27 @@ async fn a_replica_with_a_flipped_bit_in_its_vote_log_rebuilds_itself() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_with_a_flipped_bit_in_a_stored_value_refills_its_store() {
-    const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";
-    let find_value = |bytes: &[u8]| bytes.windows(VALUE.len()).position(|window| window == VALUE);
     let (mut cluster, load, victim) = start().await;
     let store = cluster.data_dir(victim).join("store");
-    // The load's values repeat their keys, and are large enough to go in blob files.
-    eventually("the value is flushed", || {
-        let blobs = files_ending(&store, &["blob"]);
-        blobs.iter().any(|blob| find_value(&fs::read(blob).unwrap_or_default()).is_some())
-    });
-    advance(&cluster, &load, &[victim]);
+    wait_until_the_value_is_flushed(&cluster, &load, victim);
     cluster.kill(victim).unwrap();
-    let blobs = files_ending(&store, &["blob"]);
+    let blobs = files_ending(&store, "blob");
     flip_a_bit_in_each(blobs, |bytes| find_value(bytes).map_or(usize::MAX, |start| start + 500));
 
-    // No one reads that value, so it is for the scrub to find.
+    // No client reads that value, so it is for the store's own background work to trip over.
     cluster.restart(victim).unwrap();
     eventually("it has found the damage", || cluster.log(victim).contains("the store is damaged"));
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
+    let (mut cluster, load, victim) = start().await;
+    wait_until_the_value_is_flushed(&cluster, &load, victim);
+    cluster.kill(victim).unwrap();
+    change_the_value(&cluster.data_dir(victim).join("store"));
+
+    cluster.restart(victim).unwrap();
+    eventually("the scrub has found it", || cluster.log(victim).contains("two peers agree"));
     assert_repaired(cluster, load, victim).await;
 }
