@@ -15,7 +15,12 @@ fn saved_by_a_whisker(world: &mut World) -> Header {
     world.corrupt(l);
     stop_finishers(world);
     let submission = world.put(AUTHOR, KEY, "saved");
-    contest(world, &submission, [c, d]);
+    world.prepare(&submission, [l, r, a, b]);
+    world.run_for(world.charter().timing().grace());
+    for starved in [c, d] {
+        world.ask(raw(OTHER), starved, Request::Inquire { header: submission.header.clone() });
+        assert_eq!(world.vote(starved, &submission.header), Some(Abort));
+    }
     log(world, &submission.header, Commit, &[l, r, a, b, c]);
     assert_eq!(world.outcome(&submission.header), Some(Commit));
     submission.header
