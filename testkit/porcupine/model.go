@@ -50,7 +50,7 @@ func model(loaded []string) porcupine.Model {
 		},
 		Hash: func(state any) (hash uint64) {
 			for key, value := range state.(database).values {
-				hash ^= maphash.Comparable(seed, operation{key: key, number: value})
+				hash ^= maphash.String(seed, key) * uint64(2*value+1)
 			}
 			return hash
 		},

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -82,11 +81,13 @@ func (run run) operations() []porcupine.Operation {
 		}
 		asked := run.asked[line.ID]
 		input := transaction{
-			id:         line.ID,
-			member:     asked.Member,
-			operations: slices.Concat(asked.Steps...),
-			reads:      line.Reads,
-			unknown:    line.Outcome == "unknown",
+			id:      line.ID,
+			member:  asked.Member,
+			reads:   line.Reads,
+			unknown: line.Outcome == "unknown",
+		}
+		for _, step := range asked.Steps {
+			input.operations = append(input.operations, step...)
 		}
 		operation := porcupine.Operation{Input: input, Call: line.StartUs, Return: line.EndUs}
 		if input.unknown {
