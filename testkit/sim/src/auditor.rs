@@ -14,6 +14,7 @@ use ledgerline_protocol::{
     ShardId, Signed, Stamp, Statement, Timestamp,
 };
 
+use crate::trace;
 pub use locality::check_locality;
 use replay::Observations;
 pub use replay::covered;
@@ -141,8 +142,9 @@ impl Auditor {
             }
             assert!(
                 !honest || Contradiction::between(signer.shard, earlier, signed).is_none(),
-                "{signer} contradicts itself: {:?}, and now {statement:?}",
-                earlier.statement
+                "{signer} contradicts itself: {}, and now {}",
+                trace::statement(&earlier.statement),
+                trace::statement(&statement)
             );
         }
         case.said.push((signer, signed.clone()));
@@ -153,7 +155,7 @@ impl Auditor {
                 Statement::Vote { .. } => case.header.touches(signer.shard),
                 _ => case.header.log_shard() == signer.shard && self.justified(case, decision),
             };
-            assert!(founded, "{signer} signed {statement:?} without grounds");
+            assert!(founded, "{signer} had no grounds to sign: {}", trace::statement(&statement));
             self.judge(stamp, now);
         }
         true
@@ -195,7 +197,7 @@ impl Auditor {
             if is_news && case.header.check(&self.charter).is_ok() && self.is_final(case, decision)
             {
                 if let Some(earlier) = self.outcome(&case.header) {
-                    assert_eq!(earlier, decision, "{stamp:?} has two outcomes");
+                    assert_eq!(earlier, decision, "{} has two outcomes", trace::stamp(stamp));
                 }
                 self.cases.get_mut(&stamp).expect("just read").decided = Some((decision, now));
             }

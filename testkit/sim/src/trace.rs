@@ -29,7 +29,7 @@ fn time(ts: Timestamp) -> String {
     format!("{:.3}", (ts.0 as f64 - FOUNDED.0 as f64) / 1e6)
 }
 
-fn stamp(stamp: Stamp) -> String {
+pub fn stamp(stamp: Stamp) -> String {
     format!("{:?}@{}", stamp.id.0, time(stamp.ts))
 }
 
@@ -42,7 +42,7 @@ pub fn in_detail(value: &impl std::fmt::Debug) -> String {
     format!("{value:?}").chars().take(DETAIL).collect()
 }
 
-fn statement(statement: &Statement) -> String {
+pub fn statement(statement: &Statement) -> String {
     match *statement {
         Statement::Vote { stamp: of, decision } => format!("vote {decision:?} {}", stamp(of)),
         Statement::Outcome { stamp: of, decision } => format!("outcome {decision:?} {}", stamp(of)),

@@ -213,7 +213,11 @@ impl World {
             if previous.replace(signed.statement) != Some(signed.statement) {
                 let is_news = self.auditor.signed(id, signed, self.now);
                 let synced = !is_news || log.unsynced() == 0;
-                assert!(synced, "{id} signed {:?} before it synced its log", signed.statement);
+                assert!(
+                    synced,
+                    "{id} signed before it synced: {}",
+                    trace::statement(&signed.statement)
+                );
             }
         }
     }

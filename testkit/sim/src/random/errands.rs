@@ -18,6 +18,12 @@ use crate::{Ticket, ms};
 /// "Within a few seconds", while each shard keeps a connected quorum.
 const PROMISED: Duration = Duration::from_secs(5);
 
+/// Takes no part in the storm.
+const NEWCOMER: MemberId = MemberId(6);
+
+/// How long it takes the greatest debt to decay to what replicas tolerate.
+const LONGEST_DEBT: Duration = Duration::from_secs(10);
+
 const ATTEMPTS: u32 = 3;
 
 /// Two of either fill a page or a slice of the replica's.
@@ -307,15 +313,28 @@ impl Run {
         }
     }
 
-    /// No key is left locked: one transaction can update a record and an account in every shard.
+    /// No key is left locked, and no honest member is left barred for longer than a debt lasts.
     pub(super) fn commit_afresh(&mut self) {
-        let member = HONEST_MEMBERS[0];
-        let mut last = None;
+        self.update_every_shard(NEWCOMER).expect("nothing commits after the storm");
+        let veteran = self.dice.pick(&HONEST_MEMBERS);
+        let mut result = self.update_every_shard(veteran);
+        // To replicas, a member on a bad network looks just like one that stalls.
+        if result == Err(Some(Reason::Throttled)) {
+            self.coverage.add(Path::DebtOutlived);
+            self.world.run_for(LONGEST_DEBT);
+            result = self.update_every_shard(veteran);
+        }
+        result.expect("an honest member cannot commit after the storm");
+    }
+
+    /// Reads an account, and updates the hottest record, in every shard at once.
+    fn update_every_shard(&mut self, member: MemberId) -> Result<(), Option<Reason>> {
+        let mut last_reason = None;
         for attempt in 0..2 * ATTEMPTS {
             let mut draft = Draft::default();
             for shard in 0..self.plan.setup.shards {
                 let record = Key::from(format!("rec/r{shard}/g/k1"));
-                for key in [&record, &self.world.account(member, ShardId(shard))] {
+                for key in [&record, &self.world.account(HONEST_MEMBERS[0], ShardId(shard))] {
                     draft.reads.insert(key.clone(), self.world.get(member, key).version());
                 }
                 draft.writes.insert(record, self.any_put());
@@ -323,10 +342,11 @@ impl Run {
             let ts = self.world.aim(member, attempt);
             let submission = self.world.build_at(member, &draft, ts);
             match self.world.commit(&submission) {
-                Done::Committed { .. } => return,
-                other => last = Some(other),
+                Done::Committed { .. } => return Ok(()),
+                Done::Aborted { reason, .. } => last_reason = reason.or(last_reason),
+                other => panic!("after the storm, a transaction ended in {other:?}"),
             }
         }
-        panic!("nothing commits after the storm: {last:?}");
+        Err(last_reason)
     }
 }

@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Message, Phase, ReplicaId, ShardId, Timestamp};
+use ledgerline_protocol::{Address, Message, Phase, ReplicaId, ShardId, Statement, Timestamp};
 
 use super::paths::Path;
 use super::plan::Traitor;
@@ -196,6 +196,14 @@ impl Run {
         });
     }
 
+    fn hold_up_seals(&mut self, shard: ShardId, outage: Duration) {
+        self.coverage.add(Path::SealsHeldUp);
+        self.world.note(|| format!("shard {}'s reports are lost for {outage:?}", shard.0));
+        self.impose(outage, move |packet| {
+            matches!(packet.statement(), Some(Statement::Report(report)) if report.shard == shard)
+        });
+    }
+
     pub(super) fn move_clock(&mut self, victim: ReplicaId) {
         if let Some((wild, Traitor::WildClock)) = self.traitor(victim.shard) {
             self.coverage.add(Path::WildClock);
@@ -278,6 +286,10 @@ impl Run {
         self.coverage.add(path);
         self.disks[usize::from(replica.shard.0)] = Some(DiskTrouble { replica, back: None });
         self.schedule(outage, Action::Start(replica));
+        // Only while seals are held up is there anything to hand over.
+        if self.dice.chance(0.4) {
+            self.hold_up_seals(replica.shard, self.plan.storm);
+        }
         if self.dice.chance(0.5) {
             self.schedule(outage, Action::Interrupt(replica));
         }

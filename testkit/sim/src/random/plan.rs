@@ -88,7 +88,7 @@ impl Plan {
             setup: Setup {
                 seed,
                 shards,
-                members: 6,
+                members: 7,
                 timing,
                 tables: vec![],
                 hardware: hardware(dice),
