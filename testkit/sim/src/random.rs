@@ -6,13 +6,14 @@ mod faults;
 mod mutate;
 mod paths;
 mod plan;
+mod plots;
 mod schemer;
 mod sweep;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{Header, MemberId, Phase, ReplicaId, Timestamp};
+use ledgerline_protocol::{MemberId, Phase, ReplicaId, Timestamp};
 use ledgerline_replica::Event;
 
 use crate::dice::Dice;
@@ -22,6 +23,7 @@ use faults::DiskTrouble;
 pub use paths::Coverage;
 use paths::Path;
 use plan::{Plan, Traitor};
+use plots::Move;
 pub use sweep::{Failure, Sweep, sweep};
 
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
@@ -42,9 +44,7 @@ enum Action {
     Begin(Box<Errand>),
     /// A move of the schemer's, against this replica or any.
     Scheme(Option<ReplicaId>),
-    /// The schemer's two further moves in splitting the acks of a transaction of its own.
-    Inquire(Header),
-    Split(Header),
+    Plot(Move),
     Fault,
     /// A crash or a cut for a replica that is in the middle of rebuilding itself.
     Interrupt(ReplicaId),
@@ -159,8 +159,7 @@ impl Run {
             Action::Burst => self.burst(),
             Action::Begin(errand) => self.begin_errand(*errand),
             Action::Scheme(victim) => self.scheme(victim),
-            Action::Inquire(header) => self.inquire_everywhere(&header),
-            Action::Split(header) => self.split(&header),
+            Action::Plot(next) => self.make_move(next),
             Action::Fault => self.strike(),
             Action::Interrupt(replica) => self.interrupt(replica),
             Action::MoveClock(replica) => self.move_clock(replica),

@@ -236,7 +236,7 @@ impl Run {
         Some(if is_over { preferred } else { trouble.replica })
     }
 
-    fn strike_disk(&mut self, fault: Fault, preferred: ReplicaId, outage: Duration) {
+    pub(super) fn strike_disk(&mut self, fault: Fault, preferred: ReplicaId, outage: Duration) {
         let Some(victim) = self.disk_victim(preferred) else { return };
         let path = match fault {
             Fault::RollBack => {

@@ -30,6 +30,7 @@ paths! {
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: schemer's move",
+    SecretCommit "attack: commit kept secret",
     Mutation "attack: run with mutated messages",
     Liar "attack: shard with a liar",
     Twins "attack: shard with twins",

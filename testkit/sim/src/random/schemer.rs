@@ -10,8 +10,8 @@ use ledgerline_protocol::{
 };
 
 use super::paths::Path;
-use super::{Action, HOSTILE_MEMBERS, Run};
-use crate::{ms, raw};
+use super::{HOSTILE_MEMBERS, Run};
+use crate::raw;
 
 const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
 
@@ -21,8 +21,10 @@ impl Run {
             return self.question(victim);
         }
         self.coverage.add(Path::Scheme);
-        if self.dice.chance(0.3) {
-            return self.split_acks();
+        match self.dice.within(1..=20) {
+            1..=4 => return self.split_acks(),
+            5..=6 => return self.commit_in_secret(),
+            _ => {}
         }
         let Some(header) = self.any_header() else { return };
         for _ in 0..self.dice.within(1..=3) {
@@ -52,10 +54,8 @@ impl Run {
 
     /// The author if that is hostile, since an author may do more than others.
     fn accomplice(&self, header: &Header) -> Address {
-        raw(HOSTILE_MEMBERS
-            .into_iter()
-            .find(|one| *one == header.author())
-            .unwrap_or(HOSTILE_MEMBERS[0]))
+        let is_hostile = HOSTILE_MEMBERS.contains(&header.author());
+        raw(if is_hostile { header.author() } else { HOSTILE_MEMBERS[0] })
     }
 
     fn tell_some(&mut self, from: Address, shard: ShardId, message: impl Into<Message>) {
@@ -82,41 +82,6 @@ impl Run {
         }
     }
 
-    /// Gives a part to just enough replicas that the rest, asked after the grace, justify abort.
-    fn split_acks(&mut self) {
-        let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
-        let submission = self.world.put(author, key.as_str(), "split");
-        let (header, (shard, part)) = (submission.header, submission.parts[0].clone());
-        let first = self.dice.index(6);
-        let honest = shard.replicas().cycle().skip(first).filter(|one| !self.world.is_faulty(*one));
-        let voters = if self.traitor(shard).is_some() { self.dice.within(3..=4) } else { 4 };
-        for replica in honest.take(voters as usize).collect::<Vec<_>>() {
-            let request = Request::Prepare { header: header.clone(), part: part.clone() };
-            self.world.send(raw(author), replica, request);
-        }
-        let timing = self.plan.setup.timing;
-        let mut delay = timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
-        self.schedule(delay, Action::Inquire(header.clone()));
-        for _ in 0..4 {
-            delay += 2 * self.plan.weather.latency + self.plan.weather.jitter + ms(1);
-            self.schedule(delay, Action::Split(header.clone()));
-            delay += self.dice.up_to(delay / 2);
-        }
-    }
-
-    pub(super) fn inquire_everywhere(&mut self, header: &Header) {
-        for replica in header.shards().flat_map(ShardId::replicas) {
-            let request = Request::Inquire { header: header.clone() };
-            self.world.send(self.accomplice(header), replica, request);
-        }
-    }
-
-    pub(super) fn split(&mut self, header: &Header) {
-        self.show_justifications(header);
-        self.meddle_in_fallback(header);
-        self.show_evidence(header, header.log_shard());
-    }
-
     fn replay_request(&mut self, header: &Header, shard: ShardId) {
         let part = self.world.auditor.case(header).and_then(|case| case.parts.get(&shard));
         let request = match part.cloned().filter(|_| self.dice.chance(0.6)) {
@@ -126,7 +91,12 @@ impl Run {
         self.tell_some(self.accomplice(header), shard, request);
     }
 
-    fn justification(&self, header: &Header, shard: ShardId, decision: Decision) -> Justification {
+    pub(super) fn justification(
+        &self,
+        header: &Header,
+        shard: ShardId,
+        decision: Decision,
+    ) -> Justification {
         let vote = Statement::Vote { stamp: header.stamp(), decision };
         let votes = |shard| self.world.certificate(shard, vote);
         match decision {
@@ -135,7 +105,7 @@ impl Run {
         }
     }
 
-    fn show_justifications(&mut self, header: &Header) {
+    pub(super) fn show_justifications(&mut self, header: &Header) {
         let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
         let both = DECISIONS.map(|decision| self.justification(header, shard, decision));
         for replica in header.log_shard().replicas() {
@@ -155,7 +125,7 @@ impl Run {
         views.max().unwrap_or(0)
     }
 
-    fn show_evidence(&mut self, header: &Header, shard: ShardId) {
+    pub(super) fn show_evidence(&mut self, header: &Header, shard: ShardId) {
         let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
         let view = self.dice.within(0..=self.highest_view(header).into()) as View;
         let acks =
@@ -179,7 +149,7 @@ impl Run {
     }
 
     /// Acks and changes view both ways, and if it leads a view, proposes both decisions.
-    fn meddle_in_fallback(&mut self, header: &Header) {
+    pub(super) fn meddle_in_fallback(&mut self, header: &Header) {
         let (shard, stamp, header) = (header.log_shard(), header.stamp(), header.clone());
         let Some(liar) = self.faulty_replica(shard) else { return };
         let highest = self.highest_view(&header);

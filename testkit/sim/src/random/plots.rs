@@ -1,0 +1,141 @@
+//! The schemer's own transactions: attacks in several moves, which chance alone would seldom make.
+
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::{
+    Decision, Draft, Evidence, Header, Key, ReplicaId, Request, ShardId, Statement, Submission,
+    Version,
+};
+
+use super::faults::Fault;
+use super::paths::Path;
+use super::{Action, HOSTILE_MEMBERS, Run};
+use crate::{ms, raw};
+
+/// A later move of a plot.
+pub enum Move {
+    /// Draws abort votes from the replicas that never got the part.
+    Inquire(Header),
+    /// Pushes both decisions, in whatever view the log shard has reached.
+    Split(Header),
+    /// Pushes commit, and tells only these replicas if it is reached.
+    Conclude(Header, Vec<ReplicaId>),
+    /// Tries to create a write-once record that may exist already.
+    Usurp(Key),
+    Wipe(ReplicaId),
+}
+
+impl Run {
+    /// Gives a part to just enough replicas that the rest, asked after the grace, justify abort.
+    pub(super) fn split_acks(&mut self) {
+        let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
+        // An author can draw ids until its accomplice is to lead the first view.
+        let submission = loop {
+            let submission = self.world.put(author, key.as_str(), "split");
+            let leader = submission.header.log_shard().replica(submission.header.id().leader(1));
+            if self.world.is_faulty(leader) || self.dice.chance(0.15) {
+                break submission;
+            }
+        };
+        let voters = self.barely_enough_voters(submission.header.log_shard());
+        self.offer(&submission, &voters);
+        let header = submission.header;
+        let mut delay = self.plan.setup.timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
+        self.schedule(delay, Action::Plot(Move::Inquire(header.clone())));
+        for _ in 0..6 {
+            delay += self.round_trip();
+            self.schedule(delay, Action::Plot(Move::Split(header.clone())));
+            delay += self.dice.up_to(ms(50));
+        }
+    }
+
+    /// Commits a write-once record that as few replicas as possible know of, perhaps has one of them
+    /// lose its disk, and keeps trying to create the record again with the others' votes.
+    pub(super) fn commit_in_secret(&mut self) {
+        self.coverage.add(Path::SecretCommit);
+        let shard = self.any_replica().shard;
+        let key = Key::from(format!("once/r{}/secret/k{}", shard.0, self.scheduled));
+        let voters = self.barely_enough_voters(shard);
+        self.create(&key, voters.clone());
+        for _ in 0..4 {
+            let delay = self.dice.up_to(self.plan.storm);
+            self.schedule(delay, Action::Plot(Move::Usurp(key.clone())));
+        }
+        if self.plan.kinds_of_fault.contains(&Fault::Wipe) && !self.plan.is_fair {
+            let delay = 4 * self.round_trip() + ms(self.plan.skew_ms);
+            self.schedule(delay, Action::Plot(Move::Wipe(voters[0])));
+        }
+    }
+
+    pub(super) fn make_move(&mut self, next: Move) {
+        match next {
+            Move::Inquire(header) => {
+                for replica in header.log_shard().replicas() {
+                    let request = Request::Inquire { header: header.clone() };
+                    self.world.send(raw(header.author()), replica, request);
+                }
+            }
+            Move::Split(header) => {
+                self.show_justifications(&header);
+                self.meddle_in_fallback(&header);
+                self.show_evidence(&header, header.log_shard());
+            }
+            Move::Conclude(header, confidants) => self.conclude(&header, &confidants),
+            Move::Usurp(key) => {
+                let shard = self.world.charter().locate(&key).expect("it is valid").shard;
+                self.create(&key, shard.replicas().collect());
+            }
+            Move::Wipe(replica) => self.strike_disk(Fault::Wipe, replica, ms(0)),
+        }
+    }
+
+    fn round_trip(&self) -> Duration {
+        let weather = self.plan.weather;
+        2 * weather.latency + weather.jitter + self.plan.setup.hardware.sync + ms(1)
+    }
+
+    /// The faulty replica's vote can always be had, so it is left out.
+    fn barely_enough_voters(&mut self, shard: ShardId) -> Vec<ReplicaId> {
+        let mut honest: Vec<_> =
+            shard.replicas().filter(|one| !self.world.is_faulty(*one)).collect();
+        let (faulty, first) = (REPLICAS - honest.len(), self.dice.index(honest.len()));
+        honest.rotate_left(first);
+        honest.truncate(OVERLAP - faulty);
+        honest
+    }
+
+    fn offer(&mut self, submission: &Submission, voters: &[ReplicaId]) {
+        let (header, (_, part)) = (&submission.header, &submission.parts[0]);
+        for voter in voters {
+            let request = Request::Prepare { header: header.clone(), part: part.clone() };
+            self.world.send(raw(header.author()), *voter, request);
+        }
+    }
+
+    fn create(&mut self, key: &Key, voters: Vec<ReplicaId>) {
+        let reads = [(key.clone(), Version::Absent)].into();
+        let writes = [(key.clone(), self.any_put())].into();
+        let author = self.dice.pick(&HOSTILE_MEMBERS);
+        let submission = self.world.build(author, &Draft { reads, writes, scans: Vec::new() });
+        self.offer(&submission, &voters);
+        for round in 1..=3 {
+            let next = Move::Conclude(submission.header.clone(), voters.clone());
+            self.schedule(round * self.round_trip(), Action::Plot(next));
+        }
+    }
+
+    fn conclude(&mut self, header: &Header, confidants: &[ReplicaId]) {
+        let (from, shard, decision) = (raw(header.author()), header.log_shard(), Decision::Commit);
+        if self.world.outcome(header).is_none() {
+            let justification = self.justification(header, shard, decision);
+            let request = Request::Log { header: header.clone(), justification };
+            return shard.replicas().for_each(|each| self.world.send(from, each, request.clone()));
+        }
+        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision };
+        let evidence =
+            Evidence::Slow { view: 0, decision, acks: self.world.certificate(shard, ack) };
+        let request = Request::Decide { header: header.clone(), evidence };
+        confidants.iter().for_each(|each| self.world.send(from, *each, request.clone()));
+    }
+}
