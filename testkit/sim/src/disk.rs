@@ -10,6 +10,8 @@ use std::time::Duration;
 use ledgerline_protocol::{Epoch, Timestamp};
 use ledgerline_replica::{Change, Log, Store, StoreError, Visit};
 
+type Bytes = Rc<[u8]>;
+
 /// How a disk behaves, within what its contract allows.
 #[derive(Clone, Copy, Debug)]
 pub struct Hardware {
@@ -36,7 +38,7 @@ impl Default for Hardware {
 
 #[derive(Clone, Default)]
 pub struct MemoryLog {
-    records: VecDeque<(Epoch, Rc<[u8]>)>,
+    records: VecDeque<(Epoch, Bytes)>,
     synced: usize,
     segment_records: usize,
     /// Replay stops before this record, and says that the log is damaged.
@@ -123,11 +125,11 @@ impl Log for MemoryLog {
 /// costs nothing, and a crash is a return to an earlier one.
 type Moment = u64;
 
-type Versions = Vec<(Moment, Option<Rc<[u8]>>)>;
+type Versions = Vec<(Moment, Option<Bytes>)>;
 
 #[derive(Clone, Default)]
 struct Contents {
-    rows: BTreeMap<Rc<[u8]>, Versions>,
+    rows: BTreeMap<Bytes, Versions>,
     written: Moment,
     flushed: Moment,
     /// What the flush under way will make durable, and when.
@@ -137,6 +139,8 @@ struct Contents {
     /// Every epoch that this process has pinned and not withdrawn, in rising order.
     claims: Vec<(Epoch, Moment)>,
     newly_pinned: Vec<(Epoch, Moment)>,
+    /// The rows that were silently corrupted, and what they came to hold.
+    corrupt: Vec<(Bytes, Bytes)>,
     error: Option<StoreError>,
 }
 
@@ -148,6 +152,11 @@ impl Contents {
     fn moment(&self, at: Option<Epoch>) -> Moment {
         let Some(epoch) = at else { return self.written };
         *self.pins.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} is read but not pinned"))
+    }
+
+    fn is_corrupt_at(&self, moment: Moment) -> bool {
+        let held = |key| self.rows.get(key).and_then(|row| value_at(row, moment));
+        self.corrupt.iter().any(|(key, value)| held(key) == Some(value))
     }
 
     fn apply(&mut self, change: Change) {
@@ -208,13 +217,14 @@ impl MemoryStore {
     /// Loses all but the first `kept` of the unflushed batches, and all that a process held.
     pub(crate) fn lose_power(&self, kept: u64) {
         let contents = &mut *self.0.borrow_mut();
-        let Contents { mut rows, flushed, error, .. } = std::mem::take(contents);
+        let Contents { mut rows, flushed, corrupt, error, .. } = std::mem::take(contents);
         let written = flushed + kept;
         rows.retain(|_, versions| {
             versions.retain(|(moment, _)| *moment <= written);
             value_at(versions, written).is_some()
         });
-        *contents = Contents { rows, written, flushed: written, error, ..Contents::default() };
+        *contents =
+            Contents { rows, written, flushed: written, corrupt, error, ..Contents::default() };
     }
 
     /// Makes it fail its checksums.
@@ -222,27 +232,37 @@ impl MemoryStore {
         self.0.borrow_mut().error = Some(StoreError::Damaged("a block fails its checksum".into()));
     }
 
-    /// Silently changes a row that `change` accepts, in the present and in every snapshot of it.
-    pub(crate) fn corrupt(&self, mut change: impl FnMut(&[u8], &mut Vec<u8>) -> bool) -> bool {
-        self.0.borrow_mut().rows.iter_mut().any(|(key, versions)| {
-            let Some((_, Some(value))) = versions.last_mut() else { return false };
-            let mut changed = value.to_vec();
-            change(key, &mut changed).then(|| *value = changed.into()).is_some()
-        })
+    /// Silently flips a bit at the end of the first row that is `eligible`, if there is one.
+    pub(crate) fn corrupt(&self, eligible: impl Fn(&[u8]) -> bool, bit: usize) -> bool {
+        let Contents { rows, corrupt, .. } = &mut *self.0.borrow_mut();
+        let mut rows = rows.iter_mut().filter(|(key, _)| eligible(key));
+        let row = rows.find_map(|(key, versions)| Some((key, versions.last_mut()?.1.as_mut()?)));
+        let Some((key, value)) = row else { return false };
+        let mut bytes = value.to_vec();
+        bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1 << bit);
+        *value = bytes.into();
+        corrupt.push((key.clone(), value.clone()));
+        true
     }
 
-    /// Shows `inspect` the rows of every epoch pinned since the last call.
+    /// Whether it holds a corrupt row, or would after a crash.
+    pub(crate) fn is_tainted(&self) -> bool {
+        let contents = self.0.borrow();
+        (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment))
+    }
+
+    /// Shows `inspect` the rows of each epoch pinned since the last call, unless it is corrupt.
     pub(crate) fn inspect_new_pins(
         &self,
         mut inspect: impl FnMut(Epoch, &mut dyn Iterator<Item = (&[u8], &[u8])>),
     ) {
         let contents = &mut *self.0.borrow_mut();
-        for (epoch, moment) in contents.newly_pinned.drain(..) {
+        for (epoch, moment) in std::mem::take(&mut contents.newly_pinned) {
             let rows = contents.rows.iter();
-            inspect(
-                epoch,
-                &mut rows.filter_map(|(key, row)| Some((&**key, value_at(row, moment)?))),
-            );
+            let mut rows = rows.filter_map(|(key, row)| Some((&**key, value_at(row, moment)?)));
+            if !contents.is_corrupt_at(moment) {
+                inspect(epoch, &mut rows);
+            }
         }
     }
 

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_adversary::Liar;
-use ledgerline_protocol::{
-    Address, Charter, Epoch, Message, ReplicaId, Signer, Timestamp, Verifier,
-};
+use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Signer, Timestamp, Verifier};
 use ledgerline_replica::{Effects, Event, Recovery, Replica, StoreError};
 
 use crate::dice::Dice;
@@ -63,10 +61,6 @@ pub struct Node {
     pub clock: Clock,
     pub process: Option<Process>,
     pub liar: Option<Liar>,
-    /// Its store is, or may still be, silently corrupt.
-    pub tainted: bool,
-    /// While it is tainted: the last epoch that it pinned, and a hash of what it held then.
-    pub doubtful_state: Option<(Epoch, u64)>,
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
     signer: Signer,
@@ -83,8 +77,6 @@ impl Node {
             clock: Clock::default(),
             process: None,
             liar: None,
-            tainted: false,
-            doubtful_state: None,
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &secret_key(id)),
             past_events: BTreeMap::new(),

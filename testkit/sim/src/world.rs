@@ -198,7 +198,7 @@ impl World {
         self.note(|| format!("{id} empties its store: {error}"));
         let node = &mut self.nodes[index];
         node.crash(|unsynced| unsynced);
-        (node.store, node.tainted) = (MemoryStore::default(), false);
+        node.store = MemoryStore::default();
         self.start_node(index);
     }
 

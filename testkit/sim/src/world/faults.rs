@@ -3,6 +3,7 @@
 use ledgerline_adversary::{Liar, LiarKind};
 use ledgerline_protocol::ReplicaId;
 
+use super::settle::is_record_row;
 use crate::disk::MemoryLog;
 use crate::node::Node;
 use crate::{DiskImage, MemoryStore, World, ms};
@@ -159,15 +160,14 @@ impl World {
         self.node(replica).store.damage();
     }
 
-    /// Flips a bit of some record in its store, which nothing detects. Returns false if it has none.
+    /// Flips a bit of a record in its store, which nothing detects. Returns false if it has no
+    /// record, or is corrupt already.
     pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {
-        self.note(|| format!("{replica}'s store is silently corrupted"));
-        let node = self.node_mut(replica);
-        let changed = node.store.corrupt(|key, value| {
-            let last = value.last_mut().filter(|_| super::settle::is_record_row(key));
-            last.map(|byte| *byte ^= 1).is_some()
-        });
-        (node.tainted, node.doubtful_state) = (node.tainted || changed, None);
+        let store = &self.node(replica).store;
+        let changed = !store.is_tainted() && store.corrupt(is_record_row, replica.seat.index());
+        if changed {
+            self.note(|| format!("{replica}'s store is silently corrupted"));
+        }
         changed
     }
 }

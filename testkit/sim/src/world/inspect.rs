@@ -44,9 +44,9 @@ impl World {
         self.node(replica).process.as_ref().is_some_and(|process| process.paused)
     }
 
-    /// Whether its store was silently corrupted, and has not been found right since.
+    /// Whether its store holds a silently corrupted row, or would after a crash.
     pub fn is_tainted(&self, replica: ReplicaId) -> bool {
-        self.node(replica).tainted
+        self.node(replica).store.is_tainted()
     }
 
     pub(crate) fn store_writes(&self, replica: ReplicaId) -> u64 {

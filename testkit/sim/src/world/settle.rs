@@ -41,7 +41,7 @@ fn is_shared_row(key: &[u8], epoch: Epoch) -> bool {
 impl World {
     /// Checks that an honest store holds what every other held at the same epoch.
     pub(super) fn compare_states(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
+        let node = &self.nodes[index];
         if self.auditor.is_faulty(node.id) {
             return;
         }
@@ -54,16 +54,8 @@ impl World {
             let mut hasher = FixedState::default().build_hasher();
             rows.filter(|(key, _)| is_shared_row(key, epoch)).for_each(|row| row.hash(&mut hasher));
             let state = hasher.finish();
-            if node.tainted {
-                // No other replica may have come this far yet, so it is judged an epoch later.
-                let previous = node.doubtful_state.replace((epoch, state));
-                node.tainted = previous.is_none_or(|(epoch, state)| {
-                    self.states.get(&(id.shard, epoch)).is_none_or(|(usual, _)| *usual != state)
-                });
-            } else {
-                let (usual, first) = *self.states.entry((id.shard, epoch)).or_insert((state, id));
-                assert!(usual == state, "the stores of {first} and {id} differ at epoch {epoch}");
-            }
+            let (usual, first) = *self.states.entry((id.shard, epoch)).or_insert((state, id));
+            assert!(usual == state, "the stores of {first} and {id} differ at epoch {epoch}");
         });
     }
 
@@ -141,7 +133,7 @@ impl World {
             world.health(replica).transactions == 0
         });
         self.wait_for_all(&replicas, "corruption is not repaired", |world, replica| {
-            !world.node(replica).tainted && world.phase(replica) == Some(Phase::Serving)
+            !world.is_tainted(replica) && world.phase(replica) == Some(Phase::Serving)
         });
         self.read_back(&replicas);
         self.auditor.replay();
