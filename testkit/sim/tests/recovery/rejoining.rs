@@ -93,6 +93,7 @@ fn a_wiped_replica_is_rebuilt_exactly_beside_every_kind_of_liar() {
         start_and_await(&mut world, r);
         assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"), "{kind}");
         assert!(kind != LiarKind::Forge || world.count(r, Event::PageDisputed) > 0);
+        assert_eq!(world.phase(l), Some(Phase::Serving), "{kind} can still attack");
         world.settle();
     }
 }
