@@ -30,7 +30,9 @@ on one core of a busy machine, and the whole test 1.7 GB. The test keeps 200,000
 
 - Porcupine searches every order of a model of the whole database, accounts and authority included. The search is
   exponential, so it gets small histories. Its Go program parses the files itself. An `unknown` outcome that took no effect
-  is modelled as running after the final read, which keeps the model deterministic.
+  is modelled as running after the final read, which keeps the model deterministic. With 200 transactions at 50 a second
+  on 24 records, it answered at once when they took about 0.1 s each, and not within 6 s when they took about 1 s. A test must not
+  depend on the machine's speed, so its trace moves to fresh keys every 12 transactions, and groups that share no key are searched apart.
 - `adya` takes large histories, but knows only registers. Its source shows that it draws no edge through a transaction whose
   outcome is unknown, so those whose writes were seen are handed to it as committed.
 

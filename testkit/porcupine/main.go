@@ -4,7 +4,8 @@
 //	go run . TRACE HISTORY
 //
 // It prints Ok, Illegal, or Unknown (out of time), and exits with 0 only for Ok. The search is
-// exponential in the number of overlapping transactions, so it suits small histories.
+// exponential in the number of overlapping transactions that are linked by their keys, so it
+// suits small histories.
 package main
 
 import (

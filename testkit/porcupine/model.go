@@ -34,6 +34,7 @@ type operation struct {
 func model(loaded []string) porcupine.Model {
 	seed := maphash.MakeSeed()
 	return porcupine.Model{
+		Partition: partition,
 		Init: func() any {
 			values := map[string]int64{}
 			for _, key := range loaded {

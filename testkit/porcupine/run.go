@@ -67,6 +67,7 @@ func readLines(path string) ([]line, error) {
 	return lines, nil
 }
 
+// The final read comes first in the list.
 // Aborted and denied transactions are left out, so nothing explains a trace of them in a read.
 func (run run) operations() []porcupine.Operation {
 	const afterAll = math.MaxInt64 - 1

@@ -3,31 +3,30 @@
 use std::fs::File;
 use std::io::BufReader;
 use std::process::Command;
-use std::sync::Mutex;
 
-use ledgerline_history::{History, Operation, Outcome, Record, Trace, Workload, check, generate};
+use ledgerline_history::{History, Outcome, Record, Seen, Trace, Workload, check, generate};
 use ledgerline_referees::{Verdict, adya, porcupine};
 
 const SHARDS: u32 = 2;
 
+/// Rounds are short, so that porcupine's search ends however slowly the cluster runs.
 fn small() -> Workload {
+    Workload { transactions: 600, per_second: 100, members: 6, records: 4, round: 12, ..large() }
+}
+
+fn large() -> Workload {
     Workload {
-        transactions: 200,
-        per_second: 50,
+        transactions: 5_000,
+        per_second: 400,
+        members: 24,
         regions: SHARDS,
+        records: 200,
         rule_breaking_percent: 5,
         ..Workload::default()
     }
 }
 
-fn large() -> Workload {
-    Workload { transactions: 5_000, per_second: 400, members: 24, records: 200, ..small() }
-}
-
 fn replay(trace: &Trace, flags: &[&str]) -> History {
-    // One cluster at a time, since a starved one makes transactions overlap and the search explode.
-    static MACHINE: Mutex<()> = Mutex::new(());
-    let _alone = MACHINE.lock();
     let folder = tempfile::tempdir().unwrap();
     trace.write(File::create(folder.path().join("trace.jsonl")).unwrap()).unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_ledgerline"))
@@ -42,30 +41,19 @@ fn replay(trace: &Trace, flags: &[&str]) -> History {
     History::read(BufReader::new(File::open(folder.path().join("history.jsonl")).unwrap())).unwrap()
 }
 
-fn saved(history: &History) -> impl Iterator<Item = &Record> {
-    history.records.iter().filter(|record| record.outcome == Outcome::Saved)
+/// Puts one record that was written back to what was loaded.
+fn with_a_lost_write(trace: &Trace, history: &History) -> History {
+    let mut planted = history.clone();
+    let is_loaded = |key: &str| trace.loads.iter().any(|load| load.key == key);
+    let mut written = planted.finals.iter_mut().filter(|line| line.value != Some(0));
+    let was_saved = |writer: Seen| saved(history).any(|record| Some(record.id.into()) == writer);
+    let lost = written.find(|line| is_loaded(&line.key) && was_saved(line.value));
+    lost.expect("too little was saved to show anything").value = Some(0);
+    planted
 }
 
-/// Makes the earliest reader that began after an update of a loaded key was saved miss that update.
-fn with_a_stale_read(trace: &Trace, history: &History) -> History {
-    let does = |record: &Record, key: &str, writes: bool| {
-        let operations = trace.transactions[record.id as usize - 1].operations();
-        let mut uses =
-            operations.filter(|operation| operation.reads() && operation.writes() == writes);
-        uses.any(|operation| Operation::key(operation) == key)
-    };
-    let choices = trace.loads.iter().filter_map(|load| {
-        let updates = saved(history).filter(|record| does(record, &load.key, true));
-        let updated_us = updates.map(|record| record.end_us).min()?;
-        let reads = saved(history).filter(|record| does(record, &load.key, false));
-        let later = reads.filter(|record| record.start_us > updated_us);
-        later.map(|record| (record.start_us, record.id, &load.key)).min()
-    });
-    let (_, id, key) = choices.min().expect("too little was saved to show anything");
-    let mut planted = history.clone();
-    let reader = planted.records.iter_mut().find(|record| record.id == id).unwrap();
-    reader.reads.insert(key.clone(), Some(0));
-    planted
+fn saved(history: &History) -> impl Iterator<Item = &Record> {
+    history.records.iter().filter(|record| record.outcome == Outcome::Saved)
 }
 
 /// The real history passes, and the same history with one value changed does not.
@@ -80,7 +68,7 @@ fn judge(
     assert_eq!(check(&trace, &history), []);
     assert_eq!(referee(&trace, &history).unwrap(), Verdict::Valid);
 
-    let planted = with_a_stale_read(&trace, &history);
+    let planted = with_a_lost_write(&trace, &history);
     assert_ne!(check(&trace, &planted), []);
     assert_ne!(referee(&trace, &planted).unwrap(), Verdict::Valid);
 }

@@ -16,6 +16,8 @@ pub struct Workload {
     pub regions: u32,
     /// How many `rec/` keys there are. Half of them are loaded.
     pub records: u32,
+    /// After every so many transactions, all move on to fresh keys. That bounds an exhaustive search.
+    pub round: u64,
     /// Whether some writes of `rec/` keys read nothing first.
     pub blind_puts: bool,
     /// Whether there are transfers and reads of balances.
@@ -32,6 +34,7 @@ impl Default for Workload {
             members: 6,
             regions: 1,
             records: 24,
+            round: u64::MAX,
             blind_puts: true,
             accounts: true,
             rule_breaking_percent: 0,
@@ -42,12 +45,17 @@ impl Default for Workload {
 
 /// The same workload and seed always give the same trace.
 pub fn generate(workload: &Workload, seed: u64) -> Trace {
-    let mut generator = Generator { workload, random: ChaCha8Rng::seed_from_u64(seed) };
-    let loaded = (0..workload.records).step_by(2);
-    let loads = loaded.map(|index| Load { key: generator.key("rec", index), size: 64 }).collect();
+    let mut generator = Generator { workload, random: ChaCha8Rng::seed_from_u64(seed), round: 0 };
+    let mut loads = Vec::new();
+    for round in 0..workload.transactions.div_ceil(workload.round) {
+        generator.round = round;
+        let loaded = (0..workload.records).step_by(2);
+        loads.extend(loaded.map(|index| Load { key: generator.key("rec", index), size: 64 }));
+    }
     let mut at_us = 0;
     let transactions = (1..=workload.transactions).map(|id| {
         at_us += generator.random.random_range(0..=2_000_000 / workload.per_second);
+        generator.round = (id - 1) / workload.round;
         generator.transaction(id, at_us)
     });
     Trace {
@@ -62,10 +70,7 @@ pub fn generate(workload: &Workload, seed: u64) -> Trace {
 struct Generator<'a> {
     workload: &'a Workload,
     random: ChaCha8Rng,
-}
-
-fn account(member: u32) -> String {
-    format!("acct/m{member}/main")
+    round: u64,
 }
 
 impl Generator<'_> {
@@ -74,7 +79,16 @@ impl Generator<'_> {
     }
 
     fn key(&self, table: &str, index: u32) -> String {
-        format!("{table}/r{}/g{}/k{index}", index / 2 % self.workload.regions, index / 3)
+        let (region, group) = (index / 2 % self.workload.regions, index / 3);
+        format!("{table}/r{region}/g{group}/round{}key{index}", self.round)
+    }
+
+    fn account(&self, member: u32) -> String {
+        format!("acct/m{member}/round{}", self.round)
+    }
+
+    fn transfer(&self, debit: (u32, i64), credit: (u32, i64)) -> [Operation; 2] {
+        [debit, credit].map(|(member, amount)| Operation::Add(self.account(member), amount))
     }
 
     fn transaction(&mut self, id: u64, at_us: u64) -> Transaction {
@@ -101,9 +115,9 @@ impl Generator<'_> {
             operations.extend(self.cheat(member, other));
         } else if self.workload.accounts && self.chance(30) {
             let amount = self.random.random_range(1..100_000);
-            operations.extend(transfer((member, -amount), (other, amount)));
+            operations.extend(self.transfer((member, -amount), (other, amount)));
         } else if self.workload.accounts && self.chance(10) {
-            operations.push(Operation::Get(account(other)));
+            operations.push(Operation::Get(self.account(other)));
         }
         operations.sort_by(|a, b| a.key().cmp(b.key()));
         operations.dedup_by(|a, b| a.key() == b.key());
@@ -126,13 +140,9 @@ impl Generator<'_> {
     fn cheat(&mut self, member: u32, victim: u32) -> [Operation; 2] {
         let amount = self.random.random_range(2..100_000);
         match self.random.random_range(0..3) {
-            0 => transfer((victim, -amount), (member, amount)),
-            1 => transfer((member, -1), (victim, amount)),
-            _ => transfer((member, -amount), (victim, 1)),
+            0 => self.transfer((victim, -amount), (member, amount)),
+            1 => self.transfer((member, -1), (victim, amount)),
+            _ => self.transfer((member, -amount), (victim, 1)),
         }
     }
-}
-
-fn transfer(debit: (u32, i64), credit: (u32, i64)) -> [Operation; 2] {
-    [debit, credit].map(|(member, amount)| Operation::Add(account(member), amount))
 }

@@ -1,7 +1,7 @@
 //! Each referee fails planted anomalies, and passes histories that are right by construction.
 
 use ledgerline_history::examples::*;
-use ledgerline_history::{Workload, generate, ideal_history};
+use ledgerline_history::{FORGED, Workload, generate, ideal_history};
 use ledgerline_referees::{Verdict, adya, porcupine};
 
 /// With what Elle calls each.
@@ -34,6 +34,17 @@ fn porcupine_fails_each_planted_anomaly() {
     for Example { trace, history } in examples.into_iter().chain([minted_money(), theft()]) {
         assert_ne!(porcupine(&trace, &history).unwrap(), Verdict::Valid, "{history:?}");
     }
+}
+
+#[test]
+fn porcupine_copes_with_short_rounds_however_much_they_overlap() {
+    let workload =
+        Workload { records: 4, round: 12, misbehaving_percent: 10, ..Workload::default() };
+    let trace = generate(&workload, 1);
+    let mut history = ideal_history(&trace, 5_000_000, 1);
+    assert_eq!(porcupine(&trace, &history).unwrap(), Verdict::Valid);
+    history.finals.last_mut().unwrap().value = Some(FORGED);
+    assert_ne!(porcupine(&trace, &history).unwrap(), Verdict::Valid);
 }
 
 #[test]
