@@ -141,7 +141,8 @@ const RULES: &str = r#"{"trace": 1, "name": "rules", "members": 3, "regions": 2}
 {"id": 5, "at_us": 40, "member": 0, "steps": [[["put", "once/r1/a/taken", 20]]]}
 {"id": 6, "at_us": 50, "member": 0, "steps": [[["put", "once/r1/a/free", 20]]]}
 {"id": 7, "at_us": 60, "member": 0, "steps": [[["put", "rec/r1/a/huge", 1048577]]]}
-{"id": 8, "at_us": 2000000, "member": 2, "steps": [[["put", "once/r0/a/stalled", 9]]], "misbehave": "stall-late"}
+{"id": 8, "at_us": 70, "member": 1, "steps": [[["put", "rec/r1/a/unsendable", 11000000]]]}
+{"id": 9, "at_us": 2000000, "member": 2, "steps": [[["put", "once/r0/a/stalled", 9]]], "misbehave": "stall-late"}
 "#;
 
 #[test]
@@ -149,15 +150,15 @@ fn a_history_says_what_became_of_each_line_of_a_trace() {
     use Outcome::{Denied, Saved, Unknown};
     let (report, history) = replay(RULES, "--shards 2 --speed 2");
     let outcomes: Vec<_> = history.records.iter().map(|record| record.outcome).collect();
-    assert_eq!(outcomes, [Saved, Saved, Denied, Denied, Denied, Saved, Denied, Unknown]);
-    assert_eq!((&report["offered"], history.records[7].due_us), (&7.into(), 1_000_000));
+    assert_eq!(outcomes, [Saved, Saved, Denied, Denied, Denied, Saved, Denied, Denied, Unknown]);
+    assert_eq!((&report["offered"], history.records[8].due_us), (&8.into(), 1_000_000));
 
     let reads: Vec<_> = history.records.iter().flat_map(|record| record.reads.values()).collect();
     assert_eq!(reads, [&Some(0), &Some(0), &None]);
     let last = |key| history.finals.iter().find(|last| last.key == key).unwrap().value;
     let keys = ["rec/r0/a/large", "acct/m1/a", "acct/m0/b", "once/r1/a/taken", "rec/r1/a/huge"];
     assert_eq!(keys.map(last), [Some(1), Some(-120), Some(0), Some(0), None]);
-    assert_eq!(history.finals.len(), 10);
+    assert_eq!(history.finals.len(), 11);
 }
 
 #[test]

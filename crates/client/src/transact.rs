@@ -7,7 +7,7 @@ use futures::future::join_all;
 use ledgerline_commit::{Breadth, Done, Session};
 use ledgerline_protocol::{
     Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Proof, Reason, Refusal, Submission, Timestamp,
-    Verified, Version,
+    Verified, Version, Violation, limits,
 };
 
 use crate::client::TIMEOUT;
@@ -18,6 +18,9 @@ use crate::{Client, Error, Outage, Transaction};
 
 /// How long past its deadline a transaction that has been sent may take to learn its outcome.
 const OVERTIME: Duration = Duration::from_secs(2);
+
+/// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
+const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
 
 /// The pause before a retry is random, up to a bound that doubles from the first to the last.
 const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
@@ -296,6 +299,8 @@ impl<'a> Run<'a> {
             let submission = client.build(&draft, session.aim(now, overtaken))?;
             if checks {
                 submission.check(client.charter())?;
+            } else if submission.parts.iter().any(|(_, part)| part.bytes() > SENDABLE_BYTES) {
+                return Err(Violation::TooLarge.into());
             }
             Ok(submission)
         };

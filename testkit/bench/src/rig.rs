@@ -34,13 +34,11 @@ fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
         return Ok(Plan::new(options.shards, options.members.unwrap_or(MEMBERS)));
     };
     ensure!(trace.members <= u16::MAX.into(), "the trace has too many members");
-    ensure!(
-        trace.regions <= options.shards.into(),
-        "the trace has {} regions, so it needs at least as many shards",
-        trace.regions
-    );
     let members = options.members.unwrap_or((trace.members as u16).max(REPLICAS as u16));
-    Ok(Plan { regions: trace.regions.max(1) as u16, ..Plan::new(options.shards, members) })
+    Ok(Plan {
+        regions: trace.regions.clamp(1, options.shards.into()) as u16,
+        ..Plan::new(options.shards, members)
+    })
 }
 
 impl Rig {

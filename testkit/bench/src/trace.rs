@@ -20,7 +20,7 @@ const LOADERS: usize = 32;
 /// Keys in a row that go to one loader. Neighbours in a trace often share a shard.
 const LOAD_RUN: usize = 64;
 
-/// Every shard's limit of a large cluster. A value that is only somewhat too large is sent, and denied.
+/// A transaction that is too large ends as denied, but its values have to be made first.
 const MOST_BYTES: usize = 16 * limits::PART_BYTES;
 
 /// Whether a key is in one of the two trace tables whose values name their writer.
@@ -94,10 +94,14 @@ fn check(trace: &Trace, charter: &Charter) -> Result<()> {
         "the trace has {} members, and the cluster only {members}",
         trace.members
     );
+    let regions = charter.regions().len();
     let check_key = |key: &str| {
         let known = holds_bytes(key) || key.starts_with("acct/");
         ensure!(known, "`{key}` is not in `rec/`, `once/` or `acct/`");
-        charter.locate(&key.into()).map(drop).with_context(|| format!("`{key}` has no shard"))
+        charter
+            .locate(&key.into())
+            .map(drop)
+            .with_context(|| format!("`{key}` has no shard in this cluster of {regions} regions"))
     };
     for load in &trace.loads {
         check_key(&load.key).context("a `load` line of the trace is wrong")?;

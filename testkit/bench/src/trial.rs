@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, ReplicaId};
 use tokio::time::sleep;
 
 use crate::Options;
@@ -61,6 +61,8 @@ impl Trial<'_> {
         let setup_time = start.elapsed();
 
         self.monitor.survey().await;
+        // On a cluster that is kept, these may have been an earlier run's liars.
+        let accused_before = self.monitor.accused();
         self.progress.counting("running", arrivals);
         let clock = Clock::starting_in(COUNTDOWN);
         let (ended, liars_reformed) = (Cell::new(None), Cell::new(false));
@@ -80,11 +82,13 @@ impl Trial<'_> {
         pool.order(Order::Testify, self.progress).await?;
         let facts = pool.facts()?;
         self.monitor.survey().await;
-        let accused = self.monitor.accused();
+        let (caught, mut honest): (Vec<_>, Vec<_>) =
+            self.monitor.accused().into_iter().partition(|replica| self.rig.is_liar(*replica));
+        honest.retain(|replica| !accused_before.contains(replica));
         Ok(Findings {
             audited: read_back.is_ok(),
-            violations: self.violations(read_back.map(|()| &facts[..]), &faults),
-            liars_caught: accused.iter().filter(|replica| self.rig.is_liar(**replica)).count(),
+            violations: self.violations(read_back.map(|()| &facts[..]), &faults, &honest),
+            liars_caught: caught.len(),
             liars_reformed: liars_reformed.get(),
             audit_time: ended.get().map(|ended| ended.elapsed()).unwrap_or_default(),
             facts,
@@ -191,14 +195,18 @@ impl Trial<'_> {
     }
 
     /// An audit that cannot be made is no clean audit.
-    fn violations(&self, facts: Result<&[Facts]>, faults: &[Injected]) -> Vec<String> {
+    fn violations(
+        &self,
+        facts: Result<&[Facts]>,
+        faults: &[Injected],
+        accused: &[ReplicaId],
+    ) -> Vec<String> {
         let mut violations = match facts {
             Ok(facts) => audit(&self.rig.charter, facts).iter().map(ToString::to_string).collect(),
             Err(error) => vec![format!("the audit could not be made: {error:#}")],
         };
         violations.extend(self.rig.deaths());
-        let honest = self.monitor.accused().into_iter().filter(|one| !self.rig.is_liar(*one));
-        violations.extend(honest.map(|replica| format!("honest {replica} contradicted itself")));
+        violations.extend(accused.iter().map(|one| format!("honest {one} contradicted itself")));
         for Injected { kind, what, trouble, .. } in faults {
             violations.extend(trouble.as_ref().map(|why| format!("{kind} of {what}: {why}")));
         }
