@@ -19,11 +19,14 @@ const HISTORY_PAGE_ROWS: usize = 128;
 /// What it costs to find one row, in bytes of reading.
 const ROW_WORK_BYTES: usize = 128;
 
+fn is_seal_row(key: &[u8]) -> bool {
+    rows::history_place(key).is_some_and(|(_, row)| row == 0)
+}
+
 /// The seal in a row, if it is a seal's row.
 pub(crate) fn seal_in(key: &[u8], value: &[u8]) -> Option<Seal> {
-    rows::history_place(key).filter(|(_, row)| *row == 0)?;
-    match decode(value) {
-        Ok(History::Seal(seal)) => Some(seal),
+    match is_seal_row(key).then(|| decode(value)) {
+        Some(Ok(History::Seal(seal))) => Some(seal),
         _ => None,
     }
 }
@@ -76,7 +79,9 @@ impl<S: Store> Replica<S> {
         let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
         let (mut page, mut bytes) = (Page::default(), 0);
         let mut add = |key: &[u8], value: Option<Vec<u8>>| {
-            bytes += key.len() + value.as_ref().map_or(0, Vec::len);
+            // Honest replicas hold a seal with different signatures, so its size must not count.
+            let counted = value.as_ref().filter(|_| !is_seal_row(key));
+            bytes += key.len() + counted.map_or(0, Vec::len);
             page.rows.push((key.to_vec(), value));
             page.more = page.rows.len() >= most_rows || bytes >= PAGE_BYTES;
             if page.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -6,6 +6,7 @@
 mod evidence;
 mod fallback;
 mod lost_disks;
+mod pages;
 mod rejoining;
 mod script;
 mod sealing;
