@@ -168,7 +168,7 @@ pub enum Reason {
     Overtaken,
     #[error("its author did not deliver it in time")]
     Abandoned,
-    #[error("its author has lately kept others waiting, and it wants a key that they waited for")]
+    #[error("its author has lately kept others waiting, or given the replica too much to check")]
     Throttled,
 }
 

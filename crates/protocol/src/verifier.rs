@@ -110,6 +110,7 @@ pub struct Verifier {
     quarantined: HashMap<Party, u64>,
     batches: u64,
     verifications: u64,
+    failures: u64,
 }
 
 impl Verifier {
@@ -128,6 +129,7 @@ impl Verifier {
             quarantined: HashMap::default(),
             batches: 0,
             verifications: 0,
+            failures: 0,
         }
     }
 
@@ -138,6 +140,11 @@ impl Verifier {
     /// Ed25519 signatures verified so far, singly or in batches.
     pub fn verifications(&self) -> u64 {
         self.verifications
+    }
+
+    /// How often a verification has failed.
+    pub fn failures(&self) -> u64 {
+        self.failures
     }
 
     /// Whether `sender` has lately passed on a bad signature.
@@ -214,6 +221,7 @@ impl Verifier {
         let messages: Vec<SignedMessage> = roots.clone().map(message).collect();
         self.verifications += messages.len() as u64;
         if !self.scheme.all_valid(&messages) {
+            self.failures += 1;
             return false;
         }
         if self.young.len() >= GENERATION_ROOTS {

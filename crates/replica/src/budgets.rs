@@ -11,13 +11,24 @@ const OVERHEAD_BYTES: usize = 2 << 10;
 /// One member's undecided bytes that involve any one other shard.
 const UNDECIDED_BYTES: usize = 24 << 20;
 
-/// Once all the parts in memory come to this, large ones are refused; at half as much again, all.
-const HELD_BYTES: usize = 320 << 20;
-const LARGE_PART_BYTES: usize = 32 << 10;
+/// What each of a part's keys and ranges takes in memory, however short it is on the wire.
+const ITEM_BYTES: usize = 256;
+
+/// The room for all the parts in memory. No member may hold more of it than it leaves free, so
+/// however many are greedy, there is room for one that is not.
+const HELD_BYTES: usize = 480 << 20;
 
 /// The bytes of reading that one party may ask for in a second, and at once.
 const WORK_BYTES_PER_S: u64 = 160 << 20;
 const WORK_BURST: Duration = Duration::from_millis(200);
+
+/// Checking a part has an allowance of its own, so that a member which has read all that it may
+/// can still commit. This much is free: it costs no more than the rest of a vote.
+const FREE_CHECKING_BYTES: usize = 32 << 10;
+
+/// Bad signatures that a party may have us verify in a second, and at once, before it goes unheard.
+const FORGERIES_PER_S: u64 = 50;
+const FORGERIES_BURST: Duration = Duration::from_secs(1);
 
 /// Unknown headers that a party may have us vote on in a second, and at once. Replicas get more,
 /// because they finish transactions for everyone.
@@ -78,10 +89,13 @@ impl Debt {
 
 #[derive(Default)]
 pub(crate) struct Budgets {
-    /// The size of every part in memory.
-    pub held_bytes: usize,
+    /// The weight of every part in memory, in all and by author.
+    held_bytes: usize,
+    held_by: BTreeMap<MemberId, usize>,
     undecided_bytes: BTreeMap<(MemberId, ShardId), usize>,
     work: BTreeMap<Party, Allowance>,
+    checking: BTreeMap<MemberId, Allowance>,
+    forgeries: BTreeMap<Party, Allowance>,
     unknowns: BTreeMap<Party, Allowance>,
     debts: BTreeMap<MemberId, Debt>,
     /// Keys that a slow transaction held while others waited, how it held them, and when.
@@ -95,6 +109,10 @@ fn accounts(header: &Header, here: ShardId) -> impl Iterator<Item = (MemberId, S
     shards.map(|shard| (header.author(), shard))
 }
 
+fn weight(part: &Part) -> usize {
+    part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES
+}
+
 fn sore_spots(part: &Part) -> impl Iterator<Item = (Key, u8)> {
     part.items.iter().map(|item| (item.key.clone(), item.access() as u8))
 }
@@ -102,10 +120,11 @@ fn sore_spots(part: &Part) -> impl Iterator<Item = (Key, u8)> {
 impl Budgets {
     /// Charges an author for a part, if there is room for it.
     pub fn charge(&mut self, header: &Header, here: ShardId, part: &Part) -> bool {
-        let bytes = part.bytes();
-        let room = if bytes > LARGE_PART_BYTES { HELD_BYTES } else { HELD_BYTES * 3 / 2 };
+        let bytes = weight(part);
+        let own = self.held_by.get(&header.author()).unwrap_or(&0) + bytes;
+        let free = HELD_BYTES.saturating_sub(self.held_bytes + bytes);
         let is_full = |account| self.undecided_bytes.get(&account) >= Some(&UNDECIDED_BYTES);
-        if self.held_bytes > room || accounts(header, here).any(is_full) {
+        if own > free || accounts(header, here).any(is_full) {
             return false;
         }
         for account in accounts(header, here) {
@@ -115,9 +134,42 @@ impl Budgets {
     }
 
     pub fn refund(&mut self, header: &Header, here: ShardId, part: &Part) {
-        let bytes = part.bytes() + OVERHEAD_BYTES;
+        let bytes = weight(part) + OVERHEAD_BYTES;
         for account in accounts(header, here) {
             *self.undecided_bytes.get_mut(&account).expect("it was charged") -= bytes;
+        }
+    }
+
+    /// A part has come into memory.
+    pub fn hold(&mut self, header: &Header, part: &Part) {
+        let bytes = weight(part);
+        self.held_bytes += bytes;
+        *self.held_by.entry(header.author()).or_default() += bytes;
+    }
+
+    pub fn release(&mut self, header: &Header, part: &Part) {
+        let bytes = weight(part);
+        self.held_bytes -= bytes;
+        *self.held_by.get_mut(&header.author()).expect("it was held") -= bytes;
+    }
+
+    pub fn may_be_checked(&self, author: MemberId, now: Timestamp) -> bool {
+        self.checking.get(&author).is_none_or(|allowance| allowance.is_open(now, WORK_BURST))
+    }
+
+    pub fn charge_checking(&mut self, author: MemberId, now: Timestamp, bytes: usize) {
+        if bytes > FREE_CHECKING_BYTES {
+            self.checking.entry(author).or_default().spend(now, bytes as u64, WORK_BYTES_PER_S);
+        }
+    }
+
+    pub fn is_forging(&self, party: Party, now: Timestamp) -> bool {
+        self.forgeries.get(&party).is_some_and(|allowance| !allowance.is_open(now, FORGERIES_BURST))
+    }
+
+    pub fn charge_forgeries(&mut self, party: Party, now: Timestamp, forgeries: u64) {
+        if forgeries > 0 {
+            self.forgeries.entry(party).or_default().spend(now, forgeries, FORGERIES_PER_S);
         }
     }
 

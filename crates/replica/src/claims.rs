@@ -1,5 +1,6 @@
 //! Who has a claim on which keys: voting rules 4 and 5.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -34,6 +35,9 @@ fn obstacle(mine: Stamp, other: Stamp, hold: Hold) -> Option<Obstacle> {
         _ => None,
     }
 }
+
+/// What it costs to pass one claim in a range, or on a range, in bytes of reading.
+const CLAIM_WORK_BYTES: usize = 16;
 
 const ACCESSES: [Access; 3] = [Access::Read, Access::Add, Access::Write];
 
@@ -77,6 +81,7 @@ pub(crate) struct Claims {
     keys: BTreeMap<Key, Box<[Claimants; 3]>>,
     /// By their prefix.
     ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Hold)>>,
+    work_bytes: Cell<usize>,
 }
 
 impl Claims {
@@ -106,17 +111,32 @@ impl Claims {
             .iter()
             .filter_map(|item| conflicting(self.keys.get(&item.key)?, item.access(), stamp));
         let in_my_ranges = part.scans.iter().flat_map(|scan| {
+            // Adding its claim, and giving it up, passes all the others with its prefix.
+            self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
             let from = self.keys.range::<str, _>((scan.range.start(), Bound::Unbounded));
             let within = from.take_while(|(key, _)| scan.range.contains(key.as_str()));
-            within.filter_map(|(_, claimants)| conflicting(claimants, Access::Read, stamp))
+            within
+                .inspect(|_| self.pass(1))
+                .filter_map(|(_, claimants)| conflicting(claimants, Access::Read, stamp))
         });
         let in_their_ranges =
             part.writes().filter(|_| !self.ranges.is_empty()).flat_map(|(key, _)| {
                 let claims = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
-                let covering = claims.filter(|(range, ..)| range.contains(key.as_str()));
+                let covering = claims
+                    .inspect(|_| self.pass(1))
+                    .filter(|(range, ..)| range.contains(key.as_str()));
                 covering.filter_map(|(_, other, hold)| obstacle(stamp, *other, *hold))
             });
         on_keys.chain(in_my_ranges).chain(in_their_ranges).max()
+    }
+
+    fn pass(&self, claims: usize) {
+        self.work_bytes.update(|work| work + claims * CLAIM_WORK_BYTES);
+    }
+
+    /// What looking for obstacles has cost since the last call, so that someone pays for it.
+    pub fn take_work_bytes(&self) -> usize {
+        self.work_bytes.take()
     }
 
     /// A prepared transaction that would change `key` in this way.

@@ -28,7 +28,7 @@ events! {
     Behind "behind",
     /// Voted abort on a transaction whose part never came.
     Abandoned "abandoned",
-    /// Voted abort on a member in debt.
+    /// Voted abort on a member that is in debt, or whose parts have been too dear to check.
     Throttled "throttled",
     ReadParked "read_parked",
     AbortWithinGrace "abort_within_grace",

@@ -1,6 +1,6 @@
 //! Committed data: the store, which holds what is sealed, under the writes that committed since.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::time::Duration;
@@ -21,6 +21,10 @@ const SNAPSHOTS: usize = 1_000;
 /// Keys that a scan looks ahead at a time.
 const SCAN_STRIDE: usize = 128;
 
+/// What it costs to look at one key or one unsealed write, in bytes of reading.
+const KEY_WORK_BYTES: usize = 512;
+const WRITE_WORK_BYTES: usize = 32;
+
 const FIRST: Stamp = Stamp { ts: Timestamp(0), id: TransactionId(Digest([0; 32])) };
 const LAST: Stamp = Stamp { ts: Timestamp::NEVER, id: TransactionId(Digest([0xff; 32])) };
 
@@ -33,12 +37,15 @@ pub(crate) struct Ledger<S> {
     pub spilled_through: Option<Epoch>,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     damage: OnceCell<String>,
+    /// What looking at keys has cost, in bytes of reading.
+    work_bytes: Cell<usize>,
 }
 
 impl<S: Store> Ledger<S> {
     pub fn open(store: S) -> Ledger<S> {
-        let (mark, recent, spilled_through, snapshots, damage) = Default::default();
-        let mut ledger = Ledger { store, mark, recent, spilled_through, snapshots, damage };
+        let (mark, recent, spilled_through, snapshots, damage, work_bytes) = Default::default();
+        let mut ledger =
+            Ledger { store, mark, recent, spilled_through, snapshots, damage, work_bytes };
         ledger.mark = ledger.get(None, &rows::start(rows::MARK)).unwrap_or_default();
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
@@ -144,15 +151,26 @@ impl<S: Store> Ledger<S> {
         self.get(at, &rows::keyed(rows::DATA, key.as_str()))
     }
 
-    /// What a key holds in a snapshot, or now; and how many unsealed writes it took to find out.
-    pub fn entry(&self, at: Option<Epoch>, key: &Key) -> (Entry, usize) {
-        let (stored, writes) =
-            if at.is_some() { (self.stored(at, key), 0) } else { self.newest(key) };
-        (stored.map_or(Entry::Absent, Entry::from), writes)
+    /// What a key holds in a snapshot, or now.
+    pub fn entry(&self, at: Option<Epoch>, key: &Key) -> Entry {
+        self.look_at(at, key).map_or(Entry::Absent, Entry::from)
     }
 
     pub fn version(&self, key: &Key) -> Version {
-        self.newest(key).0.map_or(Version::Absent, |stored| stored.version())
+        self.look_at(None, key).map_or(Version::Absent, |stored| stored.version())
+    }
+
+    /// What entries, versions and scans have cost since the last call, so that someone pays for it.
+    pub fn take_work_bytes(&self) -> usize {
+        self.work_bytes.take()
+    }
+
+    fn look_at(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
+        let (stored, writes) =
+            if at.is_some() { (self.stored(at, key), 0) } else { self.newest(key) };
+        let bytes = if let Some(Stored::Record { value, .. }) = &stored { value.len() } else { 0 };
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
+        stored
     }
 
     /// The store is asked even where a recent write seems to settle the matter, if a catch-up may
@@ -198,7 +216,7 @@ impl<S: Store> Ledger<S> {
             let Some(last) = keys.last() else { return (found, false) };
             rest.after = Some(last.clone());
             for key in keys {
-                let (Entry::Record { stamp, value }, _) = self.entry(at, &key) else { continue };
+                let Entry::Record { stamp, value } = self.entry(at, &key) else { continue };
                 if found.len() == limit || bytes > limits::SCAN_BYTES {
                     return (found, true);
                 }

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Access, Address, Answer, Entry, Phase, Query, Refusal, Reply, Stamp, Subject, Tag, Target,
-    Violation,
+    Access, Address, Answer, Phase, Query, Refusal, Reply, Stamp, Subject, Tag, Target, Violation,
 };
 
 use crate::alarms::Alarm;
@@ -15,9 +14,8 @@ use crate::{Event, Replica, Store};
 const PARK_FOR: Duration = Duration::from_millis(40);
 const PARKED_READS: usize = 16_384;
 
-/// What it costs to look at one row or one unsealed write, in bytes of reading.
-const ROW_WORK_BYTES: usize = 512;
-const WRITE_WORK_BYTES: usize = 32;
+/// What it costs to answer at all, in bytes of reading.
+const ANSWER_WORK_BYTES: usize = 256;
 
 struct Read {
     from: Address,
@@ -102,22 +100,20 @@ impl<S: Store> Replica<S> {
             });
         }
         self.require_work_budget(read.from)?;
-        let (answer, contended, work_bytes) = match target {
+        let (answer, contended) = match target {
             Target::Key(key) => {
-                let (entry, writes) = self.ledger.entry(at, key);
                 let changes = |access| self.claims.prepared(key, access).is_some();
                 let contended = at.is_none() && (changes(Access::Write) || changes(Access::Add));
-                let bytes = if let Entry::Record { value, .. } = &entry { value.len() } else { 0 };
-                (Answer::Entry(entry), contended, bytes + writes * WRITE_WORK_BYTES)
+                (Answer::Entry(self.ledger.entry(at, key)), contended)
             }
             Target::Range { range, limit } => {
                 let (rows, more) = self.ledger.scan(at, range, *limit as usize);
-                let bytes = rows.iter().map(|row| row.value.len() + ROW_WORK_BYTES).sum();
                 // Only a vote can confirm a range.
-                (Answer::Rows { rows, more }, at.is_none(), bytes)
+                (Answer::Rows { rows, more }, at.is_none())
             }
         };
-        self.budgets.spend_work(read.from.party(), self.now, ROW_WORK_BYTES + work_bytes);
+        let work_bytes = ANSWER_WORK_BYTES + self.ledger.take_work_bytes();
+        self.budgets.spend_work(read.from.party(), self.now, work_bytes);
         let (tag, digest) = (read.tag, answer.digest());
         let answer = read.full.then_some(answer);
         self.effects.reply(read.from, Reply::Answer { tag, digest, answer, contended });

@@ -233,16 +233,26 @@ impl<S: Store> Replica<S> {
         }
         self.verifier.verify_expected();
         for (from, message) in inbox.drain(..) {
-            match (from, message) {
-                (_, Message::Request(request)) => self.on_request(from, request),
-                (Address::Replica(sender), Message::Reply(reply)) => self.on_reply(sender, reply),
-                (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.me.shard => {
-                    self.on_peer(peer, *message);
-                }
-                _ => {}
+            // A bad signature is free to make and dear to find out, and no honest party sends one.
+            if !self.budgets.is_forging(from.party(), self.now) {
+                let failures = self.verifier.failures();
+                self.on_message(from, message);
+                let forgeries = self.verifier.failures() - failures;
+                self.budgets.charge_forgeries(from.party(), self.now, forgeries);
             }
         }
         self.inbox = inbox;
+    }
+
+    fn on_message(&mut self, from: Address, message: Message) {
+        match (from, message) {
+            (_, Message::Request(request)) => self.on_request(from, request),
+            (Address::Replica(sender), Message::Reply(reply)) => self.on_reply(sender, reply),
+            (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.me.shard => {
+                self.on_peer(peer, *message);
+            }
+            _ => {}
+        }
     }
 
     fn on_peer(&mut self, peer: ReplicaId, message: Peer) {

@@ -96,7 +96,9 @@ impl<S: Store> Replica<S> {
         for transaction in transactions {
             let (stamp, hold) = (transaction.header.stamp(), transaction.due_hold());
             debug_assert_ne!(hold, Hold::Prepared, "what is prepared is never spilled");
-            self.budgets.held_bytes += transaction.part.as_ref().map_or(0, |part| part.bytes());
+            if let Some(part) = &transaction.part {
+                self.budgets.hold(&transaction.header, part);
+            }
             self.transactions.insert(stamp, Box::new(transaction));
             self.set_hold(stamp, hold);
         }

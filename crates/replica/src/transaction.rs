@@ -163,9 +163,8 @@ impl<S: Store> Replica<S> {
 
     /// Gives a transaction its part, unless it has it.
     pub(crate) fn keep_part(&mut self, header: &Header, part: Arc<Part>) {
-        let bytes = part.bytes();
-        if self.find_or_add(header).part.replace(part).is_none() {
-            self.budgets.held_bytes += bytes;
+        if self.find_or_add(header).part.replace(part.clone()).is_none() {
+            self.budgets.hold(header, &part);
         }
     }
 
@@ -230,7 +229,9 @@ impl<S: Store> Replica<S> {
         self.unsettled.remove(&stamp);
         self.fallbacks.remove(&stamp);
         let transaction = self.transactions.remove(&stamp).expect("only a known one is evicted");
-        self.budgets.held_bytes -= transaction.part.as_ref().map_or(0, |part| part.bytes());
+        if let Some(part) = &transaction.part {
+            self.budgets.release(&transaction.header, part);
+        }
         transaction
     }
 }

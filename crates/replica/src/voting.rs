@@ -140,6 +140,8 @@ impl<S: Store> Replica<S> {
             (None, Some(Decision::Abort), _) => Verdict::Vote(Vote::Abort(Reason::Overtaken)),
             (None, None, Some(part)) => self.judge(header, &part),
         };
+        let work_bytes = self.claims.take_work_bytes() + self.ledger.take_work_bytes();
+        self.budgets.charge_checking(header.author(), self.now, work_bytes);
         let stamp = header.stamp();
         match verdict {
             Verdict::Vote(vote) => self.cast(header, vote),
@@ -180,6 +182,10 @@ impl<S: Store> Replica<S> {
             return abort(Reason::Closed);
         }
         if self.budgets.bars(header.author(), part, self.now) {
+            self.events.note(Event::Throttled);
+            return abort(Reason::Throttled);
+        }
+        if !self.budgets.may_be_checked(header.author(), self.now) {
             self.events.note(Event::Throttled);
             return abort(Reason::Throttled);
         }

@@ -1,0 +1,169 @@
+//! One member tries to use up a replica's memory or time with requests that cost it little.
+
+use std::sync::Arc;
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::{
+    Certificate, Contradiction, Decision, Draft, Evidence, Header, Item, Justification, Key,
+    KeyRange, MemberId, Part, Query, Reason, Refusal, Reply, Request, Scan, ShardId, Signed,
+    Statement, Submission, Target, Value, Version, Write, limits,
+};
+use ledgerline_sim::{Setup, World, ms, raw, replica};
+
+const HONEST: MemberId = MemberId(6);
+const HOSTILE: MemberId = MemberId(7);
+
+fn key(number: usize) -> Key {
+    format!("rec/r0/g/{number}").into()
+}
+
+fn writing(keys: impl IntoIterator<Item = Key>, write: &Write) -> Draft {
+    Draft { writes: keys.into_iter().map(|key| (key, write.clone())).collect(), ..Draft::default() }
+}
+
+fn put_largest() -> Write {
+    Write::Put(Value::from(vec![0; limits::VALUE_BYTES]))
+}
+
+#[track_caller]
+fn save(world: &mut World, author: MemberId, draft: &Draft) {
+    let submission = world.build(author, draft);
+    let done = world.commit(&submission);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
+
+/// Sends one replica all the requests at once, and counts the replies that turn one away.
+fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
+    let seen = world.inbox(raw(HOSTILE)).len();
+    requests.into_iter().for_each(|request| world.send(raw(HOSTILE), replica(0, 0), request));
+    world.run_for(ms(20));
+    let is_throttled = |reply: &&Reply| {
+        matches!(
+            reply,
+            Reply::Refused { refusal: Refusal::Throttled, .. }
+                | Reply::Signed { reason: Some(Reason::Throttled), .. }
+        )
+    };
+    world.inbox(raw(HOSTILE))[seen..]
+        .iter()
+        .filter_map(|it| it.reply())
+        .filter(is_throttled)
+        .count()
+}
+
+fn prepare(Submission { header, mut parts }: Submission) -> Request {
+    Request::Prepare { header, part: parts.remove(0).1 }
+}
+
+#[test]
+fn checking_a_members_reads_is_work_that_it_pays_for() {
+    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: Default::default() };
+    let scans = Draft { scans: vec![scan; limits::PART_SCANS], ..Draft::default() };
+    let reads = (0..3).map(|number| (key(number), Version::Absent)).collect();
+    for draft in [scans, Draft { reads, ..Draft::default() }] {
+        let mut world = World::new(Setup::default());
+        save(&mut world, HONEST, &writing((0..3).map(key), &put_largest()));
+        world.run_until_sealed(world.now());
+
+        let requests = (0..100).map(|_| prepare(world.build(HOSTILE, &draft))).collect();
+        assert!(turned_away(&mut world, requests) >= 80);
+        let reads = [(key(0), world.get(HONEST, key(0)).version())].into();
+        save(&mut world, HONEST, &Draft { reads, ..Draft::default() });
+        world.settle();
+    }
+}
+
+#[test]
+fn checking_ranges_against_claims_is_work_that_a_member_pays_for() {
+    let mut world = World::new(Setup::default());
+    for thousand in 0..20 {
+        let reads = (0..1_000).map(|number| (key(1_000 * thousand + number), Version::Absent));
+        save(&mut world, HOSTILE, &Draft { reads: reads.collect(), ..Draft::default() });
+    }
+    // The range holds no record, only what those transactions have claimed.
+    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: Default::default() };
+    let scans = Draft { scans: vec![scan; limits::PART_SCANS], ..Draft::default() };
+    let requests = (0..100).map(|_| prepare(world.build(HOSTILE, &scans))).collect();
+    assert!(turned_away(&mut world, requests) >= 80);
+    world.settle();
+}
+
+#[test]
+fn a_scan_pays_for_the_deleted_keys_that_it_passes() {
+    let mut world = World::new(Setup::default());
+    for thousand in 0..10 {
+        let keys = (0..1_000).map(|number| key(1_000 * thousand + number));
+        save(&mut world, HOSTILE, &writing(keys, &Write::Delete));
+    }
+    let target = Target::Range { range: KeyRange::prefix("rec/r0/g/"), limit: 1 };
+    let query = Query { target, at: None };
+    let requests = (0..100).map(|tag| Request::Read { tag, query: query.clone(), full: true });
+    assert!(turned_away(&mut world, requests.collect()) >= 80);
+    world.settle();
+}
+
+#[test]
+fn a_part_is_charged_for_the_memory_that_it_takes() {
+    let mut world = World::new(Setup::default());
+    let Submission { header, parts } = world.put(HOSTILE, "rec/r0/g/x", "");
+    // Each item is 6 bytes on the wire, and about 100 in memory.
+    let items = vec![Item { key: "".into(), read: None, write: None }; 100_000];
+    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
+    let requests = (0..20).map(|number| {
+        let ts = header.ts() + ms(number);
+        let header = Header::new(consortium, HOSTILE, ts, digests.clone(), header.nets());
+        Request::Prepare { header, part: part.clone() }
+    });
+    assert!(turned_away(&mut world, requests.collect()) >= 17);
+    world.settle();
+}
+
+#[test]
+fn a_member_cannot_take_all_the_room_for_decided_transactions() {
+    // Epochs close late, so that nothing leaves memory during the test.
+    let mut setup = Setup::default();
+    setup.timing.close_after_ms = 20_000;
+    let mut world = World::new(setup);
+    // It breaks a rule, so it is decided at once, and no longer counts as undecided.
+    let keys = (0..7).map(|number| format!("once/r0/g/{number}").into());
+    let denied = writing(keys, &put_largest());
+    for _ in 0..70 {
+        let submission = world.build(HOSTILE, &denied);
+        assert!(matches!(world.commit(&submission), Done::Aborted { .. }));
+    }
+    save(&mut world, HONEST, &writing([key(0)], &put_largest()));
+    world.settle();
+}
+
+#[test]
+fn forged_evidence_buys_only_so_many_verifications() {
+    let mut world = World::new(Setup::default());
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    world.corrupt(liar);
+    let header = world.put(HOSTILE, "rec/r0/g/x", "").header;
+    // It passes for a signature until the arithmetic has been done.
+    let forge = |decision, seat| {
+        let mut signed: Signed =
+            world.sign(liar, Statement::Vote { stamp: header.stamp(), decision });
+        signed.signature.seat = replica(0, seat).seat;
+        signed
+    };
+    let votes: Certificate = (2..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
+    let justification = Justification::Abort { shard: ShardId(0), votes };
+    let (first, second) = (forge(Decision::Commit, 2), forge(Decision::Abort, 2));
+    let forgeries = [
+        Request::Log { header: header.clone(), justification: justification.clone() },
+        Request::Decide { header, evidence: Evidence::Fast(justification) },
+        Request::Accuse(Box::new(Contradiction { shard: ShardId(0), first, second })),
+    ];
+    for (member, forgery) in (0..).map(MemberId).zip(forgeries) {
+        let before = world.health(victim).verifications;
+        (0..2_000).for_each(|_| world.send(raw(member), victim, forgery.clone()));
+        world.run_for(ms(20));
+        let spent = world.health(victim).verifications - before;
+        assert!((1..200).contains(&spent), "{spent} verifications for {forgery:?}");
+    }
+    save(&mut world, HONEST, &writing([key(0)], &Write::Delete));
+    world.settle();
+}
