@@ -45,6 +45,7 @@ pub struct World {
     verdicts: SharedVerdicts,
     pub(crate) auditor: Auditor,
     states: States,
+    bits_flipped: usize,
     /// Scripts read the inboxes. Nothing else does, so other runs save the copying.
     pub(crate) keeps_inboxes: bool,
     /// Whether clients are told when a replica goes down or comes up.
@@ -83,6 +84,7 @@ impl World {
             verdicts: SharedVerdicts::default(),
             auditor: Auditor::new(charter.clone()),
             states: States::default(),
+            bits_flipped: 0,
             keeps_inboxes: true,
             hints: false,
             tracing: std::env::var_os("LEDGERLINE_TRACE").is_some(),

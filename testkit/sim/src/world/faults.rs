@@ -163,9 +163,11 @@ impl World {
     /// Flips a bit of a record in its store, which nothing detects. Returns false if it has no
     /// record, or is corrupt already.
     pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {
-        let store = &self.node(replica).store;
-        let changed = !store.is_tainted() && store.corrupt(is_record_row, replica.seat.index());
+        // Another bit each time, or an old snapshot could vouch for a new corruption.
+        let (store, bit) = (&self.node(replica).store, self.bits_flipped % 8);
+        let changed = !store.is_tainted() && store.corrupt(is_record_row, bit);
         if changed {
+            self.bits_flipped += 1;
             self.note(|| format!("{replica}'s store is silently corrupted"));
         }
         changed
