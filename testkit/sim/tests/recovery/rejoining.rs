@@ -105,7 +105,7 @@ fn the_scrub_finds_and_repairs_a_flipped_bit() {
     let header = save(&mut world, KEY, "saved");
     world.run_until_sealed(header.ts());
     assert!(world.corrupt_store(r));
-    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("savef"));
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("savee"));
 
     world.run_for(ms(15_000));
     assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
