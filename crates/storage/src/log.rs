@@ -1,5 +1,6 @@
 //! The vote log: groups of records, one for each sync, in a chain of recycled segment files.
 
+mod appender;
 mod folder;
 mod format;
 mod replay;

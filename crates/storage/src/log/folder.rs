@@ -9,8 +9,10 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
+use super::appender::Appender;
 use super::format::{MAGIC, Place, Salt, SegmentHeader, VERSION, decode_checked, encode_checked};
 use crate::directory;
 
@@ -27,9 +29,7 @@ pub fn segment_bytes(number: u64) -> u64 {
     (256 << 10) << number.min(5)
 }
 
-/// A segment that is open for writing.
 pub struct Segment {
-    pub file: File,
     pub number: u64,
     pub salt: Salt,
 }
@@ -67,7 +67,11 @@ impl Folder {
     }
 
     pub fn open_segment(&self, number: u64) -> io::Result<File> {
-        File::options().read(true).write(true).open(self.segment_path(number))
+        File::open(self.segment_path(number))
+    }
+
+    pub fn append_at(&self, place: Place) -> io::Result<Appender> {
+        Appender::open(&self.segment_path(place.segment), place.offset)
     }
 
     /// The number of the first segment, or `None` if the note of it is damaged.
@@ -104,19 +108,18 @@ impl Folder {
 
     /// Durably makes an empty segment, out of a spare if there is one before `first`.
     ///
-    /// Every block is written beforehand, so that syncing a group never has to wait for the file
-    /// system's journal, which all who use the disk share.
+    /// A spare's blocks have been written before, so syncing a group there never has to wait for the
+    /// file system's journal. Filling a new file with zeros would do as much for it, but would double
+    /// what is written while the log grows, which is when the disk is busiest.
     pub fn prepare(&self, number: u64, first: u64) -> io::Result<Segment> {
         let spare = self.numbers()?.into_iter().rfind(|number| *number < first);
         let path = spare.map_or_else(|| self.0.join(UNFINISHED), |spare| self.segment_path(spare));
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         resize(&file, segment_bytes(number))?;
-        // Writing part of a page that is not cached would first have to read it.
-        fadvise(&file, 0, None, Advice::WillNeed)?;
         let header = SegmentHeader { magic: MAGIC, version: VERSION, number, salt: rand::random() };
         file.write_all_at(&encode_checked(&header), 0)?;
         self.publish(&file, &path, &self.segment_path(number))?;
-        Ok(Segment { file, number, salt: header.salt })
+        Ok(Segment { number, salt: header.salt })
     }
 
     fn publish(&self, file: &File, from: &Path, to: &Path) -> io::Result<()> {
@@ -141,11 +144,10 @@ impl Folder {
     }
 }
 
-/// Unlike `set_len` alone, leaves no holes.
+/// Unlike `set_len` alone, sets the blocks aside, if the file system can.
 fn resize(file: &File, bytes: u64) -> io::Result<()> {
-    static ZEROS: [u8; 16 << 10] = [0; _];
-    for offset in (file.metadata()?.len()..bytes).step_by(ZEROS.len()) {
-        file.write_all_at(&ZEROS, offset)?;
+    match fallocate(file, FallocateFlags::empty(), 0, bytes) {
+        Ok(()) | Err(Errno::OPNOTSUPP) => file.set_len(bytes),
+        Err(error) => Err(error.into()),
     }
-    file.set_len(bytes)
 }

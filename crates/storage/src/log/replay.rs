@@ -52,12 +52,15 @@ pub fn replay(folder: &Folder, visit: &mut impl FnMut(&[u8])) -> Result<Option<R
         if numbers.binary_search(&number).is_err() {
             return Err(damage(number, "is missing"));
         }
-        let mut tail = Tail::new(open_segment(folder, number)?);
-        if replay_segment(&mut tail, visit)? {
+        let (file, segment) = open_segment(folder, number)?;
+        let mut tail = Tail::new(segment);
+        if replay_segment(&file, &mut tail, visit)? {
             full.push_back(tail.newest);
             continue;
         }
-        if synced.is_some_and(|synced| synced > tail.end()) || goes_on(folder, &numbers, &tail)? {
+        if synced.is_some_and(|synced| synced > tail.end())
+            || goes_on(folder, &numbers, &file, &tail)?
+        {
             return Err(damage(number, &format!("is unreadable at byte {}", tail.offset)));
         }
         return Ok(Some(Replayed { full, tail }));
@@ -68,7 +71,7 @@ fn damage(number: u64, what: &str) -> Stop {
     Stop::Damage(format!("segment {number} {what}"))
 }
 
-fn open_segment(folder: &Folder, number: u64) -> Result<Segment, Stop> {
+fn open_segment(folder: &Folder, number: u64) -> Result<(File, Segment), Stop> {
     let file = folder.open_segment(number)?;
     // What a killed process wrote may be only in the page cache, and after a failed sync the cache
     // may hold what the disk never will. The replica must act on nothing but what is on the disk.
@@ -88,12 +91,12 @@ fn open_segment(folder: &Folder, number: u64) -> Result<Segment, Stop> {
     if file.metadata()?.len() < segment_bytes(number) {
         return Err(damage(number, "is cut short"));
     }
-    Ok(Segment { file, number, salt: header.salt })
+    Ok((file, Segment { number, salt: header.salt }))
 }
 
 /// Moves `tail` past each whole group. Says whether one of them was the segment's last.
-fn replay_segment(tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -> io::Result<bool> {
-    let mut reader = BufReader::with_capacity(READ_BYTES, &tail.segment.file);
+fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -> io::Result<bool> {
+    let mut reader = BufReader::with_capacity(READ_BYTES, file);
     let mut group = Vec::new();
     loop {
         let Some(header) = read_group(&mut reader, &tail.segment, &mut group)? else {
@@ -136,16 +139,16 @@ fn fill(reader: &mut impl Read, buffer: &mut [u8]) -> io::Result<bool> {
 }
 
 /// Whether anything was begun after the group at the tail. One empty segment may be lying ready.
-fn goes_on(folder: &Folder, numbers: &[u64], tail: &Tail) -> Result<bool, Stop> {
+fn goes_on(folder: &Folder, numbers: &[u64], file: &File, tail: &Tail) -> Result<bool, Stop> {
     let Place { segment, offset } = tail.end();
-    if has_salt(&tail.segment.file, &tail.segment.salt, offset + 1)? {
+    if has_salt(file, &tail.segment.salt, offset + 1)? {
         return Ok(true);
     }
     match numbers[numbers.partition_point(|number| *number <= segment)..] {
         [] => Ok(false),
         [next] if next == segment + 1 => {
-            let next = open_segment(folder, next)?;
-            Ok(has_salt(&next.file, &next.salt, SEGMENT_HEADER_BYTES as u64)?)
+            let (file, next) = open_segment(folder, next)?;
+            Ok(has_salt(&file, &next.salt, SEGMENT_HEADER_BYTES as u64)?)
         }
         _ => Ok(true),
     }

@@ -9,6 +9,7 @@ use std::thread::{self, JoinHandle};
 
 use ledgerline_protocol::Epoch;
 
+use super::appender::Appender;
 use super::folder::{Folder, Segment, segment_bytes};
 use super::format::{Group, Place, SEGMENT_HEADER_BYTES, encode_checked};
 
@@ -35,6 +36,7 @@ pub struct Writer {
     /// The newest epoch in each unpruned segment before the tail.
     full: VecDeque<Epoch>,
     tail: Tail,
+    appender: Appender,
     next: Option<Segment>,
     synced: File,
     /// The first segment as the disk has it, once the chore is done.
@@ -46,6 +48,7 @@ impl Writer {
     pub fn new(folder: Folder, full: VecDeque<Epoch>, tail: Tail) -> io::Result<Writer> {
         Ok(Writer {
             synced: folder.open_synced()?,
+            appender: folder.append_at(tail.end())?,
             first_on_disk: tail.segment.number - full.len() as u64,
             folder,
             group: Group::new(),
@@ -75,8 +78,7 @@ impl Writer {
         tail.newest = tail.newest.max(self.group.newest());
 
         let bytes = self.group.finish(tail.segment.salt, next.is_some())?;
-        tail.segment.file.write_all_at(bytes, tail.offset)?;
-        tail.segment.file.sync_data()?;
+        self.appender.append(bytes)?;
         tail.offset = end;
         self.group.reset();
         // Without this note, damage to the very last group would look like a tear.
@@ -85,6 +87,7 @@ impl Writer {
         if let Some(next) = next {
             self.full.push_back(tail.newest);
             self.tail = Tail::new(next);
+            self.appender = self.folder.append_at(self.tail.end())?;
         }
         self.start_chore()
     }
