@@ -41,6 +41,9 @@ const PROBES_IGNORED: u8 = 5;
 /// A shard is probed only for this long after someone needed it, so that idleness costs nothing.
 const INTEREST: Duration = Duration::from_secs(2);
 
+/// For how long a replica's word is put last after it was shown to have made a bad MAC.
+const GARBLER_SUSPECTED: Duration = Duration::from_secs(60);
+
 /// A smoothed round trip and its deviation, as in TCP (RFC 6298).
 #[derive(Clone, Copy, Default)]
 struct RoundTrip(Option<(Duration, Duration)>);
@@ -79,6 +82,7 @@ struct Standing {
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
     accused_at: Option<Timestamp>,
+    suspected_until: Timestamp,
 }
 
 impl Standing {
@@ -112,6 +116,8 @@ pub(crate) struct Roster {
     probes: BTreeMap<ShardId, Timestamp>,
     /// The network's own round trip: the least of the recent ones, without the queueing.
     floor: Option<Duration>,
+    /// For a replica and a shard, the last of that shard's replicas to say that its MAC was bad.
+    complaints: BTreeMap<(ReplicaId, ShardId), Seat>,
     random: ChaCha8Rng,
 }
 
@@ -123,6 +129,7 @@ impl Roster {
             shards: vec![Shard { seats, votes, answers, reads, needed_at }; charter.shards().len()],
             probes: BTreeMap::new(),
             floor: None,
+            complaints: BTreeMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
         }
     }
@@ -208,6 +215,19 @@ impl Roster {
             *accused_at = Some(now);
         }
         may
+    }
+
+    /// Notes that `from` found a bad MAC of `signer`'s. Of two in one shard that say so, one is honest.
+    pub fn complained(&mut self, from: ReplicaId, signer: ReplicaId, now: Timestamp) {
+        let earlier = self.complaints.insert((signer, from.shard), from.seat);
+        if earlier.is_some_and(|seat| seat != from.seat) {
+            self.complaints.remove(&(signer, from.shard));
+            self.standing(signer).suspected_until = now + GARBLER_SUSPECTED;
+        }
+    }
+
+    pub fn garbles(&self, replica: ReplicaId, now: Timestamp) -> bool {
+        now < self.shard(replica.shard).seats[replica.seat.index()].suspected_until
     }
 
     pub fn is_prompt(&self, replica: ReplicaId) -> bool {

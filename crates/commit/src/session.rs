@@ -226,6 +226,12 @@ impl Session {
             return;
         }
         self.roster.heard(from, &reply);
+        // A complaint about an outcome's MACs comes when its task is over.
+        if let Reply::Garbled { signers, .. } = &reply {
+            for signer in signers.0.iter().filter(|signer| self.charter.has_shard(signer.shard)) {
+                self.roster.complained(from, *signer, self.last_step);
+            }
+        }
         let tags = match &reply.subject() {
             Some(Subject::Tag(tag)) if self.tasks.get(tag).is_some_and(Task::goes_by_tag) => {
                 &[*tag][..]

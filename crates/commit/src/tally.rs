@@ -1,12 +1,12 @@
 //! What one shard has signed about one transaction.
 //!
-//! A signature is kept unverified until a certificate needs it, and [`Tally::certify`] is the only
+//! A signature is kept unverified until a certificate needs it, and [`Tally::certify`] is its only
 //! way out. Each replica has room for one vote, one ack, one outcome and one receipt.
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Certificate, Contradiction, Decision, Header, Party, Receipt, Seat, ShardId, Signature, Signed,
-    Stamp, Statement, Verifier, View,
+    Certificate, Contradiction, Decision, Header, Mac, Party, Receipt, ReplicaId, Seat, ShardId,
+    Signature, Signed, Stamp, Statement, Verifier, View,
 };
 
 /// No tree is deeper, since its leaves are counted in 32 bits.
@@ -31,7 +31,7 @@ impl Word {
         (word.statement(about) == statement).then_some(word)
     }
 
-    fn statement(self, stamp: Stamp) -> Statement {
+    pub fn statement(self, stamp: Stamp) -> Statement {
         match self {
             Word::Vote(decision) => Statement::Vote { stamp, decision },
             Word::Ack(view, decision) => Statement::Ack { stamp, view, decision },
@@ -47,7 +47,9 @@ impl Word {
 struct Claim {
     word: Word,
     signature: Signature,
-    /// Its sender has lately passed on a bad signature.
+    /// For a vote or an ack, one for each replica that the transaction touches.
+    macs: Vec<Mac>,
+    /// Its sender has lately passed on a bad signature, or made bad MACs.
     suspect: bool,
 }
 
@@ -78,13 +80,14 @@ impl Tally {
         &mut self,
         word: Word,
         signature: Signature,
-        verifier: &Verifier,
+        macs: Vec<Mac>,
+        suspect: bool,
     ) -> Option<Contradiction> {
         let seat = signature.seat;
         if self.spoiled[seat.index()] || signature.path.siblings.len() > PATH_MOST {
             return None;
         }
-        let claim = Claim { word, signature, suspect: verifier.distrusts(self.sender(seat)) };
+        let claim = Claim { word, signature, macs, suspect };
         let is_rival =
             |old: &&mut Claim| old.signature.seat == seat && old.word.is_of_a_kind_with(word);
         let Some(old) = self.claims.iter_mut().find(is_rival) else {
@@ -166,6 +169,13 @@ impl Tally {
         let is_its_vote =
             |claim: &Claim| claim.signature.seat == seat && matches!(claim.word, Word::Vote(_));
         !self.spoiled[seat.index()] && !self.claims.iter().any(is_its_vote)
+    }
+
+    /// Every MAC on `word` for the recipient at this place among the transaction's replicas. Only
+    /// the recipient can tell which are good.
+    pub fn macs(&self, word: Word, recipient: usize) -> impl Iterator<Item = (ReplicaId, Mac)> {
+        let claims = self.counted().filter(move |claim| claim.word == word);
+        claims.map(move |claim| (self.shard.replica(claim.signature.seat), claim.macs[recipient]))
     }
 
     /// The `size` signatures on `word` that are cheapest to verify.

@@ -41,7 +41,7 @@ impl Certificate {
 
 /// A decision that the votes allow. The opposite one may be justified too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Justified(Decision);
+pub struct Justified(pub(crate) Decision);
 
 impl Justified {
     pub fn decision(self) -> Decision {

@@ -18,6 +18,7 @@ mod peer;
 mod proof;
 pub mod quorum;
 mod read;
+mod relay;
 mod rules;
 mod seal;
 mod signing;
@@ -39,6 +40,7 @@ pub use message::{Health, Message, Phase, Reason, Refusal, Reply, Request, Subje
 pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
 pub use proof::{Proof, ShardProof};
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};
+pub use relay::{Garbled, Mac, MacKeys, Relayed};
 pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use signing::{PublicKey, SecretKey, Signature, SignedRoot, Signer};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Answer, Contradiction, Digest, Epoch, Evidence, Header, Justification, Part, Peer, Query,
-    Receipt, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
+    Answer, Contradiction, Digest, Epoch, Evidence, Garbled, Header, Justification, Mac, Part,
+    Peer, Query, Receipt, Relayed, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -83,6 +83,16 @@ pub enum Request {
     },
     /// Hands in evidence of lying, to be kept. It has no reply.
     Accuse(Box<Contradiction>),
+    /// `Log`, with MACs in place of signatures.
+    LogRelayed {
+        header: Header,
+        votes: Relayed,
+    },
+    /// `Decide`, with MACs in place of signatures.
+    DecideRelayed {
+        header: Header,
+        evidence: Relayed,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -94,10 +104,12 @@ pub enum Reply {
         answer: Option<Answer>,
         contended: bool,
     },
-    /// A vote, an ack or an outcome. An abort vote comes with its reason.
+    /// A vote, an ack or an outcome. An abort vote comes with its reason, and a vote or an ack
+    /// with a MAC for each of the header's replicas.
     Signed {
         signed: Signed,
         reason: Option<Reason>,
+        macs: Vec<Mac>,
     },
     /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish.
     Blocked {
@@ -126,6 +138,11 @@ pub enum Reply {
         subject: Subject,
         refusal: Refusal,
     },
+    /// What was relayed did not convince this replica. Signatures would.
+    Garbled {
+        id: TransactionId,
+        signers: Garbled,
+    },
 }
 
 /// What a reply is about.
@@ -137,6 +154,21 @@ pub enum Subject {
     Transaction(TransactionId),
 }
 
+impl Request {
+    /// The transaction that it is about.
+    pub fn header(&self) -> Option<&Header> {
+        match self {
+            Request::Prepare { header, .. }
+            | Request::Inquire { header }
+            | Request::Log { header, .. }
+            | Request::LogRelayed { header, .. }
+            | Request::Decide { header, .. }
+            | Request::DecideRelayed { header, .. } => Some(header),
+            _ => None,
+        }
+    }
+}
+
 impl Reply {
     pub fn subject(&self) -> Option<Subject> {
         match self {
@@ -144,7 +176,9 @@ impl Reply {
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }
             | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),
-            Reply::Blocked { id, .. } | Reply::Sealed { id, .. } => Some(Subject::Transaction(*id)),
+            Reply::Blocked { id, .. } | Reply::Sealed { id, .. } | Reply::Garbled { id, .. } => {
+                Some(Subject::Transaction(*id))
+            }
             Reply::Signed { signed, .. } => {
                 signed.statement.about().map(|(stamp, _)| Subject::Transaction(stamp.id))
             }

@@ -22,6 +22,8 @@ pub struct Proof {
 pub enum ShardProof {
     Votes(Certificate),
     Receipt(Box<Receipt>),
+    /// For the log shard, where the finality is its acks: they are a quorum's signatures already.
+    Acked,
 }
 
 impl Proof {
@@ -45,6 +47,12 @@ impl Proof {
                         return Err(Invalid::Mismatch);
                     }
                     sealed = true;
+                }
+                ShardProof::Acked => {
+                    let acked = matches!(self.finality, Some(Evidence::Slow { .. }));
+                    if !acked || shard != header.log_shard() {
+                        return Err(Invalid::Mismatch);
+                    }
                 }
             }
         }

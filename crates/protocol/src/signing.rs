@@ -4,6 +4,7 @@ use std::fmt;
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{Path, Tree};
@@ -13,21 +14,9 @@ use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, Signed, Statement};
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
-    /// Whether this is a point of small order, such as all zeros. Anyone can sign for one.
+    /// Whether this is no point of the curve, or one of small order, for which anyone can sign.
     pub fn is_weak(&self) -> bool {
-        // Their y coordinates, with the two that have a second encoding past the modulus.
-        const SMALL_ORDER: [&str; 7] = [
-            "0000000000000000000000000000000000000000000000000000000000000000",
-            "0100000000000000000000000000000000000000000000000000000000000000",
-            "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
-            "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
-            "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-            "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-            "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
-        ];
-        let mut y = self.0;
-        y[31] &= 0x7f;
-        SMALL_ORDER.contains(&hex::encode(y).as_str())
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
     }
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, Seat, ShardId,
-    TableId, Timestamp, View,
+    Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, ReplicaId, Seat,
+    ShardId, TableId, Timestamp, View,
 };
 
 /// The hash of a header.
@@ -116,6 +116,11 @@ impl Header {
 
     pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
         self.0.0.parts.iter().map(|(shard, _)| *shard)
+    }
+
+    /// Every replica of every shard that it touches, in order.
+    pub fn replicas(&self) -> impl Iterator<Item = ReplicaId> + Clone {
+        self.shards().flat_map(ShardId::replicas)
     }
 
     pub fn touches(&self, shard: ShardId) -> bool {

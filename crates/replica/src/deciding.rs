@@ -4,20 +4,26 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Contradiction, Decision, Evidence, Header, Justification, Part, Party, Phase, Refusal,
-    Signed, Statement,
+    Address, Contradiction, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party,
+    Phase, Refusal, Relayed, Reply, Signed, Statement,
 };
 
 use crate::record::Fact;
 use crate::transaction::{Pending, Stance, add_asker};
 use crate::{Event, Replica, Store, rows};
 
+/// The two forms in which votes reach the log shard.
+pub(crate) enum Votes {
+    Signed(Justification),
+    Relayed(Relayed),
+}
+
 impl<S: Store> Replica<S> {
     pub(crate) fn on_log(
         &mut self,
         from: Address,
         header: &Header,
-        justification: Justification,
+        votes: Votes,
     ) -> Result<(), Refusal> {
         if header.log_shard() != self.me.shard {
             return Err(Refusal::Invalid);
@@ -26,10 +32,12 @@ impl<S: Store> Replica<S> {
         let known = self.find(stamp);
         let outcome = known.as_ref().and_then(|known| known.outcome_statement());
         let stance = known.and_then(|known| known.stance);
-        self.send_statement(from, outcome);
+        self.send_statement(from, header, outcome);
         if let Some(stance) = stance {
-            self.send_statement(from, stance.ack(stamp));
-            self.look_for_equivocation(header, &justification);
+            self.send_statement(from, header, stance.ack(stamp));
+            if let Votes::Signed(justification) = &votes {
+                self.look_for_equivocation(header, justification);
+            }
             if outcome.is_none() {
                 add_asker(&mut self.find_or_add(header).pending.ack_askers, from);
                 self.suspect_split(stamp);
@@ -37,15 +45,27 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
 
-        let justified =
-            justification.verify(header, &mut self.verifier).or(Err(Refusal::Invalid))?;
+        let (justified, justification) = match votes {
+            Votes::Signed(votes) => {
+                (votes.verify(header, &mut self.verifier).or(Err(Refusal::Invalid))?, Some(votes))
+            }
+            Votes::Relayed(votes) => match votes.justifies(header, &self.mac_keys) {
+                Ok(justified) => (justified, None),
+                Err(signers) => {
+                    self.complain(from, header, signers);
+                    return Ok(());
+                }
+            },
+        };
         let from_author = from.party() == Party::Member(header.author());
         if justified.decision() == Decision::Abort && !from_author && !self.is_past_grace(header) {
             self.events.note(Event::AbortWithinGrace);
             return Err(Refusal::WithinGrace);
         }
         let pending = &mut self.find_or_add(header).pending;
-        pending.justification.get_or_insert(justification);
+        if pending.justified.is_none() {
+            (pending.justified, pending.justification) = (Some(justified), justification);
+        }
         add_asker(&mut pending.ack_askers, from);
         self.due.insert(stamp);
         Ok(())
@@ -54,10 +74,8 @@ impl<S: Store> Replica<S> {
     /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
     pub(crate) fn ack_if_justified(&mut self, header: &Header) {
         let transaction = self.find_or_add(header);
-        if let (None, Some(justification)) =
-            (transaction.stance, &transaction.pending.justification)
-        {
-            let decision = justification.decision();
+        if let (None, Some(justified)) = (transaction.stance, transaction.pending.justified) {
+            let decision = justified.decision();
             self.take_stance(
                 header,
                 Stance { view: 0, entered_with: decision, acked: Some(decision) },
@@ -71,7 +89,7 @@ impl<S: Store> Replica<S> {
         self.record(header, Fact::Stance(stance));
         if let Some(ack) = stance.ack(header.stamp()) {
             for asker in std::mem::take(&mut self.find_or_add(header).pending.ack_askers) {
-                self.send_statement(asker, Some(ack));
+                self.send_statement(asker, header, Some(ack));
             }
         }
         self.announce_stance(header.stamp());
@@ -91,11 +109,36 @@ impl<S: Store> Replica<S> {
         if self.wants_outcome(header)
             && let Ok(outcome) = evidence.verify(header, &mut self.verifier)
         {
-            if from.party() == Party::Member(header.author()) {
-                self.keep_pace(header.stamp());
-            }
-            self.learn(header, outcome.decision());
+            self.hear_outcome(from, header, outcome);
         }
+    }
+
+    pub(crate) fn on_decide_relayed(&mut self, from: Address, header: &Header, evidence: &Relayed) {
+        if !self.wants_outcome(header) {
+            return;
+        }
+        match evidence.decides(header, &self.mac_keys) {
+            Ok(outcome) => self.hear_outcome(from, header, outcome),
+            Err(signers) => {
+                self.complain(from, header, signers);
+                // The client has moved on, but our peers may have been given better MACs.
+                if self.unsettled.contains(&header.stamp()) {
+                    self.fetch(header.stamp());
+                }
+            }
+        }
+    }
+
+    fn hear_outcome(&mut self, from: Address, header: &Header, outcome: Final) {
+        if from.party() == Party::Member(header.author()) {
+            self.keep_pace(header.stamp());
+        }
+        self.learn(header, outcome.decision());
+    }
+
+    fn complain(&mut self, to: Address, header: &Header, signers: Garbled) {
+        self.events.note(Event::MacsGarbled);
+        self.effects.reply(to, Reply::Garbled { id: header.id(), signers });
     }
 
     /// Takes in a final decision, which the caller has made sure of.
@@ -115,19 +158,19 @@ impl<S: Store> Replica<S> {
         let transaction = self.find_or_add(header);
         let (outcome, lacks_part) =
             (transaction.outcome_statement(), transaction.lacks_committed_part());
-        let Pending { vote_askers, ack_askers, justification, .. } =
+        let Pending { vote_askers, ack_askers, justified, .. } =
             std::mem::take(&mut transaction.pending);
         // A request that came in this tick is still owed its vote or its ack.
         transaction.pending.vote_askers = vote_askers.clone();
         if transaction.stance.is_none() {
-            transaction.pending.justification = justification;
+            transaction.pending.justified = justified;
             transaction.pending.ack_askers = ack_askers.clone();
         }
         if !vote_askers.is_empty() {
             self.due.insert(stamp);
         }
         for asker in vote_askers.into_iter().chain(ack_askers) {
-            self.send_statement(asker, outcome);
+            self.send_statement(asker, header, outcome);
         }
         if lacks_part {
             self.fetch(stamp);

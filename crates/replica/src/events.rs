@@ -32,6 +32,8 @@ events! {
     Throttled "throttled",
     ReadParked "read_parked",
     AbortWithinGrace "abort_within_grace",
+    /// Relayed MACs did not convince it.
+    MacsGarbled "macs_garbled",
     FinisherStarted "finisher_started",
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",

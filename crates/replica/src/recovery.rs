@@ -1,6 +1,8 @@
 //! Rebuilding a replica from its disk.
 
-use ledgerline_protocol::{ReplicaId, Timestamp, Verifier, decode};
+use std::sync::Arc;
+
+use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode};
 
 use crate::record::{Record, Standing};
 use crate::replica::Stage;
@@ -11,8 +13,8 @@ pub struct Recovery<S>(Replica<S>);
 
 impl<S: Store> Recovery<S> {
     /// The `seed` must be different at every start.
-    pub fn new(me: ReplicaId, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
-        let mut replica = Replica::new(me, verifier, store, seed);
+    pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
+        let mut replica = Replica::new(mac_keys, verifier, store, seed);
         if let Some(seal) = replica.ledger.mark.seal.clone() {
             replica.keep_seal(seal);
         }

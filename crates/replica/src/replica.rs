@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Charter, Epoch, Health, Message, Peer, Phase, ReplicaId, Stamp, Timestamp, Verifier,
+    Address, Charter, Epoch, Health, MacKeys, Message, Peer, Phase, ReplicaId, Stamp, Timestamp,
+    Verifier,
 };
 
 use crate::alarms::{Alarm, Alarms};
@@ -43,6 +44,7 @@ pub struct Replica<S> {
     pub(crate) me: ReplicaId,
     pub(crate) charter: Arc<Charter>,
     pub(crate) verifier: Verifier,
+    pub(crate) mac_keys: Arc<MacKeys>,
     inbox: Vec<(Address, Message)>,
     pub(crate) effects: Effects,
     pub(crate) events: Events,
@@ -87,10 +89,16 @@ pub struct Replica<S> {
 }
 
 impl<S: Store> Replica<S> {
-    pub(crate) fn new(me: ReplicaId, verifier: Verifier, store: S, seed: u64) -> Replica<S> {
+    pub(crate) fn new(
+        mac_keys: Arc<MacKeys>,
+        verifier: Verifier,
+        store: S,
+        seed: u64,
+    ) -> Replica<S> {
         let charter = verifier.charter().clone();
         Replica {
-            me,
+            me: mac_keys.owner(),
+            mac_keys,
             verifier,
             inbox: Vec::new(),
             effects: Effects::default(),

@@ -4,6 +4,7 @@ use ledgerline_protocol::{
     Address, Header, Party, Phase, Refusal, Reply, Request, Statement, Subject,
 };
 
+use crate::deciding::Votes;
 use crate::replica::Stage;
 use crate::transaction::Vote;
 use crate::{Replica, Store};
@@ -27,7 +28,13 @@ impl<S: Store> Replica<S> {
                 (about(&header), self.guarded(from, &header, inquire))
             }
             Request::Log { header, justification } => {
-                let log = |replica: &mut Self| replica.on_log(from, &header, justification);
+                let log = |replica: &mut Self| {
+                    replica.on_log(from, &header, Votes::Signed(justification))
+                };
+                (about(&header), self.guarded(from, &header, log))
+            }
+            Request::LogRelayed { header, votes } => {
+                let log = |replica: &mut Self| replica.on_log(from, &header, Votes::Relayed(votes));
                 (about(&header), self.guarded(from, &header, log))
             }
             Request::FindHeader { tag, stamp } => {
@@ -40,6 +47,9 @@ impl<S: Store> Replica<S> {
             Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
             Request::Decide { header, evidence } => {
                 return self.on_decide(from, &header, &evidence);
+            }
+            Request::DecideRelayed { header, evidence } => {
+                return self.on_decide_relayed(from, &header, &evidence);
             }
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),
         };
@@ -129,13 +139,28 @@ impl<S: Store> Replica<S> {
     pub(crate) fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {
         let (decision, reason) = vote.into_parts();
         let statement = Statement::Vote { stamp: header.stamp(), decision };
-        self.effects.reply_signed(to, statement, move |signed| Reply::Signed { signed, reason });
+        let macs = self.mac_keys.macs(header, &statement);
+        self.effects.reply_signed(to, statement, move |signed| Reply::Signed {
+            signed,
+            reason,
+            macs,
+        });
     }
 
-    pub(crate) fn send_statement(&mut self, to: Address, statement: Option<Statement>) {
-        if let Some(statement) = statement {
-            self.effects
-                .reply_signed(to, statement, |signed| Reply::Signed { signed, reason: None });
-        }
+    /// Sends an ack or an outcome, if there is one.
+    pub(crate) fn send_statement(
+        &mut self,
+        to: Address,
+        header: &Header,
+        statement: Option<Statement>,
+    ) {
+        let Some(statement) = statement else { return };
+        let is_ack = matches!(statement, Statement::Ack { .. });
+        let macs = if is_ack { self.mac_keys.macs(header, &statement) } else { Vec::new() };
+        self.effects.reply_signed(to, statement, |signed| Reply::Signed {
+            signed,
+            reason: None,
+            macs,
+        });
     }
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Address, Decision, Epoch, Header, Justification, Part, Reason, ReplicaId, Stamp, Statement,
-    Timestamp, View,
+    Address, Decision, Epoch, Header, Justification, Justified, Part, Reason, ReplicaId, Stamp,
+    Statement, Timestamp, View,
 };
 
 use crate::claims::Hold;
@@ -78,7 +78,8 @@ pub(crate) struct Pending {
     /// Who is waiting for our vote, and for our ack.
     pub vote_askers: Vec<Address>,
     pub ack_askers: Vec<Address>,
-    /// The first justification that we were shown.
+    /// The first justified decision that we were shown, and its votes if they were signed.
+    pub justified: Option<Justified>,
     pub justification: Option<Justification>,
     /// Whether its author's budget is paying for it.
     pub charged: bool,

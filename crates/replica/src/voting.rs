@@ -89,7 +89,7 @@ impl<S: Store> Replica<S> {
             self.cast(header, Vote::Abort(Reason::Abandoned));
         }
         self.answer_with_vote(from, header);
-        self.send_statement(from, ack);
+        self.send_statement(from, header, ack);
         if let Address::Replica(_) = from {
             self.excuse(header, &[from]);
         }
@@ -111,7 +111,7 @@ impl<S: Store> Replica<S> {
         if vote.is_none() && outcome.is_some() {
             self.due.insert(header.stamp());
         }
-        self.send_statement(to, outcome);
+        self.send_statement(to, header, outcome);
     }
 
     /// Votes on, and acks, all that the clock has reached, in serial order.

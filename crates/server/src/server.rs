@@ -1,8 +1,9 @@
 //! The tick loop, and what it does when it cannot go on.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Health, Phase, ReplicaId, Signer, Verifier};
+use ledgerline_protocol::{Health, MacKeys, Phase, Signer, Verifier};
 use ledgerline_replica::{Recovery, Replica, StoreError};
 use ledgerline_storage::{RocksStore, VoteLog};
 
@@ -24,7 +25,8 @@ pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError>
     let network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
     let signer = Signer::new(config.charter.consortium(), me, &config.key);
-    let mut server = Server { config, me, network, disk, signer };
+    let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
+    let mut server = Server { config, mac_keys, network, disk, signer };
     loop {
         let began = Instant::now();
         match server.serve()? {
@@ -40,7 +42,7 @@ pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError>
 /// What lasts as long as the process.
 struct Server<I> {
     config: Config,
-    me: ReplicaId,
+    mac_keys: Arc<MacKeys>,
     network: Network<I>,
     disk: Disk,
     signer: Signer,
@@ -78,7 +80,7 @@ impl<I: Intercept> Server<I> {
     fn recover(&self) -> Result<Life, ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let mut recovery =
-            Recovery::new(self.me, verifier, self.disk.open_store()?, rand::random());
+            Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
         let log = self.disk.replay_log(&mut recovery)?;
         let mut clock = Clock::default();
         Ok(Life { replica: recovery.start(clock.now()), log, clock })

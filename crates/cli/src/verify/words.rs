@@ -25,9 +25,15 @@ pub fn proof(charter: &Charter, proof: &Verified<Proof>) -> Vec<String> {
         ),
     ];
     for (id, shard_proof) in header.shards().zip(&proof.shards) {
-        let (signatures, did) = match shard_proof {
-            ShardProof::Votes(votes) => (votes, "voted to commit it".to_owned()),
-            ShardProof::Receipt(receipt) => {
+        let (signatures, did) = match (shard_proof, &proof.finality) {
+            (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => {
+                (acks, "acked its commit".to_owned())
+            }
+            (ShardProof::Acked, _) => {
+                unreachable!("a verified proof has the acks that it refers to")
+            }
+            (ShardProof::Votes(votes), _) => (votes, "voted to commit it".to_owned()),
+            (ShardProof::Receipt(receipt), _) => {
                 let epoch = receipt.seal.report.epoch;
                 (&receipt.seal.signatures, format!("sealed epoch {epoch} with it inside"))
             }

@@ -93,7 +93,7 @@ impl Settle {
 
     /// Asking a replica that has acked is the hint that starts the fallback.
     fn ask_for_acks(&self, turn: &mut Turn) {
-        let Some(justification) = &self.logged else { return };
+        let Some(justification) = &self.justification else { return };
         let tally = &self.sides[self.log_side].tally;
         let split = tally.acks().any(|ack| (ack.1, ack.2) != (0, justification.decision()));
         for replica in tally.shard.replicas() {

@@ -3,16 +3,17 @@
 
 mod asking;
 mod plan;
+mod relaying;
 
 use std::sync::Arc;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Decision, Evidence, Header, Justification, Part, Proof, Reason, Refusal, ReplicaId, Reply,
-    Request, Seat, ShardProof, Signed, Timestamp, Timing,
+    Decision, Evidence, Header, Justification, Mac, Part, Party, Proof, Reason, Refusal, ReplicaId,
+    Reply, Request, Seat, ShardProof, Signed, Timestamp, Timing,
 };
 
-use self::plan::Plan;
+use self::plan::{Basis, Plan};
 use crate::Done;
 use crate::tally::{Tally, Word};
 use crate::turn::{Turn, vouched};
@@ -46,6 +47,8 @@ struct Heard {
     refusal: Option<Refusal>,
     /// It holds the part, and is waiting for another transaction.
     blocked: bool,
+    /// The MACs that it was shown did not convince it, and it has not been sent signatures since.
+    unconvinced: bool,
 }
 
 pub(crate) struct Settle {
@@ -63,7 +66,9 @@ pub(crate) struct Settle {
     /// The decision that the votes seem to justify, and until when something better is waited for.
     patience: Option<(Decision, Timestamp)>,
     /// What the log shard has been asked to ack.
-    logged: Option<Justification>,
+    logged: Option<Basis>,
+    /// The same in signatures, which are verified only if MACs have not done the job.
+    justification: Option<Justification>,
     outcome: Option<(Decision, Evidence)>,
 }
 
@@ -88,6 +93,7 @@ impl Settle {
             retry_at: Timestamp::NEVER,
             patience: None,
             logged: None,
+            justification: None,
             outcome: None,
             header,
         }
@@ -104,7 +110,10 @@ impl Settle {
         let side = &mut self.sides[place];
         let heard = &mut side.seats[from.seat.index()];
         match reply {
-            Reply::Signed { signed, reason } => self.hear(place, from, signed, reason, turn),
+            Reply::Signed { signed, reason, macs } => {
+                self.hear(place, from, signed, reason, macs, turn)
+            }
+            Reply::Garbled { .. } => heard.unconvinced = place == self.log_side,
             Reply::Sealed { receipt, .. } => side.tally.offer(from.seat, receipt, turn.verifier),
             Reply::Blocked { .. } => heard.blocked = true,
             Reply::Refused { refusal, .. } if heard.voted_at.is_none() => {
@@ -121,15 +130,20 @@ impl Settle {
         from: ReplicaId,
         signed: Signed,
         reason: Option<Reason>,
+        macs: Vec<Mac>,
         turn: &mut Turn,
     ) {
         let Some(word) = Word::of(signed.statement, self.header.stamp()) else { return };
         let is_stray_ack = matches!(word, Word::Ack(..)) && place != self.log_side;
-        if signed.signature.seat != from.seat || is_stray_ack {
+        let macs_due =
+            if matches!(word, Word::Outcome(_)) { 0 } else { self.sides.len() * REPLICAS };
+        if signed.signature.seat != from.seat || is_stray_ack || macs.len() != macs_due {
             return;
         }
+        let suspect =
+            turn.verifier.distrusts(Party::Replica(from)) || turn.roster.garbles(from, turn.now);
         let side = &mut self.sides[place];
-        if let Some(contradiction) = side.tally.add(word, signed.signature, turn.verifier)
+        if let Some(contradiction) = side.tally.add(word, signed.signature, macs, suspect)
             && turn.roster.may_accuse(from, turn.now)
             && contradiction.verify(turn.verifier).is_ok()
         {
@@ -172,6 +186,7 @@ impl Settle {
         if retry {
             self.sides.iter_mut().for_each(|side| side.tally.forgive());
         }
+        self.fall_back_on_signatures(retry, turn);
         // Each pass either discards a seat's signatures or moves on for good, so this ends.
         while let Some(plan) = self.plan(turn) {
             self.expect_for(plan, turn);
@@ -204,23 +219,16 @@ impl Settle {
         }
     }
 
-    fn log(&mut self, basis: plan::Basis, turn: &mut Turn) {
-        let Some(justification) = self.justify(basis, false, turn.verifier) else { return };
-        for replica in self.header.log_shard().replicas() {
-            let (header, justification) = (self.header.clone(), justification.clone());
-            turn.send(replica, Request::Log { header, justification });
-        }
-        self.logged = Some(justification);
+    fn log(&mut self, basis: Basis, turn: &mut Turn) {
+        self.relay_votes(basis, turn);
+        self.logged = Some(basis);
         self.retries = 0;
         self.retry_later(turn);
     }
 
     fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
         let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
-        for replica in self.header.shards().flat_map(|shard| shard.replicas()) {
-            let (header, evidence) = (self.header.clone(), evidence.clone());
-            turn.send(replica, Request::Decide { header, evidence });
-        }
+        self.announce(ground, &evidence, turn);
         self.outcome = Some((decision, evidence));
         if decision == Decision::Commit && self.goal != Goal::Outcome {
             self.retries = 0;
@@ -232,7 +240,14 @@ impl Settle {
     /// Whether `side` has what the goal needs from it.
     fn can_prove(&self, side: &Side) -> bool {
         side.tally.receipt().is_some()
+            || self.is_proven_by_acks(side)
             || (self.goal == Goal::Proof && side.tally.count(COMMIT_VOTE) >= OVERLAP)
+    }
+
+    fn is_proven_by_acks(&self, side: &Side) -> bool {
+        self.goal == Goal::Proof
+            && side.tally.shard == self.header.log_shard()
+            && matches!(self.outcome, Some((_, Evidence::Slow { .. })))
     }
 
     fn prove(&mut self, turn: &mut Turn) -> Option<Proof> {
@@ -243,14 +258,20 @@ impl Settle {
             return Some(Proof { header, shards, finality: None });
         }
         let mut shards = Vec::new();
-        for Side { tally, .. } in &mut self.sides {
+        let acked = self.is_proven_by_acks(&self.sides[self.log_side]).then_some(self.log_side);
+        for (place, Side { tally, .. }) in self.sides.iter_mut().enumerate() {
             shards.push(match tally.receipt() {
+                _ if acked == Some(place) => ShardProof::Acked,
                 Some((_, receipt)) => ShardProof::Receipt(Box::new(receipt.clone())),
                 None => ShardProof::Votes(tally.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?),
             });
         }
         let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
-        Some(Proof { header, shards, finality: (!sealed).then(|| evidence.clone()) })
+        Some(Proof {
+            header,
+            shards,
+            finality: (acked.is_some() || !sealed).then(|| evidence.clone()),
+        })
     }
 
     /// The proof is checked as a stranger would check it. Made of verified pieces, it can fail only

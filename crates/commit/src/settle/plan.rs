@@ -25,7 +25,7 @@ pub(super) enum Basis {
 }
 
 impl Basis {
-    fn decision(self) -> Decision {
+    pub fn decision(self) -> Decision {
         match self {
             Basis::Commit => Decision::Commit,
             Basis::Abort { .. } => Decision::Abort,
@@ -149,27 +149,48 @@ impl Settle {
         }
     }
 
+    /// Queues the signatures that `plan` needs. Those of the proof go with the evidence, so that a
+    /// transaction takes one batch.
     pub(super) fn expect_for(&self, plan: Plan, turn: &mut Turn) {
-        let everywhere = 0..self.sides.len();
-        let votes = |basis: Basis, fast| match basis {
-            Basis::Commit => (everywhere.clone(), COMMIT_VOTE, basis.votes(fast)),
-            Basis::Abort { side } => (side..side + 1, ABORT_VOTE, basis.votes(fast)),
+        let mut expect = |side: &Side, word, size| {
+            if side.tally.receipt().is_none() {
+                side.tally.expect(word, size, turn.verifier);
+            }
         };
-        let (sides, word, size) = match plan {
-            Plan::Log(basis) => votes(basis, false),
-            Plan::Prove if self.was_fast() => return,
-            Plan::Prove => votes(Basis::Commit, false),
-            Plan::Decide(Ground::Fast(basis)) => votes(basis, true),
+        match plan {
+            Plan::Log(_) | Plan::Decide(Ground::Sealed { .. }) => {}
+            Plan::Decide(Ground::Fast(basis)) => {
+                for side in self.voters(basis) {
+                    expect(side, Word::Vote(basis.decision()), basis.votes(true));
+                }
+            }
             Plan::Decide(Ground::Slow { view, decision }) => {
-                (self.log_side..self.log_side + 1, Word::Ack(view, decision), RESPONSIVE)
+                let needs_proof = decision == Decision::Commit && self.goal == Goal::Proof;
+                for (place, side) in self.sides.iter().enumerate() {
+                    if place == self.log_side {
+                        expect(side, Word::Ack(view, decision), RESPONSIVE);
+                    } else if needs_proof {
+                        expect(side, COMMIT_VOTE, OVERLAP);
+                    }
+                }
             }
             Plan::Decide(Ground::Vouched { side, decision }) => {
-                (side..side + 1, Word::Outcome(decision), VOUCH)
+                expect(&self.sides[side], Word::Outcome(decision), VOUCH);
             }
-            Plan::Decide(Ground::Sealed { .. }) => return,
-        };
-        for side in self.sides[sides].iter().filter(|side| side.tally.receipt().is_none()) {
-            side.tally.expect(word, size, turn.verifier);
+            Plan::Prove if self.was_fast() => {}
+            Plan::Prove => {
+                for side in self.sides.iter().filter(|side| !self.is_proven_by_acks(side)) {
+                    expect(side, COMMIT_VOTE, OVERLAP);
+                }
+            }
+        }
+    }
+
+    /// The shards whose votes count towards `basis`.
+    pub(super) fn voters(&self, basis: Basis) -> &[Side] {
+        match basis {
+            Basis::Commit => &self.sides,
+            Basis::Abort { side } => &self.sides[side..=side],
         }
     }
 

@@ -29,7 +29,7 @@ impl Tactic for Abort {
             Message::Request(Request::Prepare { header, .. } | Request::Inquire { header }) => {
                 wire.vote(from, header, decision);
             }
-            Message::Request(Request::Log { header, .. }) => {
+            Message::Request(Request::Log { header, .. } | Request::LogRelayed { header, .. }) => {
                 wire.say(from, Statement::Ack { stamp: header.stamp(), view: 0, decision });
                 wire.say(from, Statement::Outcome { stamp: header.stamp(), decision });
             }

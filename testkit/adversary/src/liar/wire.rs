@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Hasher, Header, Message, Peer, Reason, ReplicaId,
-    Reply, Request, SecretKey, Signed, Signer, Statement, Tag, Timestamp,
+    Address, Answer, Charter, Decision, Digest, Hasher, Header, MacKeys, Message, Peer, ReplicaId,
+    Reply, Request, SecretKey, Signed, Signer, Stamp, Statement, Tag, Timestamp,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +18,9 @@ const QUEUED: usize = 16_384;
 
 /// The most reads that are remembered until they are answered.
 const READS: usize = 4_096;
+
+/// The most headers that are remembered, to make MACs for their replicas.
+const HEADERS: usize = 4_096;
 
 type Envelope = Box<dyn FnOnce(Signed) -> Message + Send>;
 
@@ -36,6 +39,8 @@ pub struct Wire {
     pub now: Timestamp,
     pub dice: ChaCha8Rng,
     signer: Signer,
+    mac_keys: MacKeys,
+    headers: Recent<Stamp, Header>,
     reads: Recent<(Address, Tag), Read>,
     ready: Vec<(Address, Message)>,
     unsigned: Vec<(Address, Statement, Envelope)>,
@@ -47,6 +52,8 @@ impl Wire {
     pub fn new(charter: Arc<Charter>, me: ReplicaId, key: &SecretKey, seed: u64) -> Wire {
         Wire {
             signer: Signer::new(charter.consortium(), me, key),
+            mac_keys: MacKeys::new(charter.clone(), me, key),
+            headers: Recent::new(HEADERS),
             charter,
             me,
             now: Timestamp::default(),
@@ -71,9 +78,14 @@ impl Wire {
         self.me.peers().map(Address::Replica).collect()
     }
 
-    /// Notes what a read asks, because its answer will not say.
+    /// Notes what a request is about, because its answer will not say.
     pub fn overhear(&mut self, from: Address, message: &Message) {
-        if let Message::Request(Request::Read { tag, query, full }) = message {
+        let Message::Request(request) = message else { return };
+        if let Some(header) = request.header().filter(|header| header.check(&self.charter).is_ok())
+        {
+            self.headers.entry(header.stamp(), || header.clone());
+        }
+        if let Request::Read { tag, query, full } = request {
             let read =
                 Read { target: Hasher::new("target").with(&query.target).finish(), full: *full };
             *self.reads.entry((from, *tag), || read) = read;
@@ -139,7 +151,14 @@ impl Wire {
     pub fn say(&mut self, to: Address, statement: Statement) {
         let aborts = matches!(statement, Statement::Vote { decision: Decision::Abort, .. });
         let reason = aborts.then(|| super::fakes::reason(self));
-        self.sign(to, statement, move |signed| signed_reply(signed, reason));
+        let header = statement.about().and_then(|(stamp, _)| self.headers.get(&stamp));
+        let macs = match (statement, header) {
+            (Statement::Vote { .. } | Statement::Ack { .. }, Some(header)) => {
+                self.mac_keys.macs(header, &statement)
+            }
+            _ => Vec::new(),
+        };
+        self.sign(to, statement, move |signed| Reply::Signed { signed, reason, macs }.into());
     }
 
     pub fn vote(&mut self, to: Address, header: &Header, decision: Decision) {
@@ -176,10 +195,6 @@ impl Wire {
         }
         self.held.first_key_value().map_or(Timestamp::NEVER, |((due, _), _)| *due)
     }
-}
-
-fn signed_reply(signed: Signed, reason: Option<Reason>) -> Message {
-    Message::Reply(Reply::Signed { signed, reason })
 }
 
 /// The statement that a message's sender signed for it, as opposed to any that it passes on.

@@ -1,0 +1,74 @@
+//! Showing replicas what others have said: under MACs at first, and in signatures where those fail.
+
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{Evidence, Relayed, Request};
+
+use super::plan::{Basis, Ground};
+use super::{Settle, Side};
+use crate::tally::Word;
+use crate::turn::Turn;
+
+impl Settle {
+    /// What `sides` have said of `word`, for the recipient at this place among our replicas.
+    fn relayed(&self, sides: &[Side], word: Word, recipient: usize) -> Relayed {
+        let mut macs = Vec::with_capacity(sides.len() * REPLICAS);
+        macs.extend(sides.iter().flat_map(|side| side.tally.macs(word, recipient)));
+        macs.sort_unstable_by_key(|(signer, _)| *signer);
+        Relayed { statement: word.statement(self.header.stamp()), macs }
+    }
+
+    /// Asks the log shard for its acks. It checks the votes itself, so we verify nothing yet.
+    pub(super) fn relay_votes(&self, basis: Basis, turn: &mut Turn) {
+        for replica in self.header.log_shard().replicas() {
+            let recipient = self.log_side * REPLICAS + replica.seat.index();
+            let votes = self.relayed(self.voters(basis), Word::Vote(basis.decision()), recipient);
+            turn.send(replica, Request::LogRelayed { header: self.header.clone(), votes });
+        }
+    }
+
+    /// Sends signatures to the replicas that MACs did not convince, and has them ready for a `retry`.
+    /// If the votes turn out not to be signed, the decision is no longer justified, and is chosen anew.
+    pub(super) fn fall_back_on_signatures(&mut self, retry: bool, turn: &mut Turn) {
+        let unconvinced = self.sides[self.log_side].seats.iter().any(|heard| heard.unconvinced);
+        let Some(basis) = self.logged.filter(|_| self.outcome.is_none() && (retry || unconvinced))
+        else {
+            return;
+        };
+        if self.justification.is_none() {
+            self.justification = self.justify(basis, false, turn.verifier);
+        }
+        let seats = &mut self.sides[self.log_side].seats;
+        for (replica, heard) in self.header.log_shard().replicas().zip(seats) {
+            if std::mem::take(&mut heard.unconvinced)
+                && let Some(justification) = self.justification.clone()
+            {
+                turn.send(replica, Request::Log { header: self.header.clone(), justification });
+            }
+        }
+        if self.justification.is_none() {
+            self.logged = None;
+        }
+    }
+
+    /// Tells every replica the outcome. One that MACs do not convince asks its peers.
+    pub(super) fn announce(&self, ground: Ground, evidence: &Evidence, turn: &mut Turn) {
+        let said = match ground {
+            Ground::Fast(basis) => Some((self.voters(basis), Word::Vote(basis.decision()))),
+            Ground::Slow { view, decision } => {
+                Some((&self.sides[self.log_side..=self.log_side], Word::Ack(view, decision)))
+            }
+            Ground::Vouched { .. } | Ground::Sealed { .. } => None,
+        };
+        for (recipient, replica) in self.header.replicas().enumerate() {
+            let header = self.header.clone();
+            let request = match said {
+                Some((sides, word)) => Request::DecideRelayed {
+                    header,
+                    evidence: self.relayed(sides, word, recipient),
+                },
+                None => Request::Decide { header, evidence: evidence.clone() },
+            };
+            turn.send(replica, request);
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Votes and acks as a client relays them between replicas: under MACs, which cost a thousandth of
+//! what signatures do, and convince only the replica that they were made for.
+
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use sha2::{Digest as _, Sha512};
+use siphasher::sip128::SipHasher24;
+
+use crate::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use crate::{
+    Charter, Decision, Digest, Final, Hasher, Header, Justified, ReplicaId, SecretKey, ShardId,
+    Statement,
+};
+
+/// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mac(pub [u8; 16]);
+
+type MacKey = [u8; 16];
+
+/// A key for each direction, so that what we say cannot be passed off as said to us.
+struct Pair {
+    outgoing: MacKey,
+    incoming: MacKey,
+}
+
+fn mac(key: &MacKey, statement: &Digest) -> Mac {
+    Mac(SipHasher24::new_with_key(key).hash(&statement.0).as_bytes())
+}
+
+/// The keys that one replica shares with each other one. They come from Diffie-Hellman between the
+/// charter's keys, so replicas that have never been connected have them too.
+pub struct MacKeys {
+    charter: Arc<Charter>,
+    me: ReplicaId,
+    scalar: [u8; 32],
+    pairs: Vec<OnceLock<Pair>>,
+}
+
+impl MacKeys {
+    pub fn new(charter: Arc<Charter>, me: ReplicaId, key: &SecretKey) -> MacKeys {
+        // The secret scalar of RFC 8032, section 5.1.5, before it is clamped.
+        let scalar = Sha512::digest(key.expose_seed()).as_chunks().0[0];
+        let pairs = charter.replicas().map(|_| OnceLock::new()).collect();
+        MacKeys { charter, me, scalar, pairs }
+    }
+
+    pub fn owner(&self) -> ReplicaId {
+        self.me
+    }
+
+    fn pair(&self, other: ReplicaId) -> &Pair {
+        self.pairs[usize::from(other.shard.0) * REPLICAS + other.seat.index()].get_or_init(|| {
+            let theirs = CompressedEdwardsY(self.charter.replica(other).key.0).decompress();
+            let shared = theirs.expect("a charter's keys are points").mul_clamped(self.scalar);
+            let key = |from: ReplicaId, to: ReplicaId| {
+                let context = (self.charter.consortium(), from, to, shared.compress().0);
+                Hasher::new("mac key").with(&context).finish().0.as_chunks().0[0]
+            };
+            Pair { outgoing: key(self.me, other), incoming: key(other, self.me) }
+        })
+    }
+
+    /// A MAC on `statement` for each of the header's [`replicas`](Header::replicas), in order.
+    /// The header must have passed [`Header::check`].
+    pub fn macs(&self, header: &Header, statement: &Statement) -> Vec<Mac> {
+        let digest = statement.digest();
+        let mut macs = Vec::with_capacity(header.shards().len() * REPLICAS);
+        macs.extend(header.replicas().map(|replica| mac(&self.pair(replica).outgoing, &digest)));
+        macs
+    }
+
+    fn holds(&self, from: ReplicaId, statement: &Digest, claimed: Mac) -> bool {
+        // One comparison of whole numbers, whose time does not depend on where they differ.
+        let expected = mac(&self.pair(from).incoming, statement);
+        u128::from_le_bytes(expected.0) ^ u128::from_le_bytes(claimed.0) == 0
+    }
+}
+
+/// One vote or ack, with the MACs that its signers made for the recipient.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Relayed {
+    pub statement: Statement,
+    /// Strictly sorted by signer.
+    pub macs: Vec<(ReplicaId, Mac)>,
+}
+
+/// Too few of the relayed MACs were good. These signers' were not.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Garbled(pub Vec<ReplicaId>);
+
+impl Relayed {
+    /// The counterpart of [`Justification::verify`](crate::Justification::verify).
+    pub fn justifies(&self, header: &Header, keys: &MacKeys) -> Result<Justified, Garbled> {
+        let count = self.count(header, keys)?;
+        count.votes(OVERLAP, VOUCH).map(Justified).ok_or(count.garbled)
+    }
+
+    /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for the fast and slow paths.
+    pub fn decides(&self, header: &Header, keys: &MacKeys) -> Result<Final, Garbled> {
+        let count = self.count(header, keys)?;
+        let decision = match self.statement {
+            Statement::Ack { decision, .. } => {
+                (count.good_in(header.log_shard()) >= RESPONSIVE).then_some(decision)
+            }
+            _ => count.votes(REPLICAS, OVERLAP),
+        };
+        decision.map(Final).ok_or(count.garbled)
+    }
+
+    fn count<'a>(&'a self, header: &'a Header, keys: &MacKeys) -> Result<Count<'a>, Garbled> {
+        let well_formed = header.check(&keys.charter).is_ok()
+            && self.statement.about().is_some_and(|(stamp, _)| stamp == header.stamp())
+            && self.macs.is_sorted_by(|a, b| a.0 < b.0)
+            && self.macs.iter().all(|(signer, _)| header.touches(signer.shard));
+        if !well_formed {
+            return Err(Garbled::default());
+        }
+        let digest = self.statement.digest();
+        let bad = self.macs.iter().filter(|(signer, mac)| !keys.holds(*signer, &digest, *mac));
+        let garbled = Garbled(bad.map(|(signer, _)| *signer).collect());
+        Ok(Count { relayed: self, header, garbled })
+    }
+}
+
+struct Count<'a> {
+    relayed: &'a Relayed,
+    header: &'a Header,
+    garbled: Garbled,
+}
+
+impl Count<'_> {
+    fn good_in(&self, shard: ShardId) -> usize {
+        let signers = self.relayed.macs.iter().map(|(signer, _)| signer);
+        signers.filter(|signer| signer.shard == shard && !self.garbled.0.contains(signer)).count()
+    }
+
+    /// The decision, if it has so many commit votes in every shard, or so many aborts in one.
+    fn votes(&self, commits: usize, aborts: usize) -> Option<Decision> {
+        let Statement::Vote { decision, .. } = self.relayed.statement else { return None };
+        let mut counts = self.header.shards().map(|shard| self.good_in(shard));
+        let enough = match decision {
+            Decision::Commit => counts.all(|count| count >= commits),
+            Decision::Abort => counts.any(|count| count >= aborts),
+        };
+        enough.then_some(decision)
+    }
+}
