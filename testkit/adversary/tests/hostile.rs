@@ -33,7 +33,10 @@ fn run(misbehaviour: Misbehaviour, shards: u16, last: Last, seed: u8) -> Run {
         for (to, request) in hostile.step(now, &mut verifier) {
             let kind = if to.seat.index() == 5 { last } else { Last::Honest };
             if let Some(statement) = run.answer(now, to, kind, &request) {
-                hostile.receive(to, Reply::Signed { signed: sign(to, statement), reason: None });
+                hostile.receive(
+                    to,
+                    Reply::Signed { signed: sign(to, statement), reason: None, macs: Vec::new() },
+                );
             }
             run.sent.push((now, to, request));
         }

@@ -35,7 +35,7 @@ fn vote(number: u8, decision: Decision) -> Statement {
 }
 
 fn reply(statement: Statement) -> (Address, Message) {
-    (CLIENT, Reply::Signed { signed: sign(me(), statement), reason: None }.into())
+    (CLIENT, Reply::Signed { signed: sign(me(), statement), reason: None, macs: Vec::new() }.into())
 }
 
 /// One tick in which the honest replica is sent 64 transactions, and votes `decision` on them all.
@@ -45,7 +45,7 @@ fn vote_on_many(liar: &mut Liar, now: Timestamp, decision: Decision) -> Sent {
     }
     let signer = Signer::new(charter().consortium(), me(), &key(me()));
     let votes = signer.sign((0..64).map(|number| vote(number, decision)).collect());
-    let reply = |signed| (CLIENT, Reply::Signed { signed, reason: None }.into());
+    let reply = |signed| (CLIENT, Reply::Signed { signed, reason: None, macs: Vec::new() }.into());
     liar.outbound(now, votes.into_iter().map(reply).collect())
 }
 

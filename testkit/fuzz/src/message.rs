@@ -3,7 +3,7 @@
 use ledgerline_protocol::{
     Decision, Header, Message, Part, Peer, Reply, Request, ShardId, Signed, decode, encode,
 };
-use ledgerline_samples::{charter, messages};
+use ledgerline_samples::{charter, mac_keys, messages, replica};
 
 use crate::proof::{payment_header, with_verifier};
 
@@ -36,6 +36,13 @@ fn check_request(request: Request) {
             // A seal shows the abort of every transaction that is not in it.
             let is_commit = decided.is_ok_and(|decided| decided.decision() == Decision::Commit);
             assert!(!is_commit || header == *payment_header(), "forged evidence");
+        }
+        Request::LogRelayed { header, votes: relayed }
+        | Request::DecideRelayed { header, evidence: relayed } => {
+            let keys = mac_keys(replica(payment_header().log_shard().0, 0));
+            let convinces =
+                relayed.justifies(&header, keys).is_ok() | relayed.decides(&header, keys).is_ok();
+            assert!(!convinces || header == *payment_header(), "forged MACs");
         }
         Request::Accuse(accusation) => _ = with_verifier(|verifier| accusation.verify(verifier)),
         _ => {}

@@ -1,11 +1,11 @@
 //! The charter, and a transaction under it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use ledgerline_protocol::{
-    Charter, ConsortiumId, Draft, Hasher, Kind, MemberId, MemberTerms, ReplicaId, ReplicaTerms,
-    Seat, SecretKey, ShardId, ShardTerms, Signer, Submission, TableTerms, Terms, Timestamp, Timing,
-    Verifier, Version, Write,
+    Charter, ConsortiumId, Draft, Hasher, Kind, MacKeys, MemberId, MemberTerms, ReplicaId,
+    ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, Signer, Submission, TableTerms, Terms,
+    Timestamp, Timing, Verifier, Version, Write,
 };
 
 /// `m0`. `m1` is an insurer too.
@@ -93,6 +93,13 @@ pub fn verifier() -> Verifier {
 
 pub fn signer(replica: ReplicaId) -> Signer {
     Signer::new(charter().consortium(), replica, &key(&replica.to_string()))
+}
+
+pub fn mac_keys(replica: ReplicaId) -> &'static MacKeys {
+    let keys = |owner: ReplicaId| MacKeys::new(charter().clone(), owner, &key(&owner.to_string()));
+    static KEYS: OnceLock<Vec<MacKeys>> = OnceLock::new();
+    let all = KEYS.get_or_init(|| charter().replicas().map(keys).collect());
+    all.iter().find(|keys| keys.owner() == replica).expect("it is in the charter")
 }
 
 pub fn build(author: MemberId, draft: &Draft) -> Submission {

@@ -3,16 +3,42 @@
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Certificate, Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification,
-    Position, Proof, Receipt, ReplicaId, Seal, SealedIds, ShardId, ShardProof, Signed, Statement,
-    TransactionId, View,
+    Position, Proof, Reason, Receipt, Relayed, ReplicaId, Reply, Seal, SealedIds, ShardId,
+    ShardProof, Signed, Statement, TransactionId, View,
 };
 
-use crate::{TS, charter, payment, replica, signer};
+use crate::{TS, charter, mac_keys, payment, replica, signer};
 
 /// Signs in a batch with other statements, so that the signature has a path.
 pub fn signed(replica: ReplicaId, statement: Statement) -> Signed {
     let others = (0..2).map(|sequence| Statement::Position(Position { started: TS, sequence }));
     signer(replica).sign([statement].into_iter().chain(others).collect()).remove(0)
+}
+
+/// A vote, an ack or an outcome about `header`, as `replica` would send it.
+pub fn reply(
+    replica: ReplicaId,
+    header: &Header,
+    statement: Statement,
+    reason: Option<Reason>,
+) -> Reply {
+    let macs = match statement {
+        Statement::Outcome { .. } => Vec::new(),
+        _ => mac_keys(replica).macs(header, &statement),
+    };
+    Reply::Signed { signed: signed(replica, statement), reason, macs }
+}
+
+/// The MACs that `signers` would make for `recipient`, which is one of the header's replicas.
+pub fn relayed(
+    header: &Header,
+    statement: Statement,
+    signers: impl IntoIterator<Item = ReplicaId>,
+    recipient: ReplicaId,
+) -> Relayed {
+    let place = header.replicas().position(|replica| replica == recipient).expect("it is touched");
+    let mac = |signer| (signer, mac_keys(signer).macs(header, &statement)[place]);
+    Relayed { statement, macs: signers.into_iter().map(mac).collect() }
 }
 
 /// The signatures of the shard's first `signers` seats.
@@ -59,6 +85,8 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
     let voted = |signers| all_votes(signers).map(ShardProof::Votes).collect::<Vec<_>>();
     let sealed = |shard| ShardProof::Receipt(receipt(header, ShardId(shard), Commit));
     let proof = |shards, finality| Proof { header: header.clone(), shards, finality };
+    let mut acked = voted(4);
+    acked[usize::from(header.log_shard().0)] = ShardProof::Acked;
     let unanimity = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
     let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
     vec![
@@ -69,5 +97,6 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
         ("sealed", proof(voted(4), Some(seal))),
         ("mixed", proof(vec![voted(4).remove(0), sealed(1)], None)),
         ("receipts", proof(vec![sealed(0), sealed(1)], None)),
+        ("acked", proof(acked, Some(acks(header, 0, Commit, 5)))),
     ]
 }

@@ -7,7 +7,9 @@ mod evidence;
 mod messages;
 
 pub use consortium::{
-    HOSPITAL, INSURER, TS, build, charter, payment, replica, signer, terms, verifier,
+    HOSPITAL, INSURER, TS, build, charter, mac_keys, payment, replica, signer, terms, verifier,
 };
-pub use evidence::{acks, certificate, contradiction, outcomes, proofs, receipt, signed, votes};
+pub use evidence::{
+    acks, certificate, contradiction, outcomes, proofs, receipt, relayed, reply, signed, votes,
+};
 pub use messages::messages;

@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, Beacon, Digest, Entry, Epoch, Evidence, HandOver, Header, Health, Item, Justification,
-    KeyRange, Listed, Message, Page, PageQuery, Part, Peer, Phase, Position, Query, Reason,
-    Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject,
-    Target, Version, Violation, Welcome,
+    Answer, Beacon, Digest, Entry, Epoch, Evidence, Garbled, HandOver, Header, Health, Item,
+    Justification, KeyRange, Listed, Message, Page, PageQuery, Part, Peer, Phase, Position, Query,
+    Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement,
+    Subject, Target, Version, Violation, Welcome,
 };
 
-use crate::{TS, acks, contradiction, outcomes, payment, receipt, replica, signed, votes};
+use crate::{
+    TS, acks, contradiction, outcomes, payment, receipt, relayed, replica, reply, signed, votes,
+};
 
 const POSITION: Position = Position { started: TS, sequence: 9 };
 
@@ -57,6 +59,11 @@ fn requests() -> Named<Request> {
     let decide = |evidence| Request::Decide { header: header.clone(), evidence };
     let abort =
         |signers| Justification::Abort { shard, votes: votes(header, shard, Abort, signers) };
+    let (stamp, log_shard) = (header.stamp(), header.log_shard());
+    let relay =
+        |statement| relayed(header, statement, log_shard.replicas(), replica(log_shard.0, 0));
+    let objections = relay(Statement::Vote { stamp, decision: Abort });
+    let evidence = relay(Statement::Ack { stamp, view: 0, decision: Commit });
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
         ("read-range", read(Target::Range { range: range(), limit: 10 }, Some(Epoch(2)))),
@@ -71,6 +78,8 @@ fn requests() -> Named<Request> {
         ("newest-seal", Request::NewestSeal { tag: 3 }),
         ("health", Request::Health { tag: 4 }),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
+        ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
+        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
     ]
 }
 
@@ -83,7 +92,7 @@ fn replies() -> Named<Reply> {
         contended: false,
     };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
-    let vote = said(Statement::Vote { stamp, decision: Abort });
+    let vote = Statement::Vote { stamp, decision: Abort };
     let health = Health {
         phase: Phase::Serving,
         clock: TS,
@@ -100,13 +109,14 @@ fn replies() -> Named<Reply> {
         ("record", answer(Answer::Entry(Entry::Record { stamp, value: "text".into() }))),
         ("counter", answer(Answer::Entry(Entry::Counter { total: -5, adds: Digest([4; 32]) }))),
         ("rows", answer(Answer::Rows { rows, more: true })),
-        ("vote", Reply::Signed { signed: vote, reason: Some(Reason::Denied(Violation::Amount)) }),
+        ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
         ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
         ("header", Reply::Header { tag: 2, header: header.clone() }),
         ("newest-seal", Reply::NewestSeal { tag: 3, seal: Some(Box::new(seal())) }),
         ("health", Reply::Health { tag: 4, health: Box::new(health) }),
         ("refused", Reply::Refused { subject: Subject::Tag(5), refusal: Refusal::NotKept }),
+        ("garbled", Reply::Garbled { id: stamp.id, signers: Garbled(vec![replica(1, 3)]) }),
     ]
 }
 

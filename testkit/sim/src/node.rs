@@ -1,10 +1,13 @@
 //! One machine: a disk, a clock, and the replica process that runs on them while it is up.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::Liar;
-use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Signer, Timestamp, Verifier};
+use ledgerline_protocol::{
+    Address, Charter, MacKeys, Message, ReplicaId, Signer, Timestamp, Verifier,
+};
 use ledgerline_replica::{Effects, Event, Recovery, Replica, StoreError};
 
 use crate::dice::Dice;
@@ -64,12 +67,13 @@ pub struct Node {
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
     signer: Signer,
+    mac_keys: Arc<MacKeys>,
     /// The events of its earlier processes.
     past_events: BTreeMap<&'static str, u64>,
 }
 
 impl Node {
-    pub fn new(id: ReplicaId, charter: &Charter, hardware: &Hardware) -> Node {
+    pub fn new(id: ReplicaId, charter: &Arc<Charter>, hardware: &Hardware) -> Node {
         Node {
             id,
             log: MemoryLog::new(hardware),
@@ -79,13 +83,14 @@ impl Node {
             liar: None,
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &secret_key(id)),
+            mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &secret_key(id))),
             past_events: BTreeMap::new(),
         }
     }
 
     pub fn start(&mut self, now: Timestamp, verifier: Verifier, seed: u64) {
         assert!(self.process.is_none(), "{} is running already", self.id);
-        let mut recovery = Recovery::new(self.id, verifier, self.store.clone(), seed);
+        let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {
             recovery.log_is_damaged();

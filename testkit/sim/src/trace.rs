@@ -1,7 +1,7 @@
 //! One readable line for each packet.
 
 use ledgerline_protocol::{
-    Address, Evidence, Header, Message, Peer, Reply, Request, Stamp, Statement, Timestamp,
+    Address, Evidence, Header, Message, Peer, Relayed, Reply, Request, Stamp, Statement, Timestamp,
 };
 
 use crate::{FOUNDED, Packet};
@@ -59,6 +59,11 @@ pub fn statement(statement: &Statement) -> String {
     }
 }
 
+fn relayed(relayed: &Relayed) -> String {
+    let signers: Vec<String> = relayed.macs.iter().map(|(signer, _)| signer.to_string()).collect();
+    format!("{} under the MACs of {}", statement(&relayed.statement), signers.join(" "))
+}
+
 fn request(request: &Request) -> String {
     match request {
         Request::Prepare { header: of, part } => {
@@ -77,14 +82,16 @@ fn request(request: &Request) -> String {
             };
             format!("decide {kind} {}", header(of))
         }
+        Request::LogRelayed { votes, .. } => format!("log {}", relayed(votes)),
+        Request::DecideRelayed { evidence, .. } => format!("decide {}", relayed(evidence)),
         other => in_detail(other),
     }
 }
 
 fn reply(reply: &Reply) -> String {
     match reply {
-        Reply::Signed { signed, reason: None } => statement(&signed.statement),
-        Reply::Signed { signed, reason: Some(reason) } => {
+        Reply::Signed { signed, reason: None, .. } => statement(&signed.statement),
+        Reply::Signed { signed, reason: Some(reason), .. } => {
             format!("{} ({reason:?})", statement(&signed.statement))
         }
         Reply::Blocked { id, by } => format!("{:?} is blocked by {}", id.0, header(by)),

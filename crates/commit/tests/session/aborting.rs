@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Evidence, Reason, Refusal, Violation};
+use ledgerline_protocol::{Reason, Refusal, Violation};
 
 use crate::script::*;
 
@@ -18,7 +18,7 @@ fn four_abort_votes_of_one_shard_abort_on_the_fast_path() {
 
     script.aborts(1, &[3], Reason::StaleRead);
     script.step();
-    assert!(matches!(script.announced(), Some((Abort, Evidence::Fast(_)))));
+    assert_eq!(script.announced(), Some((Abort, Path::Fast)));
     assert_eq!(script.done, [Done::Aborted { reason: Some(DENIED), refusal: None }]);
 }
 

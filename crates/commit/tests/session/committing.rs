@@ -3,9 +3,9 @@
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Evidence, Reason, Reply, Request, ShardProof, Signed, Statement, Write,
+    Draft, Evidence, Garbled, Reason, Reply, Request, ShardProof, Statement, Write,
 };
-use ledgerline_samples::{INSURER, build, replica, signed, verifier};
+use ledgerline_samples::{INSURER, build, mac_keys, replica, reply, verifier};
 
 use crate::script::*;
 
@@ -16,11 +16,6 @@ fn commit_without_one(script: &mut Script) {
     script.run(30);
     script.acks(&FIVE, 0, Commit);
     script.step();
-}
-
-fn forged(mut signed: Signed) -> Reply {
-    signed.signature.batch.ed25519[40] ^= 1;
-    Reply::Signed { signed, reason: None }
 }
 
 #[test]
@@ -44,7 +39,7 @@ fn every_vote_commits_on_the_fast_path() {
     script.step();
 
     assert!(script.saved().1);
-    assert!(matches!(script.announced(), Some((Commit, Evidence::Fast(_)))));
+    assert_eq!(script.announced(), Some((Commit, Path::Fast)));
     assert_eq!(script.logged(), None);
     assert_eq!(script.verifier.verifications(), 12);
 }
@@ -56,10 +51,12 @@ fn the_slow_path_verifies_and_sends_no_more_than_it_needs() {
 
     let (proof, fast) = script.saved();
     assert!(!fast);
-    let is_minimal = |shard: &_| matches!(shard, ShardProof::Votes(votes) if votes.0.len() == 4);
-    assert!(proof.shards.iter().all(is_minimal));
-    assert!(matches!(script.announced(), Some((Commit, Evidence::Slow { .. }))));
-    assert_eq!(script.verifier.verifications(), 4 + 4 + 5);
+    let log = usize::from(script.log_shard());
+    assert_eq!(proof.shards[log], ShardProof::Acked);
+    assert!(matches!(&proof.shards[1 - log], ShardProof::Votes(votes) if votes.0.len() == 4));
+    assert!(matches!(&proof.finality, Some(Evidence::Slow { acks, .. }) if acks.0.len() == 5));
+    assert_eq!(script.announced(), Some((Commit, Path::Slow)));
+    assert_eq!(script.verifier.verifications(), 4 + 5);
 }
 
 #[test]
@@ -130,17 +127,21 @@ fn split_acks_are_asked_about_until_the_replicas_have_settled_them() {
 #[test]
 fn a_vote_counts_only_from_its_own_signer_and_about_this_transaction() {
     let mut script = Script::author();
-    let vote = script.vote(Commit);
+    let (header, vote) = (script.header.clone(), script.vote(Commit));
     let mut other = script.header.stamp();
     other.ts = other.ts + ms(1);
     script.commits(1, &ALL);
     script.commits(0, &[0, 1, 2, 2, 2]);
-    script.say(0, &[3], |_| Reply::Signed { signed: signed(replica(0, 4), vote), reason: None });
-    script.say(0, &[4], |_| Reply::Signed { signed: signed(replica(1, 4), vote), reason: None });
+    script.say(0, &[3], |_| reply(replica(0, 4), &header, vote, None));
+    script.say(0, &[4], |_| reply(replica(1, 4), &header, vote, None));
     script.sign(0, &[5], Statement::Vote { stamp: other, decision: Commit });
     script.commits(2, &ALL);
     script.run(TIMEOUT_MS);
-    assert_eq!(script.logged(), None);
+    // Only the log shard can tell that seat 4's vote is not its own.
+    for (to, request) in script.sent.iter().filter(|(_, request)| is_log(request)) {
+        let Request::LogRelayed { votes, .. } = request else { panic!("{request:?}") };
+        assert_eq!(votes.justifies(&header, mac_keys(*to)), Err(Garbled(vec![replica(0, 4)])));
+    }
     assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
 }
 
@@ -148,8 +149,8 @@ fn a_vote_counts_only_from_its_own_signer_and_about_this_transaction() {
 fn attack_29_a_bad_signature_is_dropped_and_spoils_no_later_batch() {
     let mut script = Script::author();
     for round in 0..3 {
-        let (before, vote) = (script.verifier.verifications(), script.vote(Commit));
-        script.say(0, &[5], |from| forged(signed(from, vote)));
+        let before = script.verifier.verifications();
+        script.forge(0, 5, script.vote(Commit));
         script.commits(0, &FIVE);
         script.commits(1, &ALL);
         script.step();
@@ -158,7 +159,7 @@ fn attack_29_a_bad_signature_is_dropped_and_spoils_no_later_batch() {
         script.step();
         assert!(!script.saved().1);
         if round > 0 {
-            assert_eq!(script.verifier.verifications() - before, 4 + 4 + 5);
+            assert_eq!(script.verifier.verifications() - before, 4 + 5);
         }
         script.commit_another();
     }
@@ -214,7 +215,7 @@ fn attack_31_an_author_that_was_denied_a_fourth_vote_still_gets_its_proof() {
     script.commits(1, &FIVE);
     script.outcomes(1, &[0, 1], Commit);
     script.step();
-    assert!(matches!(script.announced(), Some((Commit, Evidence::Vouched { .. }))));
+    assert_eq!(script.announced(), Some((Commit, Path::Vouched)));
     assert_eq!(script.asked(0, is_inquire), ALL);
     script.run(3_000);
     assert_eq!(script.done, [], "committed, but there is no proof to show yet");

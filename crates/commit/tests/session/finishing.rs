@@ -2,9 +2,7 @@
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{
-    Digest, Evidence, Header, Reason, Refusal, Reply, ShardId, ShardProof, Timestamp,
-};
+use ledgerline_protocol::{Digest, Header, Reason, Refusal, Reply, ShardId, ShardProof, Timestamp};
 use ledgerline_samples::{INSURER, TS, charter, receipt};
 
 use crate::script::*;
@@ -73,7 +71,7 @@ fn outcomes_are_believed_only_from_two_replicas_of_one_shard() {
     assert_eq!(script.done, []);
     script.outcomes(1, &[1], Commit);
     script.step();
-    assert!(matches!(script.announced(), Some((Commit, Evidence::Vouched { .. }))));
+    assert_eq!(script.announced(), Some((Commit, Path::Vouched)));
 }
 
 #[test]

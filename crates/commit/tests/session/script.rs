@@ -7,7 +7,9 @@ use ledgerline_protocol::{
     Decision, Draft, Evidence, Header, Proof, Reason, Refusal, ReplicaId, Reply, Request, ShardId,
     Statement, Subject, Submission, Timestamp, Verifier, View,
 };
-use ledgerline_samples::{INSURER, TS, charter, payment, receipt, replica, signed, verifier};
+use ledgerline_samples::{
+    INSURER, TS, charter, mac_keys, payment, receipt, replica, reply, verifier,
+};
 
 pub const ALL: [u64; 6] = [0, 1, 2, 3, 4, 5];
 pub const FIVE: [u64; 5] = [0, 1, 2, 3, 4];
@@ -15,6 +17,26 @@ pub const TIMEOUT_MS: u64 = 5_000;
 
 pub fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+/// What made a decision final, whether it was shown in signatures or in MACs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Path {
+    Fast,
+    Slow,
+    Vouched,
+    Sealed,
+}
+
+impl Path {
+    fn of(evidence: &Evidence) -> Path {
+        match evidence {
+            Evidence::Fast(_) => Path::Fast,
+            Evidence::Slow { .. } => Path::Slow,
+            Evidence::Vouched { .. } => Path::Vouched,
+            Evidence::Sealed(_) => Path::Sealed,
+        }
+    }
 }
 
 pub struct Script {
@@ -100,10 +122,18 @@ impl Script {
     }
 
     pub fn sign(&mut self, shard: u16, seats: &[u64], statement: Statement) {
-        self.say(shard, seats, |from| Reply::Signed {
-            signed: signed(from, statement),
-            reason: None,
-        });
+        let header = self.header.clone();
+        self.say(shard, seats, |from| reply(from, &header, statement, None));
+    }
+
+    /// Says it with good MACs and a bad signature.
+    pub fn forge(&mut self, shard: u16, seat: u64, statement: Statement) {
+        let from = replica(shard, seat);
+        let mut forged = reply(from, &self.header, statement, None);
+        if let Reply::Signed { signed, .. } = &mut forged {
+            signed.signature.batch.ed25519[40] ^= 1;
+        }
+        self.session.receive(from, forged);
     }
 
     pub fn vote(&self, decision: Decision) -> Statement {
@@ -115,8 +145,8 @@ impl Script {
     }
 
     pub fn aborts(&mut self, shard: u16, seats: &[u64], reason: Reason) {
-        let (vote, reason) = (self.vote(Decision::Abort), Some(reason));
-        self.say(shard, seats, |from| Reply::Signed { signed: signed(from, vote), reason });
+        let (header, vote) = (self.header.clone(), self.vote(Decision::Abort));
+        self.say(shard, seats, |from| reply(from, &header, vote, Some(reason)));
     }
 
     pub fn log_shard(&self) -> u16 {
@@ -148,14 +178,20 @@ impl Script {
         sent.map(|(to, _)| to.seat.index() as u64).collect()
     }
 
-    /// What the log shard was shown. Every justification must verify for a stranger.
+    /// What the log shard was shown. All of it must convince its recipient.
     pub fn logged(&self) -> Option<Decision> {
-        let decisions = self.sent.iter().filter_map(|(to, request)| match request {
-            Request::Log { header, justification } => {
-                assert_eq!(to.shard, header.log_shard());
-                Some(justification.verify(header, &mut verifier()).unwrap().decision())
-            }
-            _ => None,
+        let decisions = self.sent.iter().filter_map(|(to, request)| {
+            let justified = match request {
+                Request::Log { header, justification } => {
+                    justification.verify(header, &mut verifier()).unwrap()
+                }
+                Request::LogRelayed { header, votes } => {
+                    votes.justifies(header, mac_keys(*to)).unwrap()
+                }
+                _ => return None,
+            };
+            assert_eq!(to.shard, request.header()?.log_shard());
+            Some(justified.decision())
         });
         decisions.reduce(|first, next| {
             assert_eq!(first, next, "showing both decisions would split the acks");
@@ -163,16 +199,30 @@ impl Script {
         })
     }
 
-    /// The evidence that was announced. It must verify for a stranger, and go to every replica.
-    pub fn announced(&self) -> Option<(Decision, Evidence)> {
-        let evidence = self.sent.iter().find_map(|(_, request)| match request {
-            Request::Decide { evidence, .. } => Some(evidence.clone()),
-            _ => None,
+    /// The outcome that was announced. It must go to every replica, and convince each.
+    pub fn announced(&self) -> Option<(Decision, Path)> {
+        let announcements = self.sent.iter().filter_map(|(to, request)| {
+            let (outcome, path) = match request {
+                Request::Decide { evidence, .. } => {
+                    (evidence.verify(&self.header, &mut verifier()).unwrap(), Path::of(evidence))
+                }
+                Request::DecideRelayed { evidence, .. } => {
+                    let is_vote = matches!(evidence.statement, Statement::Vote { .. });
+                    let path = if is_vote { Path::Fast } else { Path::Slow };
+                    (evidence.decides(&self.header, mac_keys(*to)).unwrap(), path)
+                }
+                _ => return None,
+            };
+            Some((outcome.decision(), path))
+        });
+        let announced = announcements.reduce(|first, next| {
+            assert_eq!(first, next);
+            first
         })?;
         for shard in [0, 1] {
             assert_eq!(self.asked(shard, is_decide)[..6], ALL);
         }
-        Some((evidence.verify(&self.header, &mut verifier()).unwrap().decision(), evidence))
+        Some(announced)
     }
 
     /// The proof that was reported, which must verify for a stranger, and whether it came fast.
@@ -193,9 +243,9 @@ pub fn is_inquire(request: &Request) -> bool {
 }
 
 pub fn is_log(request: &Request) -> bool {
-    matches!(request, Request::Log { .. })
+    matches!(request, Request::Log { .. } | Request::LogRelayed { .. })
 }
 
 pub fn is_decide(request: &Request) -> bool {
-    matches!(request, Request::Decide { .. })
+    matches!(request, Request::Decide { .. } | Request::DecideRelayed { .. })
 }

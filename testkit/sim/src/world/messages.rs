@@ -1,8 +1,8 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
 use ledgerline_protocol::{
-    Address, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Statement,
-    Submission,
+    Address, Header, Mac, MacKeys, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed,
+    Signer, Statement, Submission,
 };
 
 use crate::setup::secret_key;
@@ -100,6 +100,13 @@ impl World {
             .sign_one(statement)
     }
 
+    /// A faulty replica's MACs on `statement`, for each of the header's replicas.
+    #[track_caller]
+    pub fn macs(&self, replica: ReplicaId, header: &Header, statement: Statement) -> Vec<Mac> {
+        MacKeys::new(self.charter.clone(), replica, &self.secret_key(replica))
+            .macs(header, &statement)
+    }
+
     /// Shows the auditor every header and part that a replica could come to sign for.
     pub(super) fn overhear(&mut self, to: ReplicaId, message: &Message) {
         let (auditor, now) = (&mut self.auditor, self.now);
@@ -107,11 +114,9 @@ impl World {
             Message::Request(Request::Prepare { header, part }) => {
                 auditor.learn_part(header, to.shard, part, now);
             }
-            Message::Request(
-                Request::Inquire { header }
-                | Request::Log { header, .. }
-                | Request::Decide { header, .. },
-            ) => auditor.learn_header(header, now),
+            Message::Request(request) => {
+                request.header().into_iter().for_each(|header| auditor.learn_header(header, now));
+            }
             Message::Peer(peer) => match &**peer {
                 Peer::Part { header, part } => auditor.learn_part(header, to.shard, part, now),
                 Peer::Outcome { header, .. }

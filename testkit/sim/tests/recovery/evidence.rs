@@ -25,8 +25,9 @@ fn two_votes_that_a_client_sees_are_kept_by_every_replica_for_good() {
     let submission = world.put(AUTHOR, KEY, "saved");
     let ticket = world.start_commit(&submission);
     for decision in [Abort, Commit] {
-        let signed = world.sign(l, Statement::Vote { stamp: submission.header.stamp(), decision });
-        world.send(l, client(AUTHOR), Reply::Signed { signed, reason: None });
+        let vote = Statement::Vote { stamp: submission.header.stamp(), decision };
+        let (signed, macs) = (world.sign(l, vote), world.macs(l, &submission.header, vote));
+        world.send(l, client(AUTHOR), Reply::Signed { signed, reason: None, macs });
     }
     assert_saved(&world.wait(ticket));
 

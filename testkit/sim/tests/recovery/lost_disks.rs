@@ -102,8 +102,9 @@ fn attack_16_a_proof_that_no_one_was_shown_survives_a_power_cut_everywhere() {
         if !fast {
             world.take_over(l);
         }
-        let secrecy =
-            world.drop_if(|packet| matches!(packet.request(), Some(Request::Decide { .. })));
+        let secrecy = world.drop_if(|packet| {
+            matches!(packet.request(), Some(Request::Decide { .. } | Request::DecideRelayed { .. }))
+        });
         let header = save(&mut world, KEY, "saved");
         voters.iter().for_each(|replica| world.crash(*replica));
         world.lift(secrecy);

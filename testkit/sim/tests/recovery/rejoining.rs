@@ -105,7 +105,9 @@ fn the_scrub_finds_and_repairs_a_flipped_bit() {
     let header = save(&mut world, KEY, "saved");
     world.run_until_sealed(header.ts());
     assert!(world.corrupt_store(r));
-    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("savee"));
+    let damaged = value_at(&mut world, r, KEY).unwrap();
+    let flips = damaged.bytes().zip("saved".bytes()).map(|(is, was)| (is ^ was).count_ones());
+    assert_eq!((damaged.len(), flips.sum::<u32>()), (5, 1), "{damaged}");
 
     world.run_for(ms(15_000));
     assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));

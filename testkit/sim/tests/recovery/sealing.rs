@@ -61,10 +61,28 @@ fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
     contest(&mut world, &submission, [c, d]);
-    // Only this justification has L's vote in it, and no replica passes it on.
-    log(&mut world, &submission.header, Commit, &honest);
+    // Only this justification has L's vote in it, only this evidence has its ack, and no replica
+    // passes either on.
+    log(&mut world, &submission.header, Commit, &honest[..4]);
+    announce_commit(&mut world, &submission.header, &honest);
 
     assert_saved_by_receipt(world.commit(&submission));
+    world.settle();
+}
+
+#[test]
+fn attack_31_an_author_that_is_denied_the_fourth_vote_needs_no_seal_if_it_gets_the_acks() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    let [.., c, d] = honest;
+    world.take_over(l);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    contest(&mut world, &submission, [c, d]);
+    log(&mut world, &submission.header, Commit, &honest);
+
+    let done = world.commit(&submission);
+    let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
+    assert_eq!(proof.shards, [ShardProof::Acked]);
     world.settle();
 }
 

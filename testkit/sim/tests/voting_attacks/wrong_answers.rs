@@ -113,7 +113,10 @@ fn attack_20_a_lone_read_is_confirmed_behind_a_saved_write() {
     let (mut world, _) = one_shard();
     // The writer gets its proof, and no replica hears the outcome from it or from a finisher.
     world.drop_if(|packet| {
-        matches!(packet.request(), Some(Request::Decide { .. } | Request::Inquire { .. }))
+        matches!(
+            packet.request(),
+            Some(Request::Decide { .. } | Request::DecideRelayed { .. } | Request::Inquire { .. })
+        )
     });
     let write = world.put(RIVAL, X, "saved");
     world.save(&write);
