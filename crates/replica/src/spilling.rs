@@ -47,8 +47,11 @@ impl<S: Store> Replica<S> {
         let is_idle = |stamp: &Stamp| !self.unsettled.contains(stamp) && !self.due.contains(stamp);
         let old = self.transactions.range(self.stamps(first, last)).map(|(stamp, _)| *stamp);
         let stamps: Vec<Stamp> = old.filter(is_idle).take(BATCH).collect();
-        if stamps.is_empty() {
+        // Waiting for an empty batch would spill again, in every tick, whatever had been asked about.
+        if stamps.len() < BATCH {
             self.swept_through = last;
+        }
+        if stamps.is_empty() {
             return false;
         }
         self.events.note(Event::Spilled);

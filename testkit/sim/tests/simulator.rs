@@ -7,13 +7,14 @@ use std::num::NonZeroUsize;
 use ledgerline_sim::planted::{self, repository};
 use ledgerline_sim::random;
 
-/// About a minute's work for one core.
-const SEEDS_PER_CORE: u64 = 500;
+/// About a minute's work. Only so many cores are counted on, since a large machine is often shared.
+const SEEDS_PER_CORE: u64 = 1_000;
+const CORES_COUNTED: usize = 8;
 
 #[test]
 fn a_slice_of_seeds_passes() {
     let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    let seeds = SEEDS_PER_CORE * cores.min(8) as u64;
+    let seeds = SEEDS_PER_CORE * cores.min(CORES_COUNTED) as u64;
     let sweep = random::sweep(0..seeds, cores, 1, |_| {});
     if let Some(failure) = sweep.failures.first() {
         panic!("{failure}");

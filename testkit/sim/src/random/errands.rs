@@ -320,7 +320,6 @@ impl Run {
         let mut result = self.update_every_shard(veteran);
         // To replicas, a member on a bad network looks just like one that stalls.
         if result == Err(Some(Reason::Throttled)) {
-            self.coverage.add(Path::DebtOutlived);
             self.world.run_for(LONGEST_DEBT);
             result = self.update_every_shard(veteran);
         }

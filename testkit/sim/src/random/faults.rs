@@ -42,6 +42,10 @@ impl Fault {
             QuorumLoss, Clock, Wipe, RollBack, DamageLog, DamageStore, CorruptStore,
         ]
     };
+
+    fn strikes_many(self) -> bool {
+        matches!(self, Fault::Blackout | Fault::Partition | Fault::Censor | Fault::QuorumLoss)
+    }
 }
 
 /// A replica whose disk has let it down, until its shard has sealed all that it cannot sign for.
@@ -77,7 +81,14 @@ impl Run {
 
     pub(super) fn strike(&mut self) {
         let fault = self.dice.pick(&self.plan.kinds_of_fault);
-        let (victim, outage) = (self.any_replica(), self.outage());
+        let (mut victim, outage) = (self.any_replica(), self.outage());
+        if self.plan.is_fair {
+            let scapegoat = replica(victim.shard.0, self.plan.setup.seed);
+            victim = self.traitor(victim.shard).map_or(scapegoat, |(traitor, _)| traitor);
+            if fault.strikes_many() {
+                return;
+            }
+        }
         // Faults matter most while something is in flight.
         if self.dice.chance(0.6) {
             self.burst();

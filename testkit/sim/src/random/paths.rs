@@ -24,7 +24,6 @@ paths! {
     SlowCommit "client: saved on the slow path",
     Abort "client: aborted",
     UnknownResolved "client: unknown, and resolved later",
-    DebtOutlived "client: honest, throttled, and let back in",
     ConfirmedRead "client: confirmed read",
     SnapshotRead "client: snapshot read",
     HostileTransaction "attack: hostile transaction",

@@ -51,7 +51,8 @@ pub struct Plan {
     pub hints: bool,
     /// One entry for each shard.
     pub traitors: Vec<Option<(ReplicaId, Traitor)>>,
-    /// Every shard keeps a connected quorum throughout, so honest transactions must end soon.
+    /// Faults strike one seat only, so every shard keeps a connected quorum throughout, and honest
+    /// transactions must end soon.
     pub is_fair: bool,
     pub storm: Duration,
     pub bursts: u64,
@@ -76,7 +77,7 @@ impl Plan {
         let is_long = storm > ms(10_000);
         let shards = dice.weighted(&[(if is_long { 20 } else { 65 }, 1), (30, 2), (5, 3)]);
         let shards = if is_heavy { 1 } else { shards };
-        let is_fair = !is_long && !is_heavy && dice.chance(0.15);
+        let is_fair = !is_long && !is_heavy && dice.chance(0.2);
         let timing = timing(dice, is_long);
         let seconds = storm.as_secs().max(1);
         let mut kinds_of_fault: Vec<Fault> =
@@ -100,7 +101,7 @@ impl Plan {
             is_fair,
             storm,
             bursts: dice.within(2..=4 + 2 * seconds),
-            faults: if is_fair { 0 } else { dice.within(1..=3 + seconds.min(8)) },
+            faults: dice.within(1..=3 + seconds.min(8)),
             kinds_of_fault,
             schemes: dice.pick(&[0, 5, 20]),
             hostility: dice.pick(&[0.0, 0.2, 0.5]),
