@@ -6,6 +6,7 @@ use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
 
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
+use crate::sealing::RUN_EPOCHS;
 use crate::{Change, Event, Replica, Store};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
@@ -26,8 +27,20 @@ impl Applying {
 }
 
 impl<S: Store> Replica<S> {
-    /// Applies one slice if there is a seal to apply, and says whether there was.
+    /// Applies one slice, or a run of empty epochs, and says whether there was a seal to apply.
     pub(crate) fn apply_seals(&mut self) -> bool {
+        let mut steps = 0;
+        while steps < RUN_EPOCHS && self.take_applying_step() {
+            steps += 1;
+            if self.applying.is_some() {
+                break;
+            }
+        }
+        steps > 0
+    }
+
+    /// Applies one slice, or ends an epoch that has none left.
+    fn take_applying_step(&mut self) -> bool {
         if self.applying.is_none() {
             self.begin_applying();
         }

@@ -14,9 +14,10 @@ use ledgerline_protocol::{
 use crate::rows::{self, Mark, Stored};
 use crate::{Change, Store, StoreError};
 
-/// For how long, and for at most how many epochs, a seal's snapshot can be read.
+/// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
+/// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
 const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
-const SNAPSHOTS: usize = 1_000;
+const SNAPSHOTS: usize = 16_384;
 
 /// Keys that a scan looks ahead at a time.
 const SCAN_STRIDE: usize = 128;

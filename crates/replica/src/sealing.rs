@@ -1,14 +1,14 @@
 //! Closing epochs, reporting on them, and gathering seals. Section 6 of the protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Decision, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Signed, Stamp,
-    Statement, Timestamp, Verified,
+    Decision, Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed,
+    Stamp, Statement, Timestamp, Verified,
 };
 
 use crate::peers::BySeat;
@@ -19,8 +19,11 @@ use crate::{Event, Replica, Store};
 /// How long a report may go without a seal before it is repeated, and compared with the others.
 const REPORT_PATIENCE: Duration = Duration::from_millis(200);
 
+/// The most empty epochs that are reported on at once.
+pub(crate) const RUN_EPOCHS: u64 = 64;
+
 /// Seals further ahead of the store than this are not kept, except for the newest.
-const SEALS_AHEAD: u64 = 64;
+const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
 
 const LISTING_HEADERS: usize = 4_096;
 const HEADER_WORK_BYTES: usize = 256;
@@ -36,8 +39,10 @@ pub(crate) struct Sealing {
     pub seals: BTreeMap<Epoch, Seal>,
     /// The ids that we know to have committed in the next epoch to apply.
     tally: Option<(Epoch, Arc<SealedIds>)>,
-    /// Each replica's latest report, our own included.
-    reports: BySeat<Option<(Report, Verified<Signed>)>>,
+    /// Each replica's latest reports, our own included.
+    reports: BySeat<VecDeque<(Report, Verified<Signed>)>>,
+    /// The reports that we sent last.
+    run: Vec<Report>,
     round: Option<Round>,
 }
 
@@ -55,6 +60,16 @@ impl Sealing {
     pub fn recount(&mut self, epoch: Epoch) {
         self.tally.take_if(|(counted, _)| *counted == epoch);
     }
+
+    fn report_of(&self, seat: Seat, epoch: Epoch) -> Option<&(Report, Verified<Signed>)> {
+        self.reports[seat].iter().find(|(report, _)| report.epoch == epoch)
+    }
+}
+
+/// `first`, and then the reports that would follow it if nothing ever committed again.
+fn empty_after(first: Report) -> impl Iterator<Item = Report> {
+    let next = |last: &Report| SealedIds::new([]).report(last.shard, last.epoch + 1, last.digest());
+    std::iter::successors(Some(first), move |last| Some(next(last))).take(RUN_EPOCHS as usize)
 }
 
 impl<S: Store> Replica<S> {
@@ -106,8 +121,7 @@ impl<S: Store> Replica<S> {
         if !self.may_report(epoch) {
             return;
         }
-        let previous = self.ledger.mark.seal.as_ref().map(|seal| seal.report.digest());
-        let report = self.tally().report(self.me.shard, epoch, previous.unwrap_or_default());
+        let report = self.tally().report(self.me.shard, epoch, self.applied_digest());
         let repeat_at = self.now + REPORT_PATIENCE;
         match &mut self.sealing.round {
             Some(round) if round.report == report && self.now < round.repeat_at => {
@@ -123,31 +137,73 @@ impl<S: Store> Replica<S> {
                 round.report = report;
             }
             round => {
-                *round = Some(Round { report, repeat_at, repeats: 0, listing: BySeat::default() })
+                *round = Some(Round { report, repeat_at, repeats: 0, listing: BySeat::default() });
+                if self.sealing.run.contains(&report) {
+                    return self.wake_by(repeat_at);
+                }
             }
         }
-        self.effects.tell_signed(self.me.shard.replicas(), Statement::Report(report), Peer::Report);
+        self.sealing.run = self.run_from(report);
+        for statement in self.sealing.run.iter().copied().map(Statement::Report) {
+            self.effects.tell_signed(self.me.shard.replicas(), statement, Peer::Report);
+        }
         self.wake_by(repeat_at);
+    }
+
+    fn applied_digest(&self) -> Digest {
+        self.ledger.mark.seal.as_ref().map(|seal| seal.report.digest()).unwrap_or_default()
+    }
+
+    /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
+    fn run_from(&self, first: Report) -> Vec<Report> {
+        let last = self.standing().closed.min(first.epoch + (RUN_EPOCHS - 1));
+        if first.count > 0 || last <= first.epoch {
+            return vec![first];
+        }
+        let later = self.stamps(first.epoch + 1, last);
+        let mut in_memory = self.transactions.range(later.clone());
+        let obstacles = [
+            self.unsettled.range(later.clone()).next().copied(),
+            in_memory.find(|(_, it)| it.outcome == Some(Decision::Commit)).map(|(stamp, _)| *stamp),
+            self.spilled_in(later).first().map(|it| it.header.stamp()),
+        ];
+        let end = obstacles.into_iter().flatten().min().map_or(last + 1, |it| self.epoch_of(it));
+        empty_after(first).take_while(|report| report.epoch < end).collect()
+    }
+
+    /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
+    /// may be that no one has the seals in between, which still have to be made.
+    fn is_in_a_gap(&self, epoch: Epoch) -> bool {
+        let Some(later) = self.newest_seal().map(|seal| seal.report) else { return false };
+        let if_empty = || SealedIds::new([]).report(later.shard, epoch, self.applied_digest());
+        (epoch + 1..epoch + RUN_EPOCHS).contains(&later.epoch)
+            && !self.sealing.seals.contains_key(&epoch)
+            && empty_after(if_empty()).any(|report| report == later)
     }
 
     fn may_report(&mut self, epoch: Epoch) -> bool {
         let settled = self.unsettled.first().is_none_or(|first| self.epoch_of(*first) > epoch);
+        let is_ripe = epoch > self.standing().sealed && epoch <= self.standing().closed && settled;
         matches!(self.stage, Stage::Running)
-            && epoch > self.standing().sealed
-            && epoch <= self.standing().closed
             && self.charter.end_of(epoch - 1) > self.standing().fence
-            && settled
+            && (is_ripe || self.is_in_a_gap(epoch))
             && self.catch_up_is_durable()
     }
 
     pub(crate) fn on_report(&mut self, peer: ReplicaId, signed: Signed) {
         let Statement::Report(report) = signed.statement else { return };
-        if report.shard != self.me.shard || report.epoch <= self.standing().sealed {
+        let has_seal =
+            report.epoch <= self.ledger.applied() || self.sealing.seals.contains_key(&report.epoch);
+        if report.shard != self.me.shard || has_seal {
             return;
         }
         let Ok(signed) = self.verifier.verify(peer, signed) else { return };
-        self.sealing.reports[peer.seat] = Some((report, signed));
-        let matching = self.sealing.reports.present().filter(|(other, _)| *other == report);
+        let theirs = &mut self.sealing.reports[peer.seat];
+        theirs.retain(|(old, _)| old.epoch != report.epoch && old.epoch > self.ledger.applied());
+        theirs.truncate(SEALS_AHEAD as usize - 1);
+        theirs.push_front((report, signed));
+        let reports = Seat::all().filter_map(|seat| self.sealing.report_of(seat, report.epoch));
+        let matching = reports.filter(|(other, _)| *other == report);
         if matching.clone().count() >= OVERLAP {
             let signatures = matching.take(OVERLAP).map(|(_, it)| it.signature.clone()).collect();
             self.offer_seal(Seal { report, signatures });
@@ -193,18 +249,16 @@ impl<S: Store> Replica<S> {
     }
 
     fn ask_for_listings(&mut self) {
-        let Some(round) = &mut self.sealing.round else { return };
+        let Some(mut round) = self.sealing.round.take() else { return };
         for peer in self.me.peers() {
-            let differs = |(theirs, _): &(Report, _)| {
-                theirs.epoch == round.report.epoch && *theirs != round.report
-            };
-            round.listing[peer.seat] =
-                self.sealing.reports[peer.seat].as_ref().is_some_and(differs);
+            let theirs = self.sealing.report_of(peer.seat, round.report.epoch);
+            round.listing[peer.seat] = theirs.is_some_and(|(theirs, _)| *theirs != round.report);
             if round.listing[peer.seat] {
                 self.events.note(Event::ReportMismatch);
                 self.effects.tell(peer, Peer::List { epoch: round.report.epoch, after: None });
             }
         }
+        self.sealing.round = Some(round);
     }
 
     pub(crate) fn on_list(&mut self, peer: ReplicaId, epoch: Epoch, after: Option<Stamp>) {

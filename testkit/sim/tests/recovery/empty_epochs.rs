@@ -1,0 +1,96 @@
+//! Sealing the long run of empty epochs that an outage leaves behind.
+
+use ledgerline_commit::{Done, Goal};
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::{Draft, Epoch, Peer, Phase, Statement, Write};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms};
+
+use crate::script::*;
+
+/// Cuts every replica's power for so many epochs, and returns the last epoch that is over.
+fn black_out(world: &mut World, epochs: u64) -> Epoch {
+    let running = Vec::from_iter(cast().into_iter().filter(|it| world.is_running(*it)));
+    running.iter().for_each(|replica| world.crash(*replica));
+    world.run_for(ms(1_000 * epochs));
+    running.iter().for_each(|replica| world.start(*replica));
+    world.charter().epoch_of(world.now()) - 1
+}
+
+#[test]
+fn an_outage_is_sealed_many_epochs_to_a_round_and_each_gives_receipts() {
+    let mut world = World::new(Setup::default());
+    let before = save(&mut world, KEY, "before");
+    let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Draft::default() };
+    let during = world.build_at(AUTHOR, &draft, world.now() + ms(500_000));
+    let last = black_out(&mut world, 2_000);
+
+    // A round takes a millisecond of virtual time, so one for each epoch would take 2,000.
+    let is_through = |world: &World| cast().iter().all(|it| world.health(*it).applied >= last - 3);
+    assert!(world.run_within(ms(500), is_through));
+    let done = world.finish(OTHER, &during.header, Goal::Receipts);
+    assert!(matches!(done, Done::Aborted { .. }), "{done:?}");
+    assert_saved(&world.finish(OTHER, &before, Goal::Receipts));
+    world.settle();
+}
+
+#[test]
+fn a_run_of_reports_stops_short_of_an_epoch_that_is_not_empty() {
+    // Only the epochs just after the last seal stay in memory.
+    for (pause, spills) in [(ms(0), false), (ms(10_000), true)] {
+        let mut world = World::new(Setup::default());
+        let reports = stop_seals(&mut world);
+        world.run_for(ms(1_000) + pause);
+        let header = save(&mut world, KEY, "saved");
+        world.run_for(ms(10_000));
+        assert!(cast().iter().all(|it| (world.count(*it, Event::Spilled) > 0) == spills));
+
+        world.lift(reports);
+        world.run_until_sealed(header.ts());
+        assert_saved(&world.finish(OTHER, &header, Goal::Receipts));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_run_of_reports_stops_short_of_an_undecided_transaction() {
+    let mut world = World::new(Setup::default());
+    let (reports, finishers) = (stop_seals(&mut world), stop_finishers(&mut world));
+    world.run_for(ms(10_000));
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+    world.lift(reports);
+    world.run_for(ms(10_000));
+    assert!(!cast().iter().any(|replica| has_reported(&world, *replica, &submission.header)));
+
+    world.lift(finishers);
+    world.run_until_sealed(submission.header.ts());
+    assert_eq!(world.outcome(&submission.header), Some(Commit));
+    world.settle();
+}
+
+#[test]
+fn a_seal_from_the_middle_of_a_run_leaves_no_gap_before_it() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    world.run_until_sealed(world.now());
+    let kept = world.health(honest[0]).applied + 20;
+    let others = world.drop_if(move |packet| match packet.peer() {
+        Some(Peer::Report(signed)) => {
+            !matches!(signed.statement, Statement::Report(report) if report.epoch == kept)
+        }
+        _ => false,
+    });
+    black_out(&mut world, 40);
+    world.run_for(ms(2_000));
+    assert!(world.seal(SHARD, kept).is_some());
+    assert!(honest.iter().all(|replica| world.health(*replica).applied < kept));
+
+    // No one has the seals before that one, and so no one can be copied from.
+    honest.iter().for_each(|replica| world.restart(*replica));
+    world.lift(others);
+    world.run_until_sealed(world.now());
+    assert!(honest.iter().all(|replica| world.phase(*replica) == Some(Phase::Serving)));
+    world.settle();
+}
