@@ -1,10 +1,12 @@
 //! The consortium's configuration: members, shards, tables and timing.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ed25519::KeyPoints;
 use crate::quorum::REPLICAS;
 use crate::table::{Location, Table};
 use crate::{
@@ -133,6 +135,7 @@ pub struct Charter {
     regions: Vec<(String, Vec<ShardId>)>,
     members: HashMap<String, MemberId>,
     parties: HashMap<PublicKey, Party>,
+    replica_points: OnceLock<Arc<KeyPoints>>,
 }
 
 pub(crate) fn is_name(text: &str) -> bool {
@@ -153,9 +156,16 @@ impl Charter {
         {
             return Err(CharterError::Timing);
         }
-        let (tables, shards, regions, members, parties) = Default::default();
-        let mut charter =
-            Charter { terms: terms.clone(), tables, shards, regions, members, parties };
+        let (tables, shards, regions, members, parties, replica_points) = Default::default();
+        let mut charter = Charter {
+            terms: terms.clone(),
+            tables,
+            shards,
+            regions,
+            members,
+            parties,
+            replica_points,
+        };
         for (number, member) in terms.members.iter().enumerate() {
             charter.add_member(MemberId(number as u16), member)?;
         }
@@ -281,6 +291,12 @@ impl Charter {
 
     pub fn party(&self, key: &PublicKey) -> Option<Party> {
         self.parties.get(key).copied()
+    }
+
+    /// The replicas' keys as points of the curve, shared by every verifier of this charter.
+    pub(crate) fn replica_points(&self) -> &Arc<KeyPoints> {
+        let keys = self.replicas().map(|replica| self.replica(replica).key);
+        self.replica_points.get_or_init(|| Arc::new(KeyPoints::new(keys)))
     }
 
     pub fn epoch_of(&self, ts: Timestamp) -> Epoch {

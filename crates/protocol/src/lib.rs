@@ -6,6 +6,7 @@
 mod charter;
 mod contradiction;
 mod draft;
+mod ed25519;
 mod encoding;
 mod evidence;
 mod hash;
@@ -31,6 +32,7 @@ mod verifier;
 pub use charter::{Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
+pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, decode, encode};
 pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
 pub use hash::{Digest, Hasher};
@@ -50,4 +52,4 @@ pub use time::{Epoch, Timestamp};
 pub use transaction::{
     Access, Header, Item, Net, Nets, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
 };
-pub use verifier::{Ed25519, Invalid, Scheme, SignedMessage, Verified, Verifier};
+pub use verifier::{Invalid, Scheme, SignedMessage, Verified, Verifier};

@@ -3,12 +3,11 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use foldhash::{HashMap, HashSet};
-use rand_chacha::ChaCha20Rng;
-use rand_chacha::rand_core::SeedableRng;
 
-use crate::{Charter, Digest, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot};
+use crate::{
+    Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
+};
 
 /// Roots in each of the cache's two generations.
 const GENERATION_ROOTS: usize = 4_096;
@@ -62,35 +61,6 @@ pub trait Scheme: Send {
     fn all_valid(&mut self, messages: &[SignedMessage]) -> bool;
 }
 
-/// Ed25519 under the ZIP-215 rules, by which batch and single verification always agree.
-pub struct Ed25519(ChaCha20Rng);
-
-impl Ed25519 {
-    /// Batches are only sound while signers cannot guess the `seed`.
-    pub fn new(seed: [u8; 32]) -> Ed25519 {
-        Ed25519(ChaCha20Rng::from_seed(seed))
-    }
-}
-
-impl Scheme for Ed25519 {
-    fn all_valid(&mut self, messages: &[SignedMessage]) -> bool {
-        let signature = |signed: &SignedMessage| ed25519_zebra::Signature::from(signed.signature);
-        if let [only] = messages {
-            return VerificationKey::try_from(only.key.0)
-                .is_ok_and(|key| key.verify(&signature(only), &only.message.0).is_ok());
-        }
-        let mut batch = batch::Verifier::new();
-        for signed in messages {
-            batch.queue((
-                VerificationKeyBytes::from(signed.key.0),
-                signature(signed),
-                &signed.message.0,
-            ));
-        }
-        batch.verify(&mut self.0).is_ok()
-    }
-}
-
 /// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
 /// proof that then fails elsewhere.
 type Root = (ReplicaId, SignedRoot);
@@ -116,7 +86,8 @@ pub struct Verifier {
 impl Verifier {
     /// The `seed` must be secret and random.
     pub fn new(charter: Arc<Charter>, seed: [u8; 32]) -> Verifier {
-        Verifier::with_scheme(charter, Box::new(Ed25519::new(seed)))
+        let scheme = Ed25519::for_charter(&charter, seed);
+        Verifier::with_scheme(charter, Box::new(scheme))
     }
 
     pub fn with_scheme(charter: Arc<Charter>, scheme: Box<dyn Scheme>) -> Verifier {

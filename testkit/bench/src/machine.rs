@@ -3,8 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use ledgerline_protocol::{ConsortiumId, Ed25519, Scheme, Seat, SecretKey, ShardId};
-use ledgerline_protocol::{Decision, SignedMessage, Signer, Statement};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use rustix::process::{Resource, getrlimit};
 
 pub(crate) fn cores() -> usize {
@@ -17,20 +16,17 @@ pub(crate) fn descriptors() -> usize {
 }
 
 /// The time of one plain Ed25519 verification: the median of several rounds, so that being
-/// preempted in one does not count.
+/// preempted in one does not count. It is a library's and not the protocol's own, so that tuning
+/// the protocol does not move the yardstick.
 pub(crate) fn reference_verify_us() -> f64 {
     const ROUNDS: usize = 21;
     const EACH: u32 = 50;
-    let key = SecretKey::from_seed([7; 32]);
-    let (consortium, replica) = (ConsortiumId([0; 16]), ShardId(0).replica(Seat::wrapping(0)));
-    let statement = Statement::Vote { stamp: Default::default(), decision: Decision::Commit };
-    let batch = Signer::new(consortium, replica, &key).sign_one(statement).signature.batch;
-    let message = batch.message(consortium, replica);
-    let signed = [SignedMessage { key: key.public(), message, signature: batch.ed25519 }];
-    let mut scheme = Ed25519::new([0; 32]);
+    let (secret, message) = (SigningKey::from([7; 32]), [7; 32]);
+    let (key, signature) = (VerificationKeyBytes::from(&secret), secret.sign(&message));
+    let verify = || VerificationKey::try_from(black_box(key))?.verify(&signature, &message);
     let mut rounds = [(); ROUNDS].map(|()| {
         let start = Instant::now();
-        (0..EACH).for_each(|_| assert!(scheme.all_valid(black_box(&signed))));
+        (0..EACH).for_each(|_| assert!(verify().is_ok()));
         start.elapsed() / EACH
     });
     rounds.sort();

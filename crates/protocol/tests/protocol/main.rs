@@ -4,6 +4,7 @@ mod charter;
 mod evidence;
 mod limits;
 mod merkle;
+mod oracle;
 mod rules;
 mod signatures;
 mod wire;

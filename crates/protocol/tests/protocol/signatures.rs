@@ -6,10 +6,12 @@ use ledgerline_protocol::{
 };
 use ledgerline_samples::{TS, charter, replica, signer, verifier};
 
+use crate::oracle::oracle;
+
 const SHARD: ShardId = ShardId(0);
 
 /// From ZIP-215: the 8 points of small order, then their 6 non-canonical encodings.
-const SMALL_ORDER: [&str; 14] = [
+pub const SMALL_ORDER: [&str; 14] = [
     "0100000000000000000000000000000000000000000000000000000000000000",
     "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
     "0000000000000000000000000000000000000000000000000000000000000080",
@@ -29,7 +31,7 @@ const SMALL_ORDER: [&str; 14] = [
 /// The order of the base point. Adding it to a signature's second half spells the same scalar.
 const ORDER: &str = "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010";
 
-fn bytes(text: &str) -> [u8; 32] {
+pub fn bytes(text: &str) -> [u8; 32] {
     hex::FromHex::from_hex(text).unwrap()
 }
 
@@ -53,7 +55,11 @@ fn party(seat: u64) -> Party {
 }
 
 fn honest() -> SignedMessage {
-    let (signer, batch) = (replica(0, 0), good(0, 0).signature.batch);
+    honest_from(0, 0)
+}
+
+pub fn honest_from(seat: u64, sequence: u64) -> SignedMessage {
+    let (signer, batch) = (replica(0, seat), good(seat, sequence).signature.batch);
     let message = batch.message(charter().consortium(), signer);
     SignedMessage { key: charter().replica(signer).key, message, signature: batch.ed25519 }
 }
@@ -61,6 +67,7 @@ fn honest() -> SignedMessage {
 /// A batch draws random weights, so a disagreement may show only for some seeds.
 #[track_caller]
 fn check_agreement(crafted: SignedMessage, valid: bool) {
+    assert_eq!(oracle(&crafted), valid);
     let honest = honest();
     for seed in 0..4 {
         let mut scheme = Ed25519::new([seed; 32]);

@@ -1,0 +1,129 @@
+//! The Ed25519 verification equation under the ZIP-215 rules, by which batch and single
+//! verification always agree: `s` must be canonical, points need not be, and the cofactor is cleared.
+//!
+//! With base point `B`, key `A` and `k = SHA-512(R, A, message)`, a signature `(R, s)` is valid if
+//! `R + kA - sB` has small order. A batch tests one sum of these, with secret random weights.
+
+use std::sync::Arc;
+
+use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
+use curve25519_dalek::{EdwardsPoint, Scalar};
+use foldhash::HashMap;
+use rand_chacha::ChaCha20Rng;
+use rand_chacha::rand_core::{Rng, SeedableRng};
+use sha2::{Digest as _, Sha512};
+
+use crate::{Charter, PublicKey, Scheme, SignedMessage};
+
+/// Keys that were decompressed ahead of need, since that is a third of the cost of a signature.
+#[derive(Debug, Default)]
+pub(crate) struct KeyPoints(HashMap<PublicKey, EdwardsPoint>);
+
+impl KeyPoints {
+    pub fn new(keys: impl Iterator<Item = PublicKey>) -> KeyPoints {
+        KeyPoints(keys.filter_map(|key| Some((key, decompress(key.0)?))).collect())
+    }
+
+    fn point(&self, key: PublicKey) -> Option<EdwardsPoint> {
+        self.0.get(&key).copied().or_else(|| decompress(key.0))
+    }
+}
+
+fn decompress(bytes: [u8; 32]) -> Option<EdwardsPoint> {
+    CompressedEdwardsY(bytes).decompress()
+}
+
+/// What a signature brings to the equation.
+struct Terms {
+    /// `R`.
+    commitment: EdwardsPoint,
+    /// `k`.
+    challenge: Scalar,
+    /// `s`.
+    response: Scalar,
+}
+
+impl Terms {
+    fn of(signed: &SignedMessage) -> Option<Terms> {
+        let (commitment, response) =
+            (*signed.signature.first_chunk()?, *signed.signature.last_chunk()?);
+        let hash = Sha512::new()
+            .chain_update(commitment)
+            .chain_update(signed.key.0)
+            .chain_update(signed.message.0);
+        Some(Terms {
+            response: Scalar::from_canonical_bytes(response).into_option()?,
+            commitment: decompress(commitment)?,
+            challenge: Scalar::from_bytes_mod_order_wide(&hash.finalize().into()),
+        })
+    }
+}
+
+/// The real [`Scheme`].
+pub struct Ed25519 {
+    keys: Arc<KeyPoints>,
+    weights: ChaCha20Rng,
+}
+
+impl Ed25519 {
+    /// Batches are only sound while signers cannot guess the `seed`.
+    pub fn new(seed: [u8; 32]) -> Ed25519 {
+        Ed25519 { keys: Arc::default(), weights: ChaCha20Rng::from_seed(seed) }
+    }
+
+    /// Gives the same answers as [`new`](Self::new), and sooner for the charter's replicas.
+    pub fn for_charter(charter: &Charter, seed: [u8; 32]) -> Ed25519 {
+        Ed25519 { keys: charter.replica_points().clone(), ..Ed25519::new(seed) }
+    }
+
+    /// `R + kA - sB`, or nothing if something is malformed.
+    fn remainder(&self, signed: &SignedMessage) -> Option<EdwardsPoint> {
+        let Terms { commitment, challenge, response } = Terms::of(signed)?;
+        let key = self.keys.point(signed.key)?;
+        let rest = EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response);
+        Some(commitment + rest)
+    }
+
+    /// The weighted sum of every [`remainder`](Self::remainder), with one term for each key.
+    fn weighted_remainder(&mut self, messages: &[SignedMessage]) -> Option<EdwardsPoint> {
+        let mut by_key: Vec<&SignedMessage> = messages.iter().collect();
+        by_key.sort_unstable_by_key(|signed| &signed.key.0);
+        let mut scalars = Vec::with_capacity(2 * messages.len() + 1);
+        let mut points = Vec::with_capacity(2 * messages.len() + 1);
+        let mut of_base = Scalar::ZERO;
+        for same_key in by_key.chunk_by(|a, b| a.key == b.key) {
+            let mut of_key = Scalar::ZERO;
+            for signed in same_key {
+                let (terms, weight) = (Terms::of(signed)?, self.weight());
+                of_base -= weight * terms.response;
+                of_key += weight * terms.challenge;
+                scalars.push(weight);
+                points.push(terms.commitment);
+            }
+            scalars.push(of_key);
+            points.push(self.keys.point(same_key[0].key)?);
+        }
+        scalars.push(of_base);
+        points.push(ED25519_BASEPOINT_POINT);
+        Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
+    }
+
+    /// With 128 bits, a batch that holds a bad signature passes once in 2^128 tries.
+    fn weight(&mut self) -> Scalar {
+        let mut bytes = [0; 16];
+        self.weights.fill_bytes(&mut bytes);
+        Scalar::from(u128::from_le_bytes(bytes))
+    }
+}
+
+impl Scheme for Ed25519 {
+    fn all_valid(&mut self, messages: &[SignedMessage]) -> bool {
+        let remainder = match messages {
+            [only] => self.remainder(only),
+            _ => self.weighted_remainder(messages),
+        };
+        remainder.is_some_and(|point| point.is_small_order())
+    }
+}
