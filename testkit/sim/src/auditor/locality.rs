@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::{Address, Charter, Message, Peer, Reply, Request, ShardId};
 
-use crate::Packet;
+use crate::{Packet, trace};
 
 /// Checks a packet that an honest party sends.
 pub fn check_locality(packet: &Packet, charter: &Charter) {
@@ -19,7 +19,7 @@ pub fn check_locality(packet: &Packet, charter: &Charter) {
         (Message::Request(request), _) => is_for(to.shard, request, charter),
         _ => true,
     };
-    assert!(stays, "data leaves its shard in {packet:?}");
+    assert!(stays, "data leaves its shard: {}", trace::describe(packet));
 }
 
 fn is_for(shard: ShardId, request: &Request, charter: &Charter) -> bool {

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 };
 
 use super::{Auditor, Case};
+use crate::trace;
 
 /// The answers that honest clients have believed.
 #[derive(Default)]
@@ -28,8 +29,8 @@ impl Case {
 
     /// The rules of the three tables that every world has, stated apart from the code's.
     fn check_authority(&self) {
-        let (stamp, mut net) = (self.header.stamp(), 0i128);
-        assert_eq!(self.parts.len(), self.header.shards().len(), "{stamp:?} committed unseen");
+        let (stamp, mut net) = (trace::stamp(self.header.stamp()), 0i128);
+        assert_eq!(self.parts.len(), self.header.shards().len(), "{stamp} committed unseen");
         let own_accounts = format!("acct/m{}/", self.header.author().0);
         for Item { key, read, write } in self.items() {
             let allowed = match (key.as_str().split('/').next(), write) {
@@ -41,9 +42,9 @@ impl Case {
                 (Some("acct" | "once"), Some(_)) | (Some("rec"), Some(Write::Add(_))) => false,
                 _ => true,
             };
-            assert!(allowed, "{stamp:?} committed a forbidden write to {key}");
+            assert!(allowed, "{stamp} committed a forbidden write to {key}");
         }
-        assert_eq!(net, 0, "{stamp:?} made or destroyed money");
+        assert_eq!(net, 0, "{stamp} made or destroyed money");
     }
 }
 
@@ -151,7 +152,7 @@ impl Auditor {
     }
 }
 
-/// The checker's name for a transaction: in hexadecimal, the start of its id.
+/// The checker's name for a transaction. In hexadecimal, it starts as the id in a trace does.
 fn number(stamp: Stamp) -> u64 {
     u64::from_be_bytes(stamp.id.0.0.as_chunks().0[0])
 }

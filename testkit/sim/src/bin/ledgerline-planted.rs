@@ -135,5 +135,6 @@ impl Scratch {
 }
 
 fn brief(violation: &str) -> String {
+    let violation = violation.trim_start_matches("assertion `left == right` failed: ");
     violation.replace('|', "/").chars().take(VIOLATION_CHARACTERS).collect()
 }

@@ -1,0 +1,65 @@
+# A simulator that assumes the worst, and what it found
+
+## The problem
+
+The replica was written in one piece and had never run. Its dangerous executions need four or five things to coincide: a
+vote, a lost disk, a liar and a client who each do their part at the right moment. A simulator that waits for its random
+attackers to finish such an attack before it complains would need very many seeds, and at about 50 ms each we can afford
+100,000.
+
+## What we chose
+
+- **The auditor does not wait for the attack.** It sees each statement as it is signed, takes the faulty replica to have
+  signed everything, and counts an outcome or a seal from the instant that it *could* be assembled. An honest replica that
+  signs an outcome, or applies an epoch, before that instant fails the run on the spot. Its quorum sizes are its own, so a
+  wrong one in `quorum.rs` does not blind it. That is why most of the planted quorum bugs fall to seed 0.
+- **A schemer who knows everything.** The liars and hostile clients also run as real processes, so they know only what
+  reaches them. The schemer takes every signature ever made and offers whatever evidence they add up to, enough or not.
+- **Each seed draws a few kinds of fault**, and a fault is usually timed to just after a burst of transactions.
+- **Signatures are real, and verified once for the whole world.** A root that an honest signer has just made is recorded
+  as good, and anything else goes through Ed25519. In a profile, signing is then about a fifth of the time, and verifying
+  a few percent.
+- **The store keeps every version of every row.** A snapshot is then a number, and a crash is a return to an earlier one.
+
+A wrong guess: we expected signatures to dominate. In the first profile the largest cost was the auditor, keeping a case for
+every header that the forging liar made up. It now learns only headers that a replica could come to sign for, and the
+same 100 seeds took 4.5 s instead of 7.2 s.
+
+## What it found in the replica
+
+193 of the first 200 seeds passed. No seed has shown a breach of safety; these are all failures of progress.
+
+1. **A catch-up could chase the edge of the history for ever.** It asked for history from the oldest epoch that its peers'
+   beacons named. With a short retention they had pruned that by the time the request came, and it began again. A snapshot
+   never changes, so peers now serve the history that the *snapshot* holds, and the copier fixes where that begins when it
+   chooses the snapshot.
+2. **One outage could bar an honest member from its own keys for 75 s.** A single slow transaction could run up the whole
+   debt of 1 s, which decays at 1%. Five of the first 200 seeds ended so. One stall now costs at most 100 ms, and no one owes
+   more than 100 ms beyond what is tolerated: it takes three stalls to be barred, and lasts at most 10 s.
+3. **A replica that had once signed a far view or position never counted again.** Peers kept only its highest view, and
+   acknowledged only its highest position. Beside a stale disk, where all five others are needed, a liar that had been put
+   right still held the shard up for good: 15 of 1,500 seeds. Peers now take its message for their own view, and acknowledge
+   any position up to the one that they hold.
+
+## Where the checks were wrong
+
+- We demanded progress from a shard with a stale disk once its liar had stopped. A liar that has signed a position beyond its
+  own log cannot stop: at its next start it is proved stale, and the shard has two stale disks. Such runs, about 1 in 300, are
+  now checked for safety alone, and counted.
+- We demanded that an honest member commit at once after the storm. After fix 2 it was still throttled in 4 of 12,000 seeds,
+  and the protocol allows that, since a bad network looks like stalling. Three checks replace that one: a member who took no
+  part must commit at once, one who did must within the 10 s that a debt lasts, and while every shard keeps its quorum no honest
+  member may be throttled at all.
+- Silent corruption was tracked by a flag on the replica, cleared when its store next matched its peers'. That raised two false
+  alarms: the first replica to reach each epoch has no one to match, and a crash can bring an overwritten corrupt row back.
+  The disk now knows which rows it corrupted.
+
+## What it did not reach at first
+
+Reading the replica showed whole paths that small transactions never take: a second slice of an epoch, a second page of a copy or
+of a hand-over, a change of snapshot in the middle of a copy. Each got an event, so that it shows when no seed reaches it, and 4% of
+seeds now carry 600 KB values or 900 keys a transaction.
+
+Of 31 planted bugs, 30 fell within 750 seeds. The one that survived 1,500 threw the hand-over away. To matter, that needs a commit
+that only three honest replicas know of, one of them wiped, seals held up, and a rival after the rejoin. The schemer now plots exactly
+that.
