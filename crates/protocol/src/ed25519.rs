@@ -7,8 +7,8 @@
 use std::sync::Arc;
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::{CompressedEdwardsY, VartimeEdwardsPrecomputation};
-use curve25519_dalek::traits::VartimePrecomputedMultiscalarMul;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use foldhash::HashMap;
 use rand_chacha::ChaCha20Rng;
@@ -17,37 +17,17 @@ use sha2::{Digest as _, Sha512};
 
 use crate::{Charter, PublicKey, Scheme, SignedMessage};
 
-/// Keys that were decompressed ahead of need, with tables of their multiples and the base point's.
-pub(crate) struct KeyPoints {
-    places: HashMap<PublicKey, usize>,
-    points: Vec<EdwardsPoint>,
-    tables: VartimeEdwardsPrecomputation,
-}
+/// Keys that were decompressed ahead of need, since that is a third of the cost of a signature.
+#[derive(Debug, Default)]
+pub(crate) struct KeyPoints(HashMap<PublicKey, EdwardsPoint>);
 
 impl KeyPoints {
     pub fn new(keys: impl Iterator<Item = PublicKey>) -> KeyPoints {
-        let (mut places, mut points) = (HashMap::default(), vec![ED25519_BASEPOINT_POINT]);
-        for (key, point) in keys.filter_map(|key| Some((key, decompress(key.0)?))) {
-            places.insert(key, points.len());
-            points.push(point);
-        }
-        KeyPoints { places, tables: VartimeEdwardsPrecomputation::new(&points), points }
+        KeyPoints(keys.filter_map(|key| Some((key, decompress(key.0)?))).collect())
     }
 
     fn point(&self, key: PublicKey) -> Option<EdwardsPoint> {
-        self.places.get(&key).map(|place| self.points[*place]).or_else(|| decompress(key.0))
-    }
-}
-
-impl Default for KeyPoints {
-    fn default() -> KeyPoints {
-        KeyPoints::new(std::iter::empty())
-    }
-}
-
-impl std::fmt::Debug for KeyPoints {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{} keys", self.places.len())
+        self.0.get(&key).copied().or_else(|| decompress(key.0))
     }
 }
 
@@ -112,25 +92,22 @@ impl Ed25519 {
         by_key.sort_unstable_by_key(|signed| &signed.key.0);
         let mut scalars = Vec::with_capacity(2 * messages.len() + 1);
         let mut points = Vec::with_capacity(2 * messages.len() + 1);
-        let mut tabled = vec![Scalar::ZERO];
+        let mut of_base = Scalar::ZERO;
         for same_key in by_key.chunk_by(|a, b| a.key == b.key) {
             let mut of_key = Scalar::ZERO;
             for signed in same_key {
                 let (terms, weight) = (Terms::of(signed)?, self.weight());
-                tabled[0] -= weight * terms.response;
+                of_base -= weight * terms.response;
                 of_key += weight * terms.challenge;
                 scalars.push(weight);
                 points.push(terms.commitment);
             }
-            if let Some(&place) = self.keys.places.get(&same_key[0].key) {
-                tabled.resize(tabled.len().max(place + 1), Scalar::ZERO);
-                tabled[place] = of_key;
-            } else {
-                scalars.push(of_key);
-                points.push(decompress(same_key[0].key.0)?);
-            }
+            scalars.push(of_key);
+            points.push(self.keys.point(same_key[0].key)?);
         }
-        Some(self.keys.tables.vartime_mixed_multiscalar_mul(tabled, scalars, points))
+        scalars.push(of_base);
+        points.push(ED25519_BASEPOINT_POINT);
+        Some(EdwardsPoint::vartime_multiscalar_mul(scalars, points))
     }
 
     /// With 128 bits, a batch that holds a bad signature passes once in 2^128 tries.
