@@ -9,8 +9,8 @@ use crate::{
     Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
 };
 
-/// Roots in each of the cache's two generations.
-const GENERATION_ROOTS: usize = 4_096;
+/// Roots in each of the cache's two generations. A root is seldom seen again after a few ticks.
+const GENERATION_ROOTS: usize = 1_024;
 
 /// For how many batches a party's signatures are kept apart after it spoiled one.
 const QUARANTINE_BATCHES: u64 = 10_000;
