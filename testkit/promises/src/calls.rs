@@ -1,0 +1,262 @@
+//! Carries out a plan through the client library, and writes down all that it sent and got back.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use ledgerline_client::{
+    Client, Error, Header, Key, KeyRange, Options, Outcome, Proof, Saved, Transaction, Value,
+    limits,
+};
+use tokio::time::{sleep, timeout};
+
+use crate::record::{
+    Answer, Attempt, Call, Held, Purpose, Ruling, Signed, Span, Stamp, Write, now,
+};
+use crate::workload::{Plan, SLOTS, Step};
+
+/// How long a client under load is told to try.
+pub const TIMEOUT: Duration = Duration::from_secs(3);
+/// How long anything is waited for.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A call, with what is needed to ask about it later.
+pub struct Made {
+    pub call: Call,
+    pub header: Option<Header>,
+    pub proof: Option<Proof>,
+}
+
+impl Made {
+    fn begin(client: &Client, plan: &Plan) -> Made {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(1);
+        let shard = |step: &Step| {
+            let key = Key::from(step.key());
+            client.charter().locate(&key).expect("plans use the charter's tables").shard.0
+        };
+        let call = Call {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            member: plan.member,
+            purpose: plan.purpose,
+            shards: plan.steps.iter().map(shard).collect(),
+            idempotency_key: plan.idempotency_key,
+            span: Span::since(now()),
+            ..Call::default()
+        };
+        Made { call, header: None, proof: None }
+    }
+
+    fn sent(&mut self, header: Header) {
+        self.call.answer = Answer::Unknown;
+        self.call.stamp = Some(Stamp { ts: header.ts().0, id: header.id().0.0 });
+        self.header = Some(header);
+    }
+
+    fn saved(&mut self, saved: Saved<()>) {
+        let proof = saved.proof.into_inner();
+        self.sent(proof.header.clone());
+        self.call.answer = Answer::Saved;
+        let shards = proof.header.shards().map(|shard| shard.0);
+        self.call.proof = shards.zip(proof.shards.iter().map(signed)).collect();
+        self.proof = Some(proof);
+    }
+
+    fn failed(&mut self, error: Error) {
+        self.call.answer = match error {
+            Error::Unknown { header, submission: Some(_) } => return self.sent(header),
+            Error::Conflict => Answer::Conflict,
+            Error::Denied(_) => Answer::Denied,
+            Error::AlreadyExists { key } => Answer::Taken(key.to_string()),
+            Error::AlreadySaved { .. } => Answer::AlreadySaved,
+            other => Answer::Refused(format!("{other:?}")),
+        };
+    }
+
+    fn end(mut self, attempts: Mutex<Vec<Attempt>>) -> Made {
+        self.call.span.end = now();
+        self.call.attempts = attempts.into_inner().unwrap();
+        self
+    }
+}
+
+/// Reads a shard's share of a proof from its encoding: a tag, and for votes, how many there are.
+fn signed(share: &impl borsh::BorshSerialize) -> Signed {
+    match borsh::to_vec(share).expect("a vector takes any write")[..] {
+        [0, a, b, c, d, ..] => Signed::Votes(u32::from_le_bytes([a, b, c, d])),
+        _ => Signed::Seal,
+    }
+}
+
+fn held(value: Option<Value>) -> Held {
+    value.map_or(Held::Nothing, |value| Held::Text(value.escape_ascii().to_string()))
+}
+
+pub async fn make(client: &Client, plan: &Plan) -> Made {
+    let mut made = Made::begin(client, plan);
+    let attempts = Mutex::default();
+    let ask = async {
+        match plan.purpose {
+            Purpose::LoneRead => read_alone(client, plan, &mut made, &attempts).await,
+            Purpose::Snapshot(_) => read_snapshot(client, plan, &mut made, &attempts).await,
+            _ => transact(client, plan, &mut made, &attempts).await,
+        }
+    };
+    if let Ok(Err(error)) = timeout(2 * PATIENCE, ask).await {
+        made.failed(error);
+    }
+    made.end(attempts)
+}
+
+/// Sends a transaction, and returns after `lifetime` however far it has got.
+pub async fn abandon(client: &Client, plan: &Plan, lifetime: Duration) -> Made {
+    let mut made = Made::begin(client, plan);
+    let attempts = Mutex::default();
+    let draft = client.draft(|transaction| attempt(transaction, plan, made.call.id, &attempts));
+    match draft.await {
+        Ok(((), submission)) => {
+            made.sent(submission.header.clone());
+            if let Ok(Ok(saved)) = timeout(lifetime, client.submit(submission)).await {
+                made.saved(saved);
+            }
+        }
+        Err(error) => made.failed(error),
+    }
+    made.end(attempts)
+}
+
+/// Asks what became of a transaction, until there is an answer or patience runs out.
+pub async fn ruling<Asked>(ask: impl Fn() -> Asked) -> Ruling
+where
+    Asked: Future<Output = Result<Outcome, Error>>,
+{
+    let insist = async {
+        loop {
+            match ask().await {
+                Ok(Outcome::Committed(_)) => return Ruling::Committed,
+                Ok(Outcome::Aborted) => return Ruling::Aborted,
+                Err(_) => sleep(Duration::from_millis(200)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, insist).await.unwrap_or(Ruling::Withheld)
+}
+
+async fn transact(
+    client: &Client,
+    plan: &Plan,
+    made: &mut Made,
+    attempts: &Mutex<Vec<Attempt>>,
+) -> Result<(), Error> {
+    let options = Options {
+        idempotency_key: plan.idempotency_key.map(|key| key.to_be_bytes().into()),
+        timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
+        skip_local_checks: plan.purpose == Purpose::Forbidden,
+    };
+    let id = made.call.id;
+    let work = |transaction| attempt(transaction, plan, id, attempts);
+    made.saved(client.transact_with(options, work).await?);
+    Ok(())
+}
+
+async fn attempt(
+    transaction: Transaction,
+    plan: &Plan,
+    id: u64,
+    attempts: &Mutex<Vec<Attempt>>,
+) -> Result<(), Error> {
+    let number = {
+        let mut attempts = attempts.lock().unwrap();
+        attempts.push(Attempt::default());
+        attempts.len() - 1
+    };
+    let text = format!("call {id} attempt {number}");
+    for step in &plan.steps {
+        let reads = read(&transaction, step).await?;
+        let attempt = &mut attempts.lock().unwrap()[number];
+        attempt.reads.extend(reads);
+        attempt.writes.extend(write(&transaction, step, &text).map(|write| (step.key(), write)));
+    }
+    Ok(())
+}
+
+async fn read(transaction: &Transaction, step: &Step) -> Result<Vec<(String, Held)>, Error> {
+    Ok(match step {
+        Step::Get(key) => vec![(key.clone(), held(transaction.get(key.as_str()).await?))],
+        Step::Counter(key) => {
+            vec![(key.clone(), Held::total(transaction.counter(key.as_str()).await?))]
+        }
+        Step::Scan(list) => {
+            let rows = transaction.scan(KeyRange::prefix(list.as_str()), 100).await?;
+            let rows = rows.into_iter().map(|(key, value)| (key.to_string(), held(Some(value))));
+            let mut reads: Vec<_> = rows.collect();
+            for slot in (0..SLOTS).map(|slot| format!("{list}{slot}")) {
+                if reads.iter().all(|(key, _)| *key != slot) {
+                    reads.push((slot, Held::Nothing));
+                }
+            }
+            reads
+        }
+        _ => Vec::new(),
+    })
+}
+
+fn write(transaction: &Transaction, step: &Step, text: &str) -> Option<Write> {
+    let key = step.key();
+    match *step {
+        Step::Get(_) | Step::Counter(_) | Step::Scan(_) => None,
+        Step::Put(_) => {
+            transaction.put(key, text);
+            Some(Write::Put(text.into()))
+        }
+        Step::PutOversized(_) => {
+            transaction.put(key, vec![b'x'; limits::VALUE_BYTES + 1]);
+            Some(Write::Put("one byte over the limit".into()))
+        }
+        Step::Create(_) => {
+            transaction.create(key, text);
+            Some(Write::Create(text.into()))
+        }
+        Step::Delete(_) => {
+            transaction.delete(key);
+            Some(Write::Delete)
+        }
+        Step::Add(_, amount) => {
+            transaction.add(key, amount);
+            Some(Write::Add(amount))
+        }
+    }
+}
+
+async fn read_alone(
+    client: &Client,
+    plan: &Plan,
+    made: &mut Made,
+    attempts: &Mutex<Vec<Attempt>>,
+) -> Result<(), Error> {
+    let key = plan.steps[0].key();
+    let reads = vec![(key.clone(), held(client.get(key).await?))];
+    attempts.lock().unwrap().push(Attempt { reads, writes: Vec::new() });
+    made.call.answer = Answer::Read;
+    Ok(())
+}
+
+async fn read_snapshot(
+    client: &Client,
+    plan: &Plan,
+    made: &mut Made,
+    attempts: &Mutex<Vec<Attempt>>,
+) -> Result<(), Error> {
+    let snapshot = client.snapshot().await?;
+    let mut reads = Vec::new();
+    for step in &plan.steps {
+        let found = match step {
+            Step::Counter(key) => Held::total(snapshot.counter(key.as_str()).await?),
+            _ => held(snapshot.get(step.key()).await?),
+        };
+        reads.push((step.key(), found));
+    }
+    attempts.lock().unwrap().push(Attempt { reads, writes: Vec::new() });
+    made.call.purpose = Purpose::Snapshot(snapshot.as_of().0);
+    made.call.answer = Answer::Read;
+    Ok(())
+}

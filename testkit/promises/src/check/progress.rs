@@ -1,0 +1,90 @@
+//! The promises about time.
+
+use std::time::Duration;
+
+use super::{Finding, describe};
+use crate::record::{Answer, Call, Purpose, Record, Span};
+
+/// "A few seconds": the client's timeout of 3, the 2 more that a sent attempt gets, and some slack.
+const LIMIT: Duration = Duration::from_millis(5_500);
+
+/// A contended transaction may end in a conflict, but must end, and must know how.
+pub fn transactions_end(record: &Record) -> Finding {
+    let mut finding = judge(record, Purpose::Contended);
+    let hung = record.calls.iter().filter(|call| call.answer == Answer::Never);
+    finding.violations.extend(hung.map(describe));
+    finding
+}
+
+/// Without this, a cluster that aborted everything would pass.
+pub fn unopposed_are_saved(record: &Record) -> Finding {
+    judge(record, Purpose::Private)
+}
+
+pub fn replicas_come_back(record: &Record) -> Finding {
+    let mut finding = Finding { evidence: 0, violations: record.crashes.clone() };
+    for recovery in &record.recoveries {
+        finding.expect(recovery.missing.is_empty(), || {
+            let (missing, waited) = (&recovery.missing, recovery.span.length());
+            format!("{missing:?} did not serve within {waited:.0?} of {}", recovery.after)
+        });
+    }
+    finding
+}
+
+pub fn summary(record: &Record) -> String {
+    let calls = [Purpose::Contended, Purpose::Private].map(|purpose| promised(record, purpose));
+    let calls: Vec<&Call> = calls.into_iter().flatten().collect();
+    let mut lengths: Vec<Duration> = calls.iter().map(|call| call.span.length()).collect();
+    lengths.sort();
+    let percentile = |percent: usize| {
+        lengths.get(lengths.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
+    };
+    let [median, high, longest] = [50, 99, 100].map(percentile);
+    let saved = calls.iter().filter(|call| call.answer == Answer::Saved).count();
+    let recovery = record.recoveries.iter().map(|recovery| recovery.span.length()).max();
+    let stalled: Duration = record.machine_stalls.iter().map(|stall| stall.length()).sum();
+    let excused = calls.iter().filter(|call| is_excused(record, call)).count();
+    format!(
+        "With a quorum: {saved} of {} saved; median {median:.1?}, 99% {high:.1?}, longest {longest:.1?}.\n\
+         The longest recovery took {:.1?}. The machine stalled for {stalled:.1?}, which excuses {excused} calls.",
+        calls.len(),
+        recovery.unwrap_or_default(),
+    )
+}
+
+fn judge(record: &Record, purpose: Purpose) -> Finding {
+    let mut finding = Finding::default();
+    for call in promised(record, purpose).filter(|call| !is_excused(record, call)) {
+        finding.expect(ended_well(call), || describe(call));
+    }
+    finding
+}
+
+/// The calls that met no outage. A contended key can be held from a shard that its user does not
+/// touch, so for those any outage counts.
+fn promised(record: &Record, purpose: Purpose) -> impl Iterator<Item = &Call> {
+    record.calls.iter().filter(move |call| {
+        let mut met = record.outages.iter().filter(|it| !it.span.overlap(call.span).is_zero());
+        call.purpose == purpose
+            && met.all(|it| purpose == Purpose::Private && it.shards.is_disjoint(&call.shards))
+    })
+}
+
+fn ended_well(call: &Call) -> bool {
+    let decided = match call.answer {
+        Answer::Saved => true,
+        Answer::Conflict | Answer::Taken(_) | Answer::AlreadySaved => {
+            call.purpose == Purpose::Contended
+        }
+        _ => false,
+    };
+    decided && call.span.length() <= LIMIT
+}
+
+/// Only if the machine was measured to stand still for a second of the call, and a third of it.
+fn is_excused(record: &Record, call: &Call) -> bool {
+    let overlap = |stall: &Span| stall.overlap(call.span);
+    let stalled: Duration = record.machine_stalls.iter().map(overlap).sum();
+    !ended_well(call) && stalled >= Duration::from_secs(1).max(call.span.length() / 3)
+}

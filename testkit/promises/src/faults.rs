@@ -1,0 +1,267 @@
+//! The faults, one at a time, each with the outage that it may fairly cause.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use futures::future::join_all;
+use ledgerline_client::{Client, Epoch, ReplicaId, ShardId};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
+
+use crate::disk;
+use crate::fleet::{Fleet, Replica};
+use crate::network::Site;
+use crate::record::{Outage, Recovery, Span, now};
+
+#[rustfmt::skip]
+pub const LIES: [&str; 9] = [
+    "silent", "slow", "abort", "equivocate", "stale", "forge", "bad-signatures", "root-per-vote", "mixed",
+];
+
+/// Longer than a call may take, so that a cluster that merely waits a fault out is caught.
+const LONG: Duration = Duration::from_secs(6);
+/// Longer than the second of writes that a disk may lose unnoticed.
+const SHORT: Duration = Duration::from_secs(2);
+const CALM: Duration = Duration::from_secs(1);
+const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
+/// The rank of the replica in each shard that lies for a whole run, if any does.
+const LIAR_RANK: usize = 5;
+
+/// Those up to `Corrupt` strike the victim of every shard at once.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Fault {
+    Kill,
+    Pause,
+    Cut,
+    Lie,
+    Wipe,
+    RollBack,
+    Corrupt,
+    /// Two replicas of one shard are killed.
+    LoseTwo,
+    /// All but one replica of one shard are killed. If the shard has a liar, that is the one.
+    LoseFive,
+    /// Every shard is cut into halves, with clients on both sides.
+    Split,
+    KillAll,
+}
+
+pub struct Saboteur {
+    /// Whether liars go on lying after a stale disk, which the threat model says can stall for good.
+    pub relentless: bool,
+    pub fleet: Fleet,
+    pub outages: Vec<Outage>,
+    pub recoveries: Vec<Recovery>,
+    monitor: Client,
+    random: StdRng,
+    /// Whether every shard has a liar throughout, so that the victim is its second fault.
+    has_liars: bool,
+}
+
+fn victim(replica: &Replica) -> bool {
+    replica.rank == 0
+}
+
+fn liar(replica: &Replica) -> bool {
+    replica.rank == LIAR_RANK
+}
+
+impl Saboteur {
+    /// Starts the fleet, and waits until it serves.
+    pub async fn start(mut fleet: Fleet, lie: Option<String>, random: StdRng) -> Result<Saboteur> {
+        for replica in fleet.replicas.iter_mut().filter(|replica| liar(replica)) {
+            replica.lie = lie.clone();
+        }
+        let monitor = fleet.home.client(0, Site::Major).await?;
+        let (outages, recoveries, has_liars) = (Vec::new(), Vec::new(), lie.is_some());
+        let mut saboteur =
+            Saboteur { relentless: false, fleet, outages, recoveries, monitor, random, has_liars };
+        saboteur.recover("the first start").await?;
+        Ok(saboteur)
+    }
+
+    /// Goes through all of `faults` in a random order, and again until `duration` is up.
+    pub async fn run(&mut self, mut faults: Vec<Fault>, duration: Duration) -> Result<()> {
+        let end = now() + duration;
+        // Two liars in one shard are beyond every promise.
+        faults.retain(|&fault| !(self.has_liars && fault == Fault::Lie));
+        for round in 0.. {
+            faults.shuffle(&mut self.random);
+            sleep(CALM).await;
+            for &fault in &faults {
+                if round == 0 || now() < end {
+                    self.inflict(fault).await?;
+                    sleep(CALM).await;
+                }
+            }
+            if now() >= end {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Causes the fault, undoes it, and waits until every honest replica serves again.
+    pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
+        let start = now();
+        println!("{start:>7.1?}  {fault:?}");
+        let all: BTreeSet<u16> = self.monitor.charter().shards().map(|shard| shard.0).collect();
+        let one = self.random.random_range(0..all.len() as u16);
+        let lose =
+            |count| move |replica: &Replica| replica.id.shard.0 == one && replica.rank < count;
+        let (shards, dark) = match fault {
+            Fault::LoseTwo => {
+                self.fleet.kill(lose(2))?;
+                sleep(LONG).await;
+                ([one].into(), None)
+            }
+            Fault::LoseFive => {
+                self.fleet.kill(lose(LIAR_RANK))?;
+                ([one].into(), Some(hold(SHORT).await))
+            }
+            Fault::Split => {
+                self.fleet.network.cut_after(Site::Minor);
+                (all, Some(hold(SHORT).await))
+            }
+            Fault::KillAll => {
+                self.fleet.kill(|_| true)?;
+                (all, None)
+            }
+            _ => {
+                self.strike_victims(fault).await?;
+                (if self.has_liars { all } else { BTreeSet::new() }, None)
+            }
+        };
+        self.recover(&format!("{fault:?}")).await?;
+        let stale = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Corrupt);
+        if stale && self.has_liars && !self.relentless {
+            self.truce().await?;
+        }
+        if !shards.is_empty() {
+            self.outages.push(Outage { shards, span: Span::since(start), dark });
+        }
+        Ok(())
+    }
+
+    /// Beside a liar, what was in flight when a disk went stale may stay undecided "until the silent
+    /// one is back". So the liars come back honest, and every shard must then seal up to the present.
+    async fn truce(&mut self) -> Result<()> {
+        let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
+        self.stop_to_be(liar, |_| None)?;
+        self.recover("a truce").await?;
+        let (start, charter) = (now(), self.monitor.charter());
+        let present = charter.epoch_of(SystemTime::now().into());
+        let monitor = &self.monitor;
+        let waits = charter.shards().map(|shard| async move {
+            let sealed = timeout(RECOVERY_LIMIT, sealed(monitor, shard, present)).await;
+            sealed.is_err().then(|| format!("the seals of shard {}", shard.0))
+        });
+        let missing = join_all(waits).await.into_iter().flatten().collect();
+        self.recoveries.push(Recovery {
+            after: "a truce".into(),
+            span: Span::since(start),
+            missing,
+        });
+        self.stop_to_be(liar, |_| lie.clone())?;
+        self.recover("the end of a truce").await
+    }
+
+    async fn strike_victims(&mut self, fault: Fault) -> Result<()> {
+        match fault {
+            Fault::Pause => {
+                self.fleet.signal(victim, Signal::STOP)?;
+                sleep(LONG).await;
+                self.fleet.signal(victim, Signal::CONT)
+            }
+            Fault::Cut => {
+                self.fleet.network.cut_after(Site::Victim);
+                sleep(LONG).await;
+                Ok(())
+            }
+            Fault::Lie => {
+                let first = self.random.random_range(0..LIES.len());
+                self.stop_to_be(victim, |shard| Some(LIES[(first + shard) % LIES.len()].into()))?;
+                self.fleet.start()?;
+                sleep(LONG).await;
+                self.stop_to_be(victim, |_| None)
+            }
+            Fault::Wipe => self.tamper(|data, _| Ok(fs::remove_dir_all(data)?)),
+            Fault::RollBack => {
+                self.tamper(|data, _| disk::copy(data, &data.with_extension("old")))?;
+                self.recover("a backup").await?;
+                sleep(SHORT).await;
+                self.tamper(|data, _| {
+                    fs::remove_dir_all(data)?;
+                    Ok(fs::rename(data.with_extension("old"), data)?)
+                })
+            }
+            Fault::Corrupt => self.tamper(disk::corrupt),
+            _ => {
+                self.fleet.kill(victim)?;
+                sleep(LONG).await;
+                Ok(())
+            }
+        }
+    }
+
+    fn stop_to_be(
+        &mut self,
+        chosen: fn(&Replica) -> bool,
+        lie: impl Fn(usize) -> Option<String>,
+    ) -> Result<()> {
+        self.fleet.kill(chosen)?;
+        for replica in self.fleet.replicas.iter_mut().filter(|replica| chosen(replica)) {
+            replica.lie = lie(replica.id.shard.0.into());
+        }
+        Ok(())
+    }
+
+    fn tamper(&mut self, change: impl Fn(&Path, &mut StdRng) -> Result<()>) -> Result<()> {
+        self.fleet.kill(victim)?;
+        let mut victims = self.fleet.replicas.iter().filter(|replica| victim(replica));
+        victims.try_for_each(|replica| change(&self.fleet.home.data(replica.id), &mut self.random))
+    }
+
+    async fn recover(&mut self, after: &str) -> Result<()> {
+        let start = now();
+        self.fleet.network.heal();
+        self.fleet.start()?;
+        let honest = self.fleet.replicas.iter().filter(|replica| replica.lie.is_none());
+        let waits = honest.map(|replica| async {
+            let served = timeout(RECOVERY_LIMIT, serving(&self.monitor, replica.id)).await;
+            served.is_err().then(|| replica.id.to_string())
+        });
+        let missing = join_all(waits).await.into_iter().flatten().collect();
+        self.recoveries.push(Recovery { after: after.into(), span: Span::since(start), missing });
+        Ok(())
+    }
+}
+
+async fn hold(duration: Duration) -> Span {
+    let start = now();
+    sleep(duration).await;
+    Span::since(start)
+}
+
+async fn sealed(monitor: &Client, shard: ShardId, epoch: Epoch) {
+    while !monitor.newest_epoch(shard).await.is_ok_and(|newest| newest >= epoch) {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn serving(monitor: &Client, replica: ReplicaId) {
+    loop {
+        let health = timeout(Duration::from_secs(1), monitor.health(replica)).await;
+        // The client library shows the phase, but does not export its type.
+        if matches!(health, Ok(Ok(health)) if format!("{:?}", health.phase) == "Serving") {
+            return;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}

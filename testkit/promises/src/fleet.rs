@@ -1,0 +1,184 @@
+//! The replica processes, driven through the `ledgerline` command alone.
+
+use std::fs::{self, File};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use ledgerline_client::{Charter, Client, ReplicaId, read_charter, read_key};
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::network::{Network, Site, own_host};
+use crate::record::now;
+use crate::workload::MEMBERS;
+
+const FIRST_PORT: u16 = 9_000;
+const FOUNDING_LIMIT: Duration = Duration::from_secs(120);
+
+/// The command, and the folder that `ledgerline dev` lays out.
+#[derive(Clone)]
+pub struct Home {
+    pub binary: PathBuf,
+    pub folder: PathBuf,
+}
+
+impl Home {
+    /// Each site has a copy of the charter that differs only in its addresses, which are the relay's.
+    pub fn charter(&self, site: Site) -> PathBuf {
+        self.folder.join(format!("charter-{}.toml", site as u8))
+    }
+
+    pub fn data(&self, replica: ReplicaId) -> PathBuf {
+        self.folder.join(format!("data/{replica}"))
+    }
+
+    pub async fn client(&self, member: u16, site: Site) -> Result<Client> {
+        let charter = read_charter(self.charter(site))?;
+        let key = read_key(self.folder.join(format!("keys/m{member}.key")))?;
+        Ok(Client::connect(charter.into(), &key).await?)
+    }
+
+    /// Has `ledgerline dev` make the keys and the charter, and stops it again.
+    async fn found(&self, shards: u16) -> Result<Charter> {
+        let output = self.folder.with_file_name("dev.log");
+        let log = File::create(&output)?;
+        let mut dev = Command::new(&self.binary)
+            .args(["dev", "--shards", &shards.to_string(), "--members", &MEMBERS.to_string()])
+            .arg("--dir")
+            .arg(&self.folder)
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot run {}", self.binary.display()))?;
+        let ready = || fs::read_to_string(&output).is_ok_and(|text| text.contains("is ready"));
+        let deadline = now() + FOUNDING_LIMIT;
+        while !ready() && now() < deadline && dev.try_wait()?.is_none() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        if dev.try_wait()?.is_none() {
+            kill_process(Pid::from_child(&dev), Signal::INT)?;
+            dev.wait()?;
+        }
+        ensure!(ready(), "`ledgerline dev` failed: {}", fs::read_to_string(&output)?);
+        Ok(read_charter(self.folder.join("charter.toml"))?)
+    }
+}
+
+pub struct Replica {
+    pub id: ReplicaId,
+    /// Its place in its shard, counted from the victim, which is drawn from the seed.
+    pub rank: usize,
+    /// How it lies, from its next start on.
+    pub lie: Option<String>,
+    address: SocketAddr,
+    process: Option<Child>,
+}
+
+impl Replica {
+    pub fn site(&self) -> Site {
+        match self.rank {
+            0 => Site::Victim,
+            1 | 2 => Site::Minor,
+            _ => Site::Major,
+        }
+    }
+
+    fn start(&mut self, home: &Home) -> Result<()> {
+        let log = home.folder.join(format!("logs/{}.log", self.id));
+        let log = File::options().create(true).append(true).open(log)?;
+        let mut command = Command::new(&home.binary);
+        match &self.lie {
+            Some(kind) => command.args(["liar", "--kind", kind]),
+            None => command.arg("replica"),
+        };
+        command.arg("--charter").arg(home.charter(self.site()));
+        command.arg("--key").arg(home.folder.join(format!("keys/{}.key", self.id)));
+        command.arg("--data").arg(home.data(self.id));
+        command.args(["--listen", &self.address.to_string()]);
+        let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.process = Some(process);
+        Ok(())
+    }
+}
+
+pub struct Fleet {
+    pub home: Home,
+    pub network: Network,
+    pub replicas: Vec<Replica>,
+    /// The honest replicas that were found to have exited by themselves.
+    pub crashes: Vec<String>,
+}
+
+impl Fleet {
+    /// Lays out a cluster behind the relay. Nothing is running yet.
+    pub async fn found(home: Home, shards: u16, random: &mut StdRng) -> Result<Fleet> {
+        let charter = home.found(shards).await?;
+        let victims: Vec<usize> = (0..shards).map(|_| random.random_range(0..6)).collect();
+        let replicas = charter.replicas().zip(FIRST_PORT..).map(|(id, port)| Replica {
+            id,
+            rank: (id.seat.index() + 6 - victims[usize::from(id.shard.0)]) % 6,
+            lie: None,
+            address: (own_host(), port).into(),
+            process: None,
+        });
+        let replicas: Vec<Replica> = replicas.collect();
+        let network = Network::new();
+        for site in Site::ALL {
+            let mut terms = charter.terms().clone();
+            let entries = terms.shards.iter_mut().flat_map(|shard| &mut shard.replicas);
+            for (entry, replica) in entries.zip(&replicas) {
+                let address = network.route(site, replica.site(), replica.address).await?;
+                entry.address = address.to_string();
+            }
+            fs::write(home.charter(site), Charter::new(terms)?.to_toml())?;
+        }
+        Ok(Fleet { home, network, replicas, crashes: Vec::new() })
+    }
+
+    /// Starts every replica that is not running.
+    pub fn start(&mut self) -> Result<()> {
+        let mut stopped = self.replicas.iter_mut().filter(|replica| replica.process.is_none());
+        stopped.try_for_each(|replica| replica.start(&self.home))
+    }
+
+    pub fn signal(&self, chosen: impl Fn(&Replica) -> bool, signal: Signal) -> Result<()> {
+        let replicas = self.replicas.iter().filter(|replica| chosen(replica));
+        for process in replicas.filter_map(|replica| replica.process.as_ref()) {
+            kill_process(Pid::from_child(process), signal)?;
+        }
+        Ok(())
+    }
+
+    /// Signals all before it waits for any, so that they die together.
+    pub fn kill(&mut self, chosen: impl Fn(&Replica) -> bool) -> Result<()> {
+        self.note_crashes()?;
+        self.signal(&chosen, Signal::KILL)?;
+        for replica in self.replicas.iter_mut().filter(|replica| chosen(replica)) {
+            replica.process.take().map(|mut process| process.wait()).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn note_crashes(&mut self) -> Result<()> {
+        for replica in &mut self.replicas {
+            let Some(process) = &mut replica.process else { continue };
+            let Some(status) = process.try_wait()? else { continue };
+            replica.process = None;
+            ensure!(replica.lie.is_none(), "the liar {} ended with {status}", replica.id);
+            self.crashes.push(format!("{} had ended by {:.1?}, with {status}", replica.id, now()));
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        for mut process in self.replicas.iter_mut().filter_map(|replica| replica.process.take()) {
+            let _already_gone = process.kill().and_then(|()| process.wait());
+        }
+    }
+}
