@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --workspace --locked
 # Where scripts/setup.sh puts what it installs.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: fuzz build test lint demo setup
+.PHONY: promises fuzz build test lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -20,6 +20,12 @@ lint:
 
 test: lint build
 	cargo test $(CARGO_FLAGS) --no-fail-fast
+	target/release/ledgerline-promises
+
+# Checks the promises from outside, while replicas fail under load. docs/promises.md has the flags.
+PROMISES ?= --shards 4 --seconds 120 --rate 200
+promises: build
+	target/release/ledgerline-promises $(PROMISES)
 
 # Needs a nightly toolchain and `cargo install --locked cargo-fuzz`. `make test` runs the same targets
 # on the stable one, without the guidance of coverage.

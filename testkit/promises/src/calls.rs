@@ -56,8 +56,7 @@ impl Made {
         let proof = saved.proof.into_inner();
         self.sent(proof.header.clone());
         self.call.answer = Answer::Saved;
-        let shards = proof.header.shards().map(|shard| shard.0);
-        self.call.proof = shards.zip(proof.shards.iter().map(signed)).collect();
+        self.call.proof = signers(&proof);
         self.proof = Some(proof);
     }
 
@@ -79,12 +78,25 @@ impl Made {
     }
 }
 
-/// Reads a shard's share of a proof from its encoding: a tag, and for votes, how many there are.
-fn signed(share: &impl borsh::BorshSerialize) -> Signed {
-    match borsh::to_vec(share).expect("a vector takes any write")[..] {
-        [0, a, b, c, d, ..] => Signed::Votes(u32::from_le_bytes([a, b, c, d])),
-        _ => Signed::Seal,
-    }
+/// The client library does not export the type of a shard's share, so this reads its encoding.
+fn signers(proof: &Proof) -> Vec<(u16, Signed)> {
+    const VOTES: u8 = 0;
+    const RECEIPT: u8 = 1;
+    let finality: Vec<_> =
+        proof.finality.iter().flat_map(|it| it.certificates(&proof.header)).collect();
+    let shares = proof.header.shards().zip(&proof.shards).map(|(shard, share)| {
+        let signed = match borsh::to_vec(share).expect("a vector takes any write")[..] {
+            [VOTES, a, b, c, d, ..] => Signed::Replicas(u32::from_le_bytes([a, b, c, d])),
+            [RECEIPT, ..] => Signed::Seal,
+            // The log shard's acks may stand for its votes.
+            _ => {
+                let acks = finality.iter().find(|(signer, _)| *signer == shard);
+                Signed::Replicas(acks.map_or(0, |(_, acks)| acks.0.len() as u32))
+            }
+        };
+        (shard.0, signed)
+    });
+    shares.collect()
 }
 
 fn held(value: Option<Value>) -> Held {

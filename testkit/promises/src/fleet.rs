@@ -12,8 +12,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::machine;
 use crate::network::{Network, Site, own_host};
-use crate::record::now;
+use crate::record::{ProcessorTime, now};
 use crate::workload::MEMBERS;
 
 const FIRST_PORT: u16 = 9_000;
@@ -111,6 +112,7 @@ pub struct Fleet {
     pub replicas: Vec<Replica>,
     /// The honest replicas that were found to have exited by themselves.
     pub crashes: Vec<String>,
+    pub processor: ProcessorTime,
 }
 
 impl Fleet {
@@ -136,7 +138,13 @@ impl Fleet {
             }
             fs::write(home.charter(site), Charter::new(terms)?.to_toml())?;
         }
-        Ok(Fleet { home, network, replicas, crashes: Vec::new() })
+        Ok(Fleet {
+            home,
+            network,
+            replicas,
+            crashes: Vec::new(),
+            processor: ProcessorTime::default(),
+        })
     }
 
     /// Starts every replica that is not running.
@@ -156,6 +164,10 @@ impl Fleet {
     /// Signals all before it waits for any, so that they die together.
     pub fn kill(&mut self, chosen: impl Fn(&Replica) -> bool) -> Result<()> {
         self.note_crashes()?;
+        let doomed = self.replicas.iter().filter(|replica| chosen(replica));
+        for process in doomed.filter_map(|replica| replica.process.as_ref()) {
+            machine::add_processor_time(process.id(), &mut self.processor);
+        }
         self.signal(&chosen, Signal::KILL)?;
         for replica in self.replicas.iter_mut().filter(|replica| chosen(replica)) {
             replica.process.take().map(|mut process| process.wait()).transpose()?;

@@ -1,12 +1,12 @@
 //! Measures stalls of the machine itself, so that they are neither blamed on the database nor assumed.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
-use crate::record::{Span, now};
+use crate::record::{ProcessorTime, Span, now};
 
 const PAUSE: Duration = Duration::from_millis(20);
 const STALL: Duration = Duration::from_millis(250);
@@ -27,4 +27,14 @@ pub fn watch(probe: File) -> Receiver<Span> {
         }
     });
     receiver
+}
+
+/// Adds how long a process has run, and waited for a core, if the kernel tells.
+pub fn add_processor_time(process: u32, total: &mut ProcessorTime) {
+    for thread in fs::read_dir(format!("/proc/{process}/task")).into_iter().flatten().flatten() {
+        let figures = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+        let mut times = figures.split(' ').flat_map(str::parse).map(Duration::from_nanos);
+        total.running += times.next().unwrap_or_default();
+        total.waiting += times.next().unwrap_or_default();
+    }
 }

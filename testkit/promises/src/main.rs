@@ -103,6 +103,7 @@ async fn run(arguments: &Arguments, folder: &Path) -> Result<Record> {
         calls: made.into_iter().map(|made| made.call).collect(),
         outages: saboteur.outages,
         machine_stalls: stalls.try_iter().collect(),
+        processor: saboteur.fleet.processor,
         recoveries: saboteur.recoveries,
         crashes: saboteur.fleet.crashes.clone(),
     })

@@ -20,6 +20,7 @@ pub struct Record {
     pub outages: Vec<Outage>,
     /// When the machine itself ran no thread, or synced no file, on time.
     pub machine_stalls: Vec<Span>,
+    pub processor: ProcessorTime,
     pub recoveries: Vec<Recovery>,
     /// The honest replicas that exited without being told to.
     pub crashes: Vec<String>,
@@ -49,6 +50,13 @@ impl Span {
     pub fn contains(self, other: Span) -> bool {
         self.start <= other.start && other.end <= self.end
     }
+}
+
+/// Summed over the replicas' threads. Much waiting means a busy machine, but excuses nothing.
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct ProcessorTime {
+    pub running: Duration,
+    pub waiting: Duration,
 }
 
 /// One call to the client library.
@@ -160,7 +168,7 @@ pub struct Stamp {
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub enum Signed {
-    Votes(u32),
+    Replicas(u32),
     Seal,
 }
 

@@ -12,7 +12,7 @@ pub fn proofs_have_quorums(record: &Record) -> Finding {
     for call in record.calls.iter().filter(|call| call.answer == Answer::Saved) {
         let has_quorum = |shard: &u16| {
             let mut shares = call.proof.iter().filter(|(signer, _)| signer == shard);
-            shares.any(|(_, signed)| matches!(signed, Signed::Seal | Signed::Votes(QUORUM..)))
+            shares.any(|(_, signed)| matches!(signed, Signed::Seal | Signed::Replicas(QUORUM..)))
         };
         let violation = || format!("{} has only {:?}", describe(call), call.proof);
         finding.expect(call.shards.iter().all(has_quorum), violation);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Finding, describe};
-use crate::record::{Answer, Call, Purpose, Record, Span};
+use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
 
 /// "A few seconds": the client's timeout of 3, the 2 more that a sent attempt gets, and some slack.
 const LIMIT: Duration = Duration::from_millis(5_500);
@@ -45,9 +45,11 @@ pub fn summary(record: &Record) -> String {
     let recovery = record.recoveries.iter().map(|recovery| recovery.span.length()).max();
     let stalled: Duration = record.machine_stalls.iter().map(|stall| stall.length()).sum();
     let excused = calls.iter().filter(|call| is_excused(record, call)).count();
+    let ProcessorTime { running, waiting } = record.processor;
     format!(
         "With a quorum: {saved} of {} saved; median {median:.1?}, 99% {high:.1?}, longest {longest:.1?}.\n\
-         The longest recovery took {:.1?}. The machine stalled for {stalled:.1?}, which excuses {excused} calls.",
+         The longest recovery took {:.1?}. The machine stalled for {stalled:.1?}, which excuses {excused} calls.\n\
+         The replicas ran for {running:.0?}, and waited {waiting:.0?} for a core.",
         calls.len(),
         recovery.unwrap_or_default(),
     )

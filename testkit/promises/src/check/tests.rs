@@ -53,7 +53,7 @@ fn call(
         attempts: vec![Attempt { reads, writes }],
         answer,
         stamp: rulings.first().map(|_| Stamp { ts: start, id: [1; 32] }),
-        proof: vec![(0, Signed::Votes(4)), (1, Signed::Seal)],
+        proof: vec![(0, Signed::Replicas(4)), (1, Signed::Seal)],
         rulings,
         ..Call::default()
     }
@@ -118,7 +118,7 @@ fn the_honest_record_keeps_every_promise_and_an_empty_one_keeps_none() {
 
 #[test]
 fn a_proof_short_of_a_vote_or_a_shard() {
-    catches(proofs_have_quorums, |record| record.calls[WRITER].proof[0].1 = Signed::Votes(3));
+    catches(proofs_have_quorums, |record| record.calls[WRITER].proof[0].1 = Signed::Replicas(3));
     catches(proofs_have_quorums, |record| record.calls[WRITER].proof.truncate(1));
 }
 
