@@ -67,7 +67,7 @@ pub struct Node {
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
     signer: Signer,
-    mac_keys: Arc<MacKeys>,
+    pub mac_keys: Arc<MacKeys>,
     /// The events of its earlier processes.
     past_events: BTreeMap<&'static str, u64>,
 }

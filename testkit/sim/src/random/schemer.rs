@@ -5,8 +5,8 @@
 
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, Justification, Message, Peer, ReplicaId,
-    Request, Seal, ShardId, Signed, Statement, View,
+    Address, Certificate, Decision, Evidence, Header, Justification, Mac, Message, Peer, Relayed,
+    ReplicaId, Request, Seal, ShardId, Signed, Statement, View,
 };
 
 use super::paths::Path;
@@ -105,7 +105,43 @@ impl Run {
         }
     }
 
+    /// Relays the MACs that there are, and may pad them with repeats or with made-up ones.
+    fn relay(
+        &mut self,
+        header: &Header,
+        statement: Statement,
+        request: fn(Header, Relayed) -> Request,
+    ) {
+        let (padding, share) = (self.dice.within(1..=5), self.dice.pick(&[0.5, 1.0]));
+        for (recipient, mut relayed) in self.world.relayed(header, statement) {
+            let is_missing = |one: &ReplicaId| relayed.macs.iter().all(|(signer, _)| signer != one);
+            let extra: Vec<_> = match padding {
+                1 => relayed.macs.clone(),
+                2 => {
+                    header.replicas().filter(is_missing).map(|one| (one, Mac::default())).collect()
+                }
+                _ => Vec::new(),
+            };
+            relayed.macs.extend(extra);
+            relayed.macs.sort_by_key(|(signer, _)| *signer);
+            if self.dice.chance(share) {
+                self.world.send(
+                    self.accomplice(header),
+                    recipient,
+                    request(header.clone(), relayed),
+                );
+            }
+        }
+    }
+
     pub(super) fn show_justifications(&mut self, header: &Header) {
+        if self.dice.chance(0.4) {
+            for decision in DECISIONS {
+                let vote = Statement::Vote { stamp: header.stamp(), decision };
+                self.relay(header, vote, |header, votes| Request::LogRelayed { header, votes });
+            }
+            return;
+        }
         let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
         let both = DECISIONS.map(|decision| self.justification(header, shard, decision));
         for replica in header.log_shard().replicas() {
@@ -128,8 +164,17 @@ impl Run {
     pub(super) fn show_evidence(&mut self, header: &Header, shard: ShardId) {
         let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
         let view = self.dice.within(0..=self.highest_view(header).into()) as View;
-        let acks =
-            self.world.certificate(header.log_shard(), Statement::Ack { stamp, view, decision });
+        let ack = Statement::Ack { stamp, view, decision };
+        if self.dice.chance(0.4) {
+            for statement in [Statement::Vote { stamp, decision }, ack] {
+                self.relay(header, statement, |header, evidence| Request::DecideRelayed {
+                    header,
+                    evidence,
+                });
+            }
+            return;
+        }
+        let acks = self.world.certificate(header.log_shard(), ack);
         let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
         if self.dice.chance(0.3) {
             outcomes = Certificate([outcomes.0.clone(), outcomes.0].concat());

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Certificate, Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, ReplicaId, Report,
-    ShardId, Signed, Statement, Timestamp, Verifier,
+    Certificate, Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, Relayed,
+    ReplicaId, Report, ShardId, Signed, Statement, Timestamp, Verifier,
 };
 use ledgerline_replica::{Event, Replica};
 
@@ -102,6 +102,20 @@ impl World {
             said.cloned().or_else(|| self.is_faulty(replica).then(|| self.sign(replica, statement)))
         });
         signed.map(|signed| signed.signature).collect()
+    }
+
+    /// The same under MACs, for each of the header's replicas.
+    pub fn relayed(&self, header: &Header, statement: Statement) -> Vec<(ReplicaId, Relayed)> {
+        let has_signed =
+            |replica| self.statements(replica).iter().any(|it| it.statement == statement);
+        let signers = header.replicas().filter(|one| self.is_faulty(*one) || has_signed(*one));
+        let macs: Vec<_> =
+            signers.map(|one| (one, self.node(one).mac_keys.macs(header, &statement))).collect();
+        let for_recipient = |(place, recipient): (usize, ReplicaId)| {
+            let macs = macs.iter().map(|(signer, macs)| (*signer, macs[place])).collect();
+            (recipient, Relayed { statement, macs })
+        };
+        header.replicas().enumerate().map(for_recipient).collect()
     }
 
     /// The outcome that could be proved by now, with the faulty replicas' help.
