@@ -1,17 +1,18 @@
 //! The one task behind a client, which joins its session to its connections and the clock.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use foldhash::HashMap;
 use ledgerline_commit::{Done, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
     Address, Charter, Message, ReplicaId, SecretKey, Tag, Timestamp, Verifier,
 };
-use ledgerline_transport::{Endpoint, Event, Rejection};
+use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
@@ -24,6 +25,12 @@ const QUEUED_COMMANDS: usize = 4_096;
 
 /// Beyond this many reads and commits in flight, new ones are shed.
 const TASKS: usize = 32_768;
+
+/// How far apart steps get when the machine is short of processors.
+const LONGEST_ROUND: Duration = Duration::from_millis(8);
+
+/// Tokio cannot time a shorter one.
+const SHORTEST_REST: Duration = Duration::from_millis(1);
 
 pub(crate) fn now() -> Timestamp {
     SystemTime::now().into()
@@ -50,7 +57,8 @@ impl Handle {
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
-            waiters: HashMap::new(),
+            cadence: Cadence::new(LONGEST_ROUND),
+            waiters: HashMap::default(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
             verifications: Arc::default(),
@@ -120,6 +128,7 @@ struct Driver {
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,
+    cadence: Cadence,
     waiters: HashMap<Tag, Waiter>,
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
@@ -153,14 +162,23 @@ impl Driver {
                     false
                 }
             };
-            if may_have_input {
-                self.take_input()?;
+            let began = std::time::Instant::now();
+            let messages = if may_have_input { self.take_input()? } else { 0 };
+            let next_round = self.cadence.next_round(began, messages);
+            let rests = next_round >= began + SHORTEST_REST;
+            let mut done = self.step(&mut queue, &mut commands);
+            if rests && !done.is_empty() {
+                // What the callers do next would otherwise wait out the whole rest.
+                self.report(done);
+                tokio::task::yield_now().await;
+                done = self.step(&mut queue, &mut commands);
             }
-            let room = QUEUED_COMMANDS - commands.len();
-            commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
-            let now = now();
-            commands.drain(..).for_each(|command| command(&mut self, now));
-            self.step(now);
+            self.endpoint.get_mut().flush();
+            self.report(done);
+            if rests {
+                timer.as_mut().reset(next_round.into());
+                timer.as_mut().await;
+            }
         }
         Ok(())
     }
@@ -172,8 +190,10 @@ impl Driver {
         session.into_iter().chain(endpoint).min()
     }
 
-    fn take_input(&mut self) -> io::Result<()> {
+    /// Says how many things had arrived.
+    fn take_input(&mut self) -> io::Result<usize> {
         self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut self.events)?;
+        let count = self.events.len();
         for event in self.events.drain(..) {
             match event {
                 Event::Message(Address::Replica(from), Message::Reply(reply)) => {
@@ -188,19 +208,30 @@ impl Driver {
                 Event::Rejected(replica, why) => drop(self.rejections.insert(replica, why)),
             }
         }
-        Ok(())
+        Ok(count)
     }
 
-    /// Outcomes are on their way to the replicas before any caller hears of them.
-    fn step(&mut self, now: Timestamp) {
+    /// Runs the commands that are waiting, steps the session, and queues what it has to send.
+    fn step(
+        &mut self,
+        queue: &mut mpsc::Receiver<Command>,
+        commands: &mut Vec<Command>,
+    ) -> Vec<(Tag, Done)> {
+        let room = QUEUED_COMMANDS - commands.len();
+        commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
+        let now = now();
+        commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
             endpoint.send(Address::Replica(replica), &Message::Request(request));
         }
-        endpoint.flush();
         self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
-        for (tag, done) in step.done {
+        step.done
+    }
+
+    fn report(&mut self, done: Vec<(Tag, Done)>) {
+        for (tag, done) in done {
             let result = match done {
                 Done::Read(Err(error @ ReadError::Unavailable)) => Err(self.explain(error.into())),
                 done => Ok(done),
@@ -229,6 +260,7 @@ impl Driver {
 /// A transaction that was sent may still commit, so its caller must hear more than a closed channel.
 impl Drop for Driver {
     fn drop(&mut self) {
+        self.endpoint.get_mut().flush();
         self.waiters.drain().for_each(|(_, waiter)| waiter(Err(Outage::Stopped.into())));
     }
 }

@@ -33,7 +33,9 @@ impl<I: Intercept> Network<I> {
         Ok(self.endpoint.poll(Some(timeout), &mut self.arrived)?)
     }
 
-    pub fn deliver(&mut self, now: Timestamp, mut receive: impl FnMut(Address, Message)) {
+    /// Hands over what has arrived, and says how much that was.
+    pub fn deliver(&mut self, now: Timestamp, mut receive: impl FnMut(Address, Message)) -> usize {
+        let count = self.arrived.len();
         for event in self.arrived.drain(..) {
             match event {
                 Event::Message(from, message) => {
@@ -47,6 +49,7 @@ impl<I: Intercept> Network<I> {
                 Event::Rejected(..) => {}
             }
         }
+        count
     }
 
     pub fn send(&mut self, now: Timestamp, messages: Vec<(Address, Message)>) {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use ledgerline_protocol::{Health, MacKeys, Phase, Signer, Verifier};
 use ledgerline_replica::{Recovery, Replica, StoreError};
 use ledgerline_storage::{RocksStore, VoteLog};
+use ledgerline_transport::Cadence;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
@@ -14,6 +15,9 @@ use crate::{Config, Intercept, ServerError};
 
 /// Timeouts run on the monotonic clock, so this is also how soon a step of the wall clock shows.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
+
+/// How far apart ticks get when the machine is short of processors.
+const LONGEST_TICK: Duration = Duration::from_millis(20);
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
@@ -26,7 +30,8 @@ pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError>
     let disk = Disk::lock(&config.data_dir)?;
     let signer = Signer::new(config.charter.consortium(), me, &config.key);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let mut server = Server { config, mac_keys, network, disk, signer };
+    let mut server =
+        Server { config, mac_keys, network, disk, signer, cadence: Cadence::new(LONGEST_TICK) };
     loop {
         let began = Instant::now();
         match server.serve()? {
@@ -46,6 +51,7 @@ struct Server<I> {
     network: Network<I>,
     disk: Disk,
     signer: Signer,
+    cadence: Cadence,
 }
 
 /// What lasts from one start of the replica to the next.
@@ -92,12 +98,12 @@ impl<I: Intercept> Server<I> {
         let Life { replica, log, clock } = life;
         let before = clock.now();
         self.network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
-        let now = clock.now();
+        let (began, now) = (Instant::now(), clock.now());
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
 
-        self.network.deliver(now, |from, message| replica.receive(from, message));
+        let messages = self.network.deliver(now, |from, message| replica.receive(from, message));
         let mut effects = match replica.step(now) {
             Ok(effects) => effects,
             Err(StoreError::Damaged(damage)) => return Ok(Some(Restart::StoreDamaged(damage))),
@@ -106,6 +112,8 @@ impl<I: Intercept> Server<I> {
         self.network.send(now, effects.take_immediate());
         let durable = effects.persist(log).map_err(ServerError::Log)?;
         self.network.send(now, durable.sign(&self.signer));
+        let next_round = self.cadence.next_round(began, messages);
+        std::thread::sleep(next_round.saturating_duration_since(Instant::now()));
         Ok(None)
     }
 }

@@ -10,6 +10,7 @@
 
 mod account;
 pub mod bounds;
+mod cadence;
 mod connection;
 mod endpoint;
 mod fault;
@@ -20,6 +21,7 @@ mod link;
 mod socket;
 mod tls;
 
+pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
 pub use files::{FileError, read_charter, read_key};

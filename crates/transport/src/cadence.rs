@@ -1,0 +1,101 @@
+//! How long to let messages gather before the next round.
+//!
+//! A round has a price however little is in it: a wake-up, cold caches, a write to each connection,
+//! and for a replica a sync and a signature. While a processor is free that price buys latency, and
+//! rounds follow each other at once. When threads queue for the processors, it is taken from useful
+//! work, so rounds grow further apart until the queue is short again.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+/// How often the rate of messages and the wait for a processor are measured.
+const SAMPLE_EVERY: Duration = Duration::from_millis(40);
+
+/// Waking takes about this long even on an idle machine.
+const FREE_WAIT: Duration = Duration::from_micros(80);
+
+/// The usual wait for a processor at which the period reaches its longest.
+const SATURATED_WAIT: Duration = Duration::from_micros(700);
+
+/// With few messages there is nothing to gather, so the period is at most this for each message
+/// that arrives in a second.
+const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
+
+/// Moves an estimate a quarter of the way to a sample.
+fn smoothed(estimate: Duration, sample: Duration) -> Duration {
+    (3 * estimate + sample) / 4
+}
+
+/// How long this thread waits for a processor each time that it becomes runnable.
+struct RunQueue {
+    /// `None` where the kernel does not say, and then rounds are never spaced out.
+    statistics: Option<File>,
+    sampled: Instant,
+    /// The total wait in nanoseconds, and the number of waits, at the last sample.
+    totals: Option<(u64, u64)>,
+    wait: Duration,
+}
+
+thread_local! {
+    static RUN_QUEUE: RefCell<RunQueue> = RefCell::new(RunQueue {
+        statistics: File::open("/proc/thread-self/schedstat").ok(),
+        sampled: Instant::now(),
+        totals: None,
+        wait: Duration::ZERO,
+    });
+}
+
+impl RunQueue {
+    fn read_totals(&self) -> Option<(u64, u64)> {
+        let mut line = [0; 64];
+        let length = self.statistics.as_ref()?.read_at(&mut line, 0).ok()?;
+        let mut numbers = str::from_utf8(&line[..length]).ok()?.split_whitespace().skip(1);
+        Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
+    }
+
+    fn usual_wait(&mut self, now: Instant) -> Duration {
+        if now.duration_since(self.sampled) >= SAMPLE_EVERY {
+            let totals = self.read_totals();
+            if let (Some(before), Some(after)) = (self.totals, totals) {
+                let each_ns = (after.0 - before.0) / (after.1 - before.1).max(1);
+                self.wait = smoothed(self.wait, Duration::from_nanos(each_ns));
+            }
+            (self.sampled, self.totals) = (now, totals);
+        }
+        self.wait
+    }
+}
+
+/// The time from the start of one round to the start of the next.
+pub struct Cadence {
+    longest: Duration,
+    sampled: Instant,
+    messages: u32,
+    /// The period that the rate of messages allows, and the one that is in force.
+    by_rate: Duration,
+    period: Duration,
+}
+
+impl Cadence {
+    pub fn new(longest: Duration) -> Cadence {
+        let (messages, by_rate, period) = Default::default();
+        Cadence { longest, sampled: Instant::now(), messages, by_rate, period }
+    }
+
+    /// Notes a round that `began` with so many `messages`, and says when the next may begin.
+    pub fn next_round(&mut self, began: Instant, messages: usize) -> Instant {
+        self.messages = self.messages.saturating_add(messages as u32);
+        let elapsed = began.duration_since(self.sampled);
+        if elapsed >= SAMPLE_EVERY {
+            let per_s = f64::from(std::mem::take(&mut self.messages)) / elapsed.as_secs_f64();
+            self.by_rate = smoothed(self.by_rate, PERIOD_PER_RATE.mul_f64(per_s));
+            let wait = RUN_QUEUE.with_borrow_mut(|queue| queue.usual_wait(began));
+            let pressure = wait.saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
+            let by_wait = self.longest.mul_f64(pressure.min(1.0));
+            (self.sampled, self.period) = (began, by_wait.min(self.by_rate));
+        }
+        began + self.period
+    }
+}
