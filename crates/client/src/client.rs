@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 };
 
 use crate::driver::{Handle, now};
+use crate::memory::Memory;
 use crate::queues::Queues;
 use crate::transaction::{Reading, record_of, total_of};
 use crate::{Error, Outage, Snapshot, Transaction};
@@ -31,6 +32,7 @@ struct Shared {
     member: MemberId,
     driver: Handle,
     queues: Queues,
+    memory: Memory,
 }
 
 /// What became of a transaction, for good.
@@ -47,7 +49,13 @@ impl Client {
             return Err(Error::Stranger);
         };
         let driver = Handle::spawn(&charter, key)?;
-        Ok(Client(Arc::new(Shared { charter, member, driver, queues: Queues::default() })))
+        Ok(Client(Arc::new(Shared {
+            charter,
+            member,
+            driver,
+            queues: Queues::default(),
+            memory: Memory::default(),
+        })))
     }
 
     pub fn charter(&self) -> &Arc<Charter> {
@@ -74,6 +82,10 @@ impl Client {
 
     pub(crate) fn queues(&self) -> &Queues {
         &self.0.queues
+    }
+
+    pub(crate) fn memory(&self) -> &Memory {
+        &self.0.memory
     }
 
     /// Dials every replica now, and returns once a quorum of every shard has answered.
@@ -195,7 +207,7 @@ impl Client {
     }
 
     pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
-        let Reading { breadth, at, deadline } = reading;
+        let Reading { breadth, at, deadline, .. } = reading;
         let query = Query { target, at };
         match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
             Done::Read(answer) => Ok(answer?),

@@ -28,6 +28,7 @@
 mod client;
 mod driver;
 mod error;
+mod memory;
 mod queues;
 mod snapshot;
 mod transact;

@@ -1,7 +1,7 @@
 //! Taking turns at a record that many of one client's transactions want to update.
 //!
-//! Of all the updates that read one version, at most one can commit. So once one has met a conflict,
-//! the client's others queue behind it, and the replicas see one contender from each client.
+//! Of all the updates that read one version, at most one can commit. So the client's others queue
+//! behind it, and the replicas see one contender from each client.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -31,9 +31,14 @@ impl Queues {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    pub fn has_any<'a>(&self, mut keys: impl Iterator<Item = &'a Key>) -> bool {
-        let queues = self.lock();
-        !queues.is_empty() && keys.any(|key| queues.contains_key(key))
+    /// Becomes first in the queue of each of `keys`, if no one is in any of them.
+    pub fn take_front<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Vec<Place<'_>>> {
+        let take = |key: &Key| {
+            let turn = self.join(key).try_lock_owned().ok();
+            Some(Place { queues: self, key: key.clone(), turn })
+                .filter(|place| place.turn.is_some())
+        };
+        keys.map(take).collect()
     }
 
     /// Waits until it is first in the queue of each of `keys`. They must be sorted, and the caller
@@ -85,7 +90,7 @@ mod tests {
             (wait(&["b"]), wait(&["a", "b"]), wait(&["b"]));
         assert!(poll!(&mut impatient).is_pending() && poll!(&mut second).is_pending());
         assert!(poll!(&mut third).is_pending());
-        assert!(queues.has_any([Key::from("a")].iter()));
+        assert!(queues.take_front([Key::from("c"), Key::from("a")].iter()).is_none());
 
         drop((impatient, first));
         assert!(poll!(&mut third).is_pending());

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use ledgerline_commit::{Breadth, Done, Session};
 use ledgerline_protocol::{
     Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Proof, Reason, Refusal, Submission, Timestamp,
-    Verified, Version, Violation, limits,
+    Verified, Version, Violation, Write, limits,
 };
 
 use crate::client::TIMEOUT;
@@ -196,8 +196,16 @@ struct Setback {
     error: Error,
     /// What the replicas said, if they agreed.
     reason: Option<Reason>,
-    /// Whether the replicas aborted it. Otherwise it never got as far as their votes.
-    aborted: bool,
+    source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    /// The replicas aborted it.
+    Votes,
+    /// It lost to another of this client's transactions, and was never sent.
+    Sibling,
+    Other,
 }
 
 impl Setback {
@@ -209,13 +217,13 @@ impl Setback {
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
         };
-        Setback { error, reason, aborted: true }
+        Setback { error, reason, source: Source::Votes }
     }
 }
 
 impl From<Error> for Setback {
     fn from(error: Error) -> Setback {
-        Setback { error, reason: None, aborted: false }
+        Setback { error, reason: None, source: Source::Other }
     }
 }
 
@@ -228,6 +236,8 @@ struct Run<'a> {
     request: Option<Key>,
     attempts: u32,
     conflicts: u32,
+    /// Whether what it read has been found wanting, so that it must now ask every replica.
+    reads_widely: bool,
     /// Conflicts that an earlier arrival might have avoided.
     overtaken: u32,
     /// Aborts in a row that were put down to a stale read.
@@ -250,6 +260,7 @@ impl<'a> Run<'a> {
             request,
             attempts: 0,
             conflicts: 0,
+            reads_widely: false,
             overtaken: 0,
             stale: 0,
             taken: BTreeMap::new(),
@@ -258,8 +269,8 @@ impl<'a> Run<'a> {
     }
 
     fn reading(&self) -> Reading {
-        let breadth = if self.conflicts == 0 { Breadth::Narrow } else { Breadth::Wide };
-        Reading { breadth, at: None, deadline: self.deadline }
+        let breadth = if self.reads_widely { Breadth::Wide } else { Breadth::Narrow };
+        Reading { breadth, at: None, deadline: self.deadline, recalls: !self.reads_widely }
     }
 
     fn begin(&mut self) -> Transaction {
@@ -272,14 +283,28 @@ impl<'a> Run<'a> {
         transaction
     }
 
-    async fn save(&self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
+    async fn save(&mut self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
         if now() >= self.deadline {
             return Err(Error::from(Outage::TimedOut).into());
         }
-        if self.places.is_empty() && self.client.queues().has_any(footprint.updates()) {
-            return Err(Error::Conflict.into());
+        let lost = || Setback { error: Error::Conflict, reason: None, source: Source::Sibling };
+        if self.places.is_empty() {
+            self.places = self.client.queues().take_front(footprint.updates()).ok_or_else(lost)?;
         }
-        self.vote(footprint.draft()).await
+        let memory = self.client.memory();
+        if !self.reads_widely && footprint.seen.iter().any(|(key, it)| memory.outdates(key, it)) {
+            return Err(lost());
+        }
+        let saved = self.vote(footprint.draft()).await?;
+        footprint.recalled.iter().for_each(|key| memory.confirm(key, &footprint.seen[key]));
+        for (key, write) in &footprint.writes {
+            match write {
+                Write::Put(value) => memory.wrote(key, saved.proof.header.stamp(), Some(value)),
+                Write::Delete => memory.wrote(key, saved.proof.header.stamp(), None),
+                Write::Add(_) => {}
+            }
+        }
+        Ok(saved)
     }
 
     /// Checks that an attempt which failed had seen a true state, and was not a repeat.
@@ -314,11 +339,16 @@ impl<'a> Run<'a> {
 
     /// Gets ready for another attempt, or says why there is not to be one.
     async fn recover(&mut self, setback: Setback, footprint: &Footprint) -> Result<(), Error> {
-        let Setback { error, reason, aborted } = setback;
+        let Setback { error, reason, source } = setback;
+        let aborted = source == Source::Votes;
         self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
         let least = match error {
-            Error::Conflict => {
+            Error::Conflict if source == Source::Sibling => {
                 self.conflicts += 1;
+                return self.queue_up(footprint).await;
+            }
+            Error::Conflict => {
+                (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
                 self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
                 if aborted && reason != Some(Reason::Overtaken) {
                     self.check_assumptions(footprint).await?;

@@ -20,11 +20,13 @@ pub(crate) struct Reading {
     pub breadth: Breadth,
     pub at: Option<Epoch>,
     pub deadline: Timestamp,
+    /// Whether what the client remembers will do in place of a read.
+    pub recalls: bool,
 }
 
 impl Reading {
     pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
-        Reading { breadth, at: None, deadline: now() + timeout }
+        Reading { breadth, at: None, deadline: now() + timeout, recalls: false }
     }
 }
 
@@ -45,6 +47,8 @@ struct Shared {
 #[derive(Default)]
 pub(crate) struct Footprint {
     pub seen: BTreeMap<Key, Entry>,
+    /// Which of those were remembered, and not read.
+    pub recalled: Vec<Key>,
     pub scans: Vec<Scan>,
     pub writes: BTreeMap<Key, Write>,
     /// Keys that were created without a look, on the assumption that they are absent.
@@ -239,7 +243,19 @@ impl Transaction {
         if let Some(entry) = self.footprint().seen.get(&key) {
             return Ok(entry.clone());
         }
-        let entry = self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
+        let memory = self.0.client.memory();
+        let entry = match self.0.reading.recalls.then(|| memory.recall(&key)).flatten() {
+            Some(entry) => {
+                self.footprint().recalled.push(key.clone());
+                entry
+            }
+            None => {
+                let entry =
+                    self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
+                memory.confirm(&key, &entry);
+                entry
+            }
+        };
         // If two reads of one key ran together, both callers get the one that is validated.
         Ok(self.footprint().seen.entry(key).or_insert(entry).clone())
     }

@@ -101,6 +101,8 @@ struct Shard {
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
+    shuffled: [Seat; REPLICAS],
+    shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
 }
 
@@ -124,9 +126,13 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
-        let (votes, answers, reads, needed_at) = Default::default();
+        let (votes, answers, reads, shuffled_for, needed_at) = Default::default();
+        let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         Roster {
-            shards: vec![Shard { seats, votes, answers, reads, needed_at }; charter.shards().len()],
+            shards: vec![
+                Shard { seats, votes, answers, reads, shuffled, shuffled_for, needed_at };
+                charter.shards().len()
+            ],
             probes: BTreeMap::new(),
             floor: None,
             complaints: BTreeMap::new(),
@@ -274,11 +280,14 @@ impl Roster {
         self.floor.unwrap_or_default() / 2
     }
 
-    /// The seats in the order to put a new read to them. Equals are shuffled, to spread the load.
-    pub fn readers(&mut self, id: ShardId) -> [Seat; REPLICAS] {
-        let mut seats = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
-        seats.shuffle(&mut self.random);
-        let shard = self.shard_mut(id);
+    /// The seats in the order to put a new read to them. Equals are shuffled to spread the load, but
+    /// only once for each `step`, so that reads which go out together share their writes.
+    pub fn readers(&mut self, id: ShardId, step: Timestamp) -> [Seat; REPLICAS] {
+        let shard = &mut self.shards[usize::from(id.0)];
+        if shard.shuffled_for.replace(step) != Some(step) {
+            shard.shuffled.shuffle(&mut self.random);
+        }
+        let mut seats = shard.shuffled;
         shard.reads += 1;
         seats.sort_by_key(|seat| {
             let standing = &shard.seats[seat.index()];

@@ -149,7 +149,13 @@ impl Session {
         let tag = self.new_tag();
         match query.target.locate(&self.charter).map(|location| location.shard) {
             Ok(shard) => {
-                let read = Read::new(tag, query, breadth, self.roster.readers(shard), shard);
+                let read = Read::new(
+                    tag,
+                    query,
+                    breadth,
+                    self.roster.readers(shard, self.last_step),
+                    shard,
+                );
                 self.start(tag, Machine::Read(Box::new(read)), deadline)
             }
             Err(violation) => {
