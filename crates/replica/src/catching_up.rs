@@ -16,6 +16,7 @@ use ledgerline_protocol::{
 use crate::pages::{self, PAGE_ROWS};
 use crate::peers::BySeat;
 use crate::rows::{self, History, Mark};
+use crate::sealing::SEALS_AHEAD;
 use crate::{Change, Event, Replica, Store};
 
 /// How long we wait for a missing transaction or seal to turn up before we copy its epoch.
@@ -152,7 +153,9 @@ impl<S: Store> Replica<S> {
             *stuck.insert(stuck.filter(|it| it.0 == applied).unwrap_or((applied, self.now)));
         let may_turn_up =
             applied >= self.resume_at || self.sealing.seals.contains_key(&(applied + 1));
-        if may_turn_up && self.now < since + PATIENCE {
+        // Peers pass on a seal with each beacon, which is too slow a way through very many.
+        let is_near = self.standing().sealed <= applied + SEALS_AHEAD;
+        if may_turn_up && is_near && self.now < since + PATIENCE {
             self.wake_by(since + PATIENCE);
             return None;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Decision, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds,
-    Seat, ShardId, Stamp, Tag,
+    Seat, ShardId, Stamp, Tag, Timestamp,
 };
 
 use crate::rows::{self, History};
@@ -28,6 +28,7 @@ pub(crate) struct Archive {
     sealed_elsewhere: BTreeMap<ShardId, Epoch>,
     /// The epoch that we are waiting for other shards to seal, in order to prune.
     awaited: Epoch,
+    next_step_at: Timestamp,
 }
 
 impl Archive {
@@ -129,10 +130,15 @@ impl<S: Store> Replica<S> {
         let retention = u64::from(self.charter.timing().retention_epochs);
         let (oldest, expired) = (self.ledger.mark.oldest, self.ledger.applied() - retention);
         if self.archive.awaited < oldest.max(Epoch(1)) {
-            if expired < oldest + retention / PRUNING_STEPS || expired == Epoch(0) {
+            let is_due = expired >= oldest + retention / PRUNING_STEPS && expired > Epoch(0);
+            if !is_due || self.now < self.archive.next_step_at {
                 return;
             }
-            self.archive.awaited = expired;
+            // After an outage, days of epochs are sealed in minutes. Clients and peers that were
+            // down too still need what came before, so pruning goes at most at twice time's pace.
+            let step = (retention / PRUNING_STEPS).max(1);
+            self.archive.awaited = expired.min(oldest + 2 * step);
+            self.archive.next_step_at = self.now + self.charter.timing().epoch() * step as u32;
         }
         let through = self.archive.awaited;
         let is_behind = |shard: &ShardId| {

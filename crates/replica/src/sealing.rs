@@ -5,7 +5,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE};
 use ledgerline_protocol::{
     Decision, Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed,
     Stamp, Statement, Timestamp, Verified,
@@ -23,7 +23,7 @@ const REPORT_PATIENCE: Duration = Duration::from_millis(200);
 pub(crate) const RUN_EPOCHS: u64 = 64;
 
 /// Seals further ahead of the store than this are not kept, except for the newest.
-const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
+pub(crate) const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
 
 const LISTING_HEADERS: usize = 4_096;
 const HEADER_WORK_BYTES: usize = 256;
@@ -157,7 +157,7 @@ impl<S: Store> Replica<S> {
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
     fn run_from(&self, first: Report) -> Vec<Report> {
         let last = self.standing().closed.min(first.epoch + (RUN_EPOCHS - 1));
-        if first.count > 0 || last <= first.epoch {
+        if first.count > 0 || last <= first.epoch || !self.peers_keep_up() {
             return vec![first];
         }
         let later = self.stamps(first.epoch + 1, last);
@@ -169,6 +169,16 @@ impl<S: Store> Replica<S> {
         ];
         let end = obstacles.into_iter().flatten().min().map_or(last + 1, |it| self.epoch_of(it));
         empty_after(first).take_while(|report| report.epoch < end).collect()
+    }
+
+    /// Four replicas can seal, but it takes five to commit, so the four must not run away.
+    fn peers_keep_up(&self) -> bool {
+        let is_near = |peer: &ReplicaId| {
+            let reported = self.sealing.reports[peer.seat].front().map(|(report, _)| report.epoch);
+            let applied = self.peers.beacons[peer.seat].map(|beacon| beacon.applied);
+            reported.max(applied) >= Some(self.ledger.applied() - RUN_EPOCHS)
+        };
+        1 + self.me.peers().filter(is_near).count() >= RESPONSIVE
     }
 
     /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it

@@ -94,3 +94,48 @@ fn a_seal_from_the_middle_of_a_run_leaves_no_gap_before_it() {
     assert!(honest.iter().all(|replica| world.phase(*replica) == Some(Phase::Serving)));
     world.settle();
 }
+
+#[test]
+fn an_outage_does_not_use_up_the_retention_period() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 160;
+    let mut world = World::new(setup);
+    world.run_for(ms(100_000));
+    let header = save(&mut world, KEY, "saved");
+    let [.., late] = cast();
+    world.crash(late);
+    black_out(&mut world, 1_000);
+    world.run_for(ms(10_000));
+
+    assert_saved(&world.finish(OTHER, &header, Goal::Receipts));
+    start_and_await(&mut world, late);
+    assert_eq!(world.count(late, Event::FullCopy), 0);
+    world.settle();
+}
+
+#[test]
+fn four_replicas_do_not_run_away_from_the_fifth_that_commits_need() {
+    let mut world = World::new(Setup::default());
+    let [l, a, .., slow] = cast();
+    world.take_over(l);
+    let last = black_out(&mut world, 4_000);
+    world.run_until(|world| world.health(a).applied > Epoch(100));
+    world.pause(slow);
+    world.run_for(ms(100));
+    assert!(world.health(a).applied < world.health(slow).applied + 400);
+
+    world.resume(slow);
+    assert!(world.run_within(ms(500), |world| world.health(slow).applied >= last - 3));
+    assert_eq!(world.count(slow, Event::CaughtUp), 0);
+    world.settle();
+}
+
+#[test]
+fn a_replica_that_missed_a_run_copies_it_rather_than_take_a_seal_at_a_time() {
+    let mut world = World::new(Setup::default());
+    let [.., deaf] = cast();
+    drop_peer_to(&mut world, deaf, |peer| matches!(peer, Peer::Report(_)));
+    let last = black_out(&mut world, 2_000);
+    assert!(world.run_within(ms(5_000), |world| world.health(deaf).applied >= last));
+    world.settle();
+}
