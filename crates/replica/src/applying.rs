@@ -1,13 +1,11 @@
 //! Moving a sealed epoch from memory into the store, a slice in each tick so that voting goes on.
 
-use std::collections::BTreeMap;
-
 use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
 
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
 use crate::sealing::RUN_EPOCHS;
-use crate::{Change, Event, Replica, Store};
+use crate::{Event, Replica, Store};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
@@ -102,33 +100,32 @@ impl<S: Store> Replica<S> {
     }
 
     fn apply_slice(&mut self, slice: &[Stamp], history_row: Vec<u8>) {
-        let mut headers = Vec::with_capacity(slice.len());
-        let mut changed = BTreeMap::<Key, Option<Stored>>::new();
-        for stamp in slice {
-            let transaction = self.evict(*stamp);
-            for (key, write) in transaction.part.iter().flat_map(|part| part.writes()) {
-                let before = match changed.remove(key) {
-                    Some(before) => before,
-                    None if matches!(write, Write::Add(_)) => self.ledger.stored(None, key),
-                    None => None,
-                };
-                changed.insert(key.clone(), Stored::after(before, *stamp, write));
-            }
-            headers.push(transaction.header);
+        let transactions: Vec<_> = slice.iter().map(|stamp| self.evict(*stamp)).collect();
+        let mut writes = Vec::new();
+        for (stamp, transaction) in slice.iter().zip(&transactions) {
+            let written = transaction.part.iter().flat_map(|part| part.writes());
+            writes.extend(written.map(|(key, write)| (key, stamp, write)));
         }
-        let change = |(key, stored): (&Key, &Option<Stored>)| {
-            let key = rows::keyed(rows::DATA, key.as_str());
-            match stored {
-                Some(stored) => rows::put(key, stored),
-                None => Change::Delete { key },
-            }
+        // Stable, so that each key's writes stay in serial order.
+        writes.sort_by_key(|(key, ..)| *key);
+        let by_key = writes.chunk_by(|(one, ..), (other, ..)| one == other);
+        let data: Vec<_> = by_key.map(|writes| self.after_writes(writes)).collect();
+        let history = History::Slice {
+            headers: transactions.into_iter().map(|transaction| transaction.header).collect(),
+            keys: data.iter().map(|(key, _)| key.clone()).collect(),
         };
-        let mut batch: Vec<Change> = changed.iter().map(change).collect();
-        batch.push(rows::put(
-            history_row,
-            &History::Slice { headers, keys: changed.into_keys().collect() },
-        ));
-        self.ledger.write(batch);
+        self.ledger.write_data(data, rows::put(history_row, &history));
+    }
+
+    /// What one key holds after its writes. Only an add depends on what it held before.
+    fn after_writes(&self, writes: &[(&Key, &Stamp, &Write)]) -> (Key, Option<Stored>) {
+        let (key, _, first) = writes[0];
+        let mut stored =
+            if matches!(first, Write::Add(_)) { self.ledger.stored(key) } else { None };
+        for (_, stamp, write) in writes {
+            stored = Stored::after(stored, **stamp, write);
+        }
+        (key.clone(), stored)
     }
 
     /// The store now holds exactly the state at `seal`. Whatever is left of its epochs has aborted,

@@ -1,16 +1,17 @@
 //! Committed data: the store, which holds what is sealed, under the writes that committed since.
 
-use std::cell::{Cell, OnceCell};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Key, KeyRange, Part, Row, Stamp, Timestamp, TransactionId, Version,
-    Write, decode, limits,
+    Entry, Epoch, Key, KeyRange, Part, Row, Stamp, Timestamp, Version, Write, decode, limits,
 };
 
+use crate::key_map::KeyMap;
+use crate::row_cache::RowCache;
 use crate::rows::{self, Mark, Stored};
 use crate::{Change, Store, StoreError};
 
@@ -26,14 +27,14 @@ const SCAN_STRIDE: usize = 128;
 const KEY_WORK_BYTES: usize = 512;
 const WRITE_WORK_BYTES: usize = 32;
 
-const FIRST: Stamp = Stamp { ts: Timestamp(0), id: TransactionId(Digest([0; 32])) };
-const LAST: Stamp = Stamp { ts: Timestamp::NEVER, id: TransactionId(Digest([0xff; 32])) };
-
 pub(crate) struct Ledger<S> {
     pub store: S,
     pub mark: Mark,
     /// Committed writes that are not in the store's data yet, unless they have been spilled.
-    recent: BTreeMap<(Key, Stamp), Write>,
+    /// Each key's are in serial order.
+    recent: KeyMap<VecDeque<(Stamp, Write)>>,
+    /// Exactly what the store's data holds now, for some keys.
+    cache: RefCell<RowCache>,
     /// No transaction after this epoch is spilled. `None` if none is.
     pub spilled_through: Option<Epoch>,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
@@ -44,9 +45,10 @@ pub(crate) struct Ledger<S> {
 
 impl<S: Store> Ledger<S> {
     pub fn open(store: S) -> Ledger<S> {
-        let (mark, recent, spilled_through, snapshots, damage, work_bytes) = Default::default();
+        let (mark, recent, cache, spilled_through, snapshots, damage, work_bytes) =
+            Default::default();
         let mut ledger =
-            Ledger { store, mark, recent, spilled_through, snapshots, damage, work_bytes };
+            Ledger { store, mark, recent, cache, spilled_through, snapshots, damage, work_bytes };
         ledger.mark = ledger.get(None, &rows::start(rows::MARK)).unwrap_or_default();
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
@@ -79,7 +81,23 @@ impl<S: Store> Ledger<S> {
     }
 
     /// Writes the batch together with the mark.
-    pub fn write(&mut self, mut batch: Vec<Change>) {
+    pub fn write(&mut self, batch: Vec<Change>) {
+        if batch.iter().any(rows::reaches_data) {
+            self.cache.take();
+        }
+        self.write_with_mark(batch);
+    }
+
+    /// Writes what keys now hold together with the history of it, and keeps them at hand.
+    pub fn write_data(&mut self, data: Vec<(Key, Option<Stored>)>, history: Change) {
+        let changes = data.iter().map(|(key, stored)| rows::data(key, stored.as_ref()));
+        self.write_with_mark(changes.chain([history]).collect());
+        for (key, stored) in data {
+            self.cache.get_mut().put(&key, stored);
+        }
+    }
+
+    fn write_with_mark(&mut self, mut batch: Vec<Change>) {
         if self.damage.get().is_none() {
             batch.push(rows::put(rows::start(rows::MARK), &self.mark));
             self.store.write(batch);
@@ -92,18 +110,30 @@ impl<S: Store> Ledger<S> {
     }
 
     pub fn insert(&mut self, stamp: Stamp, part: &Part) {
-        self.recent.extend(part.writes().map(|(key, write)| ((key.clone(), stamp), write.clone())));
+        for (key, write) in part.writes() {
+            self.recent.update(key, |writes| {
+                let place = writes.partition_point(|(other, _)| *other < stamp);
+                writes.insert(place, (stamp, write.clone()));
+                true
+            });
+        }
     }
 
     pub fn remove(&mut self, stamp: Stamp, part: &Part) {
         for (key, _) in part.writes() {
-            self.recent.remove(&(key.clone(), stamp));
+            self.recent.update(key, |writes| {
+                if let Ok(place) = writes.binary_search_by_key(&stamp, |(other, _)| *other) {
+                    writes.remove(place);
+                }
+                !writes.is_empty()
+            });
         }
     }
 
     /// Keeps the present state as the snapshot of the applied epoch.
     pub fn pin(&mut self) {
         self.store.pin(self.applied());
+        self.recent.rest();
         self.snapshots.push_back((self.applied(), None));
         if self.snapshots.len() > SNAPSHOTS {
             self.unpin_oldest();
@@ -147,8 +177,18 @@ impl<S: Store> Ledger<S> {
         self.store.unpin(Epoch(0));
     }
 
-    /// What the store's data holds for a key.
-    pub fn stored(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
+    /// What the store's data holds for a key now.
+    pub fn stored(&self, key: &Key) -> Option<Stored> {
+        if let Some(cached) = self.cache.borrow().get(key) {
+            return cached.clone();
+        }
+        // An absent key is not worth keeping: most are about to be created.
+        let stored = self.fetch(None, key)?;
+        self.cache.borrow_mut().put(key, Some(stored.clone()));
+        Some(stored)
+    }
+
+    fn fetch(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
         self.get(at, &rows::keyed(rows::DATA, key.as_str()))
     }
 
@@ -168,8 +208,8 @@ impl<S: Store> Ledger<S> {
 
     fn look_at(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
         let (stored, writes) =
-            if at.is_some() { (self.stored(at, key), 0) } else { self.newest(key) };
-        let bytes = if let Some(Stored::Record { value, .. }) = &stored { value.len() } else { 0 };
+            if at.is_some() { (self.fetch(at, key), 0) } else { self.newest(key) };
+        let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
         stored
     }
@@ -180,7 +220,7 @@ impl<S: Store> Ledger<S> {
         let writes = self.unsealed_writes(key);
         let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
         let exact = self.mark.frontier == self.mark.base;
-        let stored = if overwritten && exact { None } else { self.stored(None, key) };
+        let stored = if overwritten && exact { None } else { self.stored(key) };
         let apply = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
         (writes.iter().fold(stored, apply), writes.len())
     }
@@ -193,8 +233,8 @@ impl<S: Store> Ledger<S> {
             writes.push((stamp, write));
             if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let mut newest_first = self.recent.range((key.clone(), FIRST)..=(key.clone(), LAST)).rev();
-        let _ = newest_first.try_for_each(|((_, stamp), write)| take(*stamp, write.clone()));
+        let mut newest_first = self.recent.get(key).into_iter().flatten().rev();
+        let _ = newest_first.try_for_each(|(stamp, write)| take(*stamp, write.clone()));
         if self.spilled_through.is_some() {
             let from = rows::keyed(rows::SPILLED_WRITES, key.as_str());
             let before = rows::after_keyed(rows::SPILLED_WRITES, key.as_str());
@@ -231,18 +271,7 @@ impl<S: Store> Ledger<S> {
     fn next_keys(&self, at: Option<Epoch>, range: &KeyRange) -> Vec<Key> {
         let mut keys = self.stored_keys(at, rows::DATA, range);
         if at.is_none() {
-            let start = match range.start() {
-                Bound::Excluded(after) => (Key::from(after), LAST),
-                _ => (range.prefix.clone(), FIRST),
-            };
-            let mut recent = BTreeSet::new();
-            for ((key, _), _) in self.recent.range(start..) {
-                if recent.len() == SCAN_STRIDE || !range.contains(key.as_str()) {
-                    break;
-                }
-                recent.insert(key.clone());
-            }
-            keys.append(&mut recent);
+            keys.extend(self.recent.keys_in(range).take(SCAN_STRIDE).cloned());
             if self.spilled_through.is_some() {
                 keys.append(&mut self.stored_keys(None, rows::SPILLED_WRITES, range));
             }

@@ -40,11 +40,13 @@ mod claims;
 mod disk;
 mod effects;
 mod events;
+mod key_map;
 mod ledger;
 mod pace;
 mod peers;
 mod record;
 mod replica;
+mod row_cache;
 mod rows;
 mod transaction;
 

@@ -5,8 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Version, Write,
-    encode,
+    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Value, Version,
+    Write, encode,
 };
 
 use crate::Change;
@@ -40,6 +40,22 @@ pub(crate) fn clear(space: u8) -> Change {
 
 pub(crate) fn put(key: Vec<u8>, value: &impl BorshSerialize) -> Change {
     Change::Put { key, value: encode(value) }
+}
+
+pub(crate) fn data(key: &Key, stored: Option<&Stored>) -> Change {
+    let key = keyed(DATA, key.as_str());
+    match stored {
+        Some(stored) => put(key, stored),
+        None => Change::Delete { key },
+    }
+}
+
+/// Whether a change could alter any row in [`DATA`].
+pub(crate) fn reaches_data(change: &Change) -> bool {
+    match change {
+        Change::Put { key, .. } | Change::Delete { key } => key.first() == Some(&DATA),
+        Change::DeleteRange { from, before } => *from < end(DATA) && *before > start(DATA),
+    }
 }
 
 /// The start of the rows for `key` in [`DATA`] or [`SPILLED_WRITES`].
@@ -91,7 +107,7 @@ pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {
 pub(crate) enum Stored {
     Record {
         stamp: Stamp,
-        value: Vec<u8>,
+        value: Value,
     },
     /// `stamp` is the last add's. Every earlier add is counted, and no later one.
     Counter {
@@ -107,12 +123,16 @@ impl Stored {
         *stamp
     }
 
+    pub fn value_bytes(&self) -> usize {
+        if let Stored::Record { value, .. } = self { value.len() } else { 0 }
+    }
+
     /// What a key holds after a write. A write that is already reflected changes nothing, so that
     /// applying an epoch can be interrupted and begun again.
     pub fn after(before: Option<Stored>, stamp: Stamp, write: &Write) -> Option<Stored> {
         match (before, write) {
             (Some(newer), _) if newer.stamp() >= stamp => Some(newer),
-            (_, Write::Put(value)) => Some(Stored::Record { stamp, value: value.to_vec() }),
+            (_, Write::Put(value)) => Some(Stored::Record { stamp, value: value.clone() }),
             (_, Write::Delete) => None,
             (before, Write::Add(amount)) => {
                 let (total, adds) = match before {
@@ -136,7 +156,7 @@ impl Stored {
 impl From<Stored> for Entry {
     fn from(stored: Stored) -> Entry {
         match stored {
-            Stored::Record { stamp, value } => Entry::Record { stamp, value: value.into() },
+            Stored::Record { stamp, value } => Entry::Record { stamp, value },
             Stored::Counter { total, adds, .. } => Entry::Counter { total, adds },
         }
     }
