@@ -1,9 +1,11 @@
 //! What a tick asks its driver to do, in types that allow only one order: store, then send.
 
 use std::io;
+use std::ops::Range;
 
+use borsh::BorshSerialize;
 use ledgerline_protocol::{
-    Address, Epoch, Message, Peer, ReplicaId, Reply, Signed, Signer, Statement, encode,
+    Address, Epoch, Message, Peer, ReplicaId, Reply, Signed, Signer, Statement,
 };
 
 use crate::Log;
@@ -20,7 +22,9 @@ type Envelope = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
 pub struct Effects {
     immediate: Messages,
     clear_log: bool,
-    records: Vec<(Epoch, Vec<u8>)>,
+    /// Places in `encoded`.
+    records: Vec<(Epoch, Range<usize>)>,
+    encoded: Vec<u8>,
     prune_through: Option<Epoch>,
     after_sync: Durable,
 }
@@ -49,8 +53,8 @@ impl Effects {
         if self.clear_log {
             log.clear()?;
         }
-        for (epoch, record) in &self.records {
-            log.append(*epoch, record)?;
+        for (epoch, place) in self.records {
+            log.append(epoch, &self.encoded[place])?;
         }
         if !durable.statements.is_empty() || !durable.unsigned.is_empty() {
             log.sync()?;
@@ -63,7 +67,9 @@ impl Effects {
     }
 
     pub(crate) fn log(&mut self, needed_through: Epoch, record: &Record) {
-        self.records.push((needed_through, encode(record)));
+        let start = self.encoded.len();
+        record.serialize(&mut self.encoded).expect("encoding into memory cannot fail");
+        self.records.push((needed_through, start..self.encoded.len()));
     }
 
     pub(crate) fn clear_log(&mut self) {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Decision, Epoch, Header, Part, Position, Seal, Signed, Timestamp};
+use ledgerline_protocol::{
+    Decision, Epoch, Header, Part, Position, Seal, Signed, Stamp, Timestamp,
+};
 
 use crate::peers::BySeat;
 use crate::transaction::{Stance, Vote};
@@ -12,12 +14,21 @@ use crate::transaction::{Stance, Vote};
 pub(crate) enum Record {
     /// The part rides with the first fact that needs it.
     Transaction {
-        header: Header,
+        name: Name,
         part: Option<Arc<Part>>,
         fact: Fact,
     },
     Sealed(Seal),
     Standing(Box<Standing>),
+}
+
+/// Which transaction a record is about.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Name {
+    Header(Header),
+    /// An earlier record has the header. If that one has been pruned, this one could have been too,
+    /// because both are of the same epoch.
+    Stamp(Stamp),
 }
 
 /// One step in a transaction's life at this replica.

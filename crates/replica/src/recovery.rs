@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode};
 
-use crate::record::{Record, Standing};
+use crate::record::{Name, Record, Standing};
 use crate::replica::Stage;
 use crate::{Effects, Replica, Store};
 
@@ -27,8 +27,14 @@ impl<S: Store> Recovery<S> {
         let replica = &mut self.0;
         match decode(record) {
             Err(_) => self.log_is_damaged(),
-            Ok(Record::Transaction { header, part, fact }) => {
-                if replica.epoch_of(header.stamp()) > replica.ledger.applied() {
+            Ok(Record::Transaction { name, part, fact }) => {
+                let header = match name {
+                    Name::Header(header) => Some(header),
+                    Name::Stamp(stamp) => replica.find(stamp).map(|known| known.header.clone()),
+                };
+                if let Some(header) = header
+                    && replica.epoch_of(header.stamp()) > replica.ledger.applied()
+                {
                     if let Some(part) = part {
                         replica.keep_part(&header, part);
                         replica.find_or_add(&header).part_logged = true;

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 
 use crate::claims::Hold;
-use crate::record::{Fact, Record};
+use crate::record::{Fact, Name, Record};
 use crate::{Replica, Store};
 
 /// The most connections that wait for one answer. Anyone beyond them asks again.
@@ -130,6 +130,16 @@ impl Transaction {
         }
     }
 
+    /// Every fact that it has is in the log, and the first of them with the header.
+    fn name_in_log(&self) -> Name {
+        let Transaction { vote, handed_over, stance, outcome, .. } = self;
+        if vote.is_some() || *handed_over || stance.is_some() || outcome.is_some() {
+            Name::Stamp(self.header.stamp())
+        } else {
+            Name::Header(self.header.clone())
+        }
+    }
+
     pub fn outcome_statement(&self) -> Option<Statement> {
         self.outcome.map(|decision| Statement::Outcome { stamp: self.header.stamp(), decision })
     }
@@ -178,7 +188,7 @@ impl<S: Store> Replica<S> {
         let transaction = self.find_or_add(header);
         let part = transaction.part.clone().filter(|_| needs_part && !transaction.part_logged);
         transaction.part_logged |= part.is_some();
-        let record = Record::Transaction { header: header.clone(), part, fact };
+        let record = Record::Transaction { name: transaction.name_in_log(), part, fact };
         self.effects.log(self.epoch_of(header.stamp()), &record);
         self.absorb(header, fact);
     }
