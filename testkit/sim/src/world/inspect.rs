@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Certificate, Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, Relayed,
     ReplicaId, Report, ShardId, Signed, Statement, Timestamp, Verifier,
 };
-use ledgerline_replica::{Event, Replica};
+use ledgerline_replica::{Event, Replica, Store};
 
 use crate::{MemoryStore, World};
 
@@ -47,6 +47,11 @@ impl World {
     /// Whether its store holds a silently corrupted row, or would after a crash.
     pub fn is_tainted(&self, replica: ReplicaId) -> bool {
         self.node(replica).store.is_tainted()
+    }
+
+    /// A key's row as the store has it, whatever the replica holds in memory. A value comes last.
+    pub fn stored_row(&self, replica: ReplicaId, key: &str) -> Option<Vec<u8>> {
+        self.node(replica).store.get(None, format!("d{key}").as_bytes())
     }
 
     pub(crate) fn store_writes(&self, replica: ReplicaId) -> u64 {

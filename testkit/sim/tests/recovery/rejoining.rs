@@ -104,12 +104,17 @@ fn the_scrub_finds_and_repairs_a_flipped_bit() {
     let [_, r, ..] = cast();
     let header = save(&mut world, KEY, "saved");
     world.run_until_sealed(header.ts());
+    let good = world.stored_row(r, KEY).unwrap();
     assert!(world.corrupt_store(r));
-    let damaged = value_at(&mut world, r, KEY).unwrap();
-    let flips = damaged.bytes().zip("saved".bytes()).map(|(is, was)| (is ^ was).count_ones());
-    assert_eq!((damaged.len(), flips.sum::<u32>()), (5, 1), "{damaged}");
+    // A read may be answered from memory, so only the store's row shows the damage and its repair.
+    assert!(value_at(&mut world, r, KEY).is_some());
+    let damaged = world.stored_row(r, KEY).unwrap();
+    let damaged = damaged.strip_prefix(good.strip_suffix(b"saved").unwrap()).unwrap();
+    let flips = damaged.iter().zip("saved".bytes()).map(|(is, was)| (is ^ was).count_ones());
+    assert_eq!((damaged.len(), flips.sum::<u32>()), (5, 1), "{damaged:?}");
 
     world.run_for(ms(15_000));
+    assert_eq!(world.stored_row(r, KEY), Some(good));
     assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
     assert_eq!(world.count(r, Event::FoundStale), 0, "its votes were never in doubt");
     world.settle();
