@@ -251,18 +251,16 @@ impl MemoryStore {
         (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment))
     }
 
-    /// Shows `inspect` the rows of each epoch pinned since the last call, unless it is corrupt.
+    /// Shows `inspect` each epoch pinned since the last call, and its rows unless one is corrupt.
     pub(crate) fn inspect_new_pins(
         &self,
-        mut inspect: impl FnMut(Epoch, &mut dyn Iterator<Item = (&[u8], &[u8])>),
+        mut inspect: impl FnMut(Epoch, Option<&mut dyn Iterator<Item = (&[u8], &[u8])>>),
     ) {
         let contents = &mut *self.0.borrow_mut();
         for (epoch, moment) in std::mem::take(&mut contents.newly_pinned) {
             let rows = contents.rows.iter();
             let mut rows = rows.filter_map(|(key, row)| Some((&**key, value_at(row, moment)?)));
-            if !contents.is_corrupt_at(moment) {
-                inspect(epoch, &mut rows);
-            }
+            inspect(epoch, if contents.is_corrupt_at(moment) { None } else { Some(&mut rows) });
         }
     }
 
