@@ -1,0 +1,71 @@
+# Reading the protocol as an attacker
+
+We read the replica, the commit machines and the client line by line against the four promises, looking hardest at signed
+outcomes, the sealed store, spilling, the hand-over and the shard clock. We found no way to make a replica panic, decide
+twice, or accept an unauthorized write. We found one way to make honest replicas throw away good stores, and four ways for
+one member to use up a shard. Each has a script that failed before its fix.
+
+## Honest replicas cut pages differently
+
+A page's digest left out the signatures on seals, which differ between honest replicas. The count of bytes that ends a page
+did not. So two honest replicas could end a page of history at different rows, and the scrub empties a store when 2 peers
+agree against it. In a split of 3 and 3 that can be any of them. No liar is needed, since a signature's length depends on
+the batch that it was in, but one can widen the gap. A seal now counts for nothing in a page's size.
+
+The script (`recovery/pages.rs`) at first passed without the fix: its liar padded a batch with copies of one statement, and
+the signer removes duplicates. It shows the pages differing; the emptying follows from `scrubbing.rs`.
+
+## What a member could use up (`exhaustion.rs`)
+
+| attack | why it worked | now |
+|---|---|---|
+| A small part with 16 scans, or with reads of large values | Only reads were metered, not the checking of them at the vote | The ledger and the claims count what they look at. The author pays, from an allowance apart from that for reading |
+| Scanning a range of deleted keys | A scan paid for the rows that it returned | It pays for the keys that it passes |
+| A part of 100,000 empty items | 6 bytes each on the wire, about 100 in memory | An item weighs 256 bytes more than its encoding |
+| Large parts that are decided at once | They leave the author's budget but stay in memory, and a full replica refused everyone | No member may hold more than it leaves free |
+| Evidence and accusations with bad signatures | Each cost a verification, without limit | 50 a second, and then the sender goes unheard |
+
+## A long run of empty epochs
+
+Each epoch took a round of reports, about 285 a second, so a week's outage took half an hour to seal.
+
+- **One seal for a span.** Replicas close at different moments, so they would choose different spans. Two could both be
+  sealed, and the chain would fork. A receipt would also change its form.
+- **Sign only the last of a chain of empty reports.** A receipt from the middle would need the chain.
+- **Send up to 64 ordinary reports at once.** We chose this. They share one signature, and no format changes.
+
+It has one catch: a late report of a run can be sealed when the earlier ones are not, and replicas used to stop reporting at
+or before any seal that they knew. They now fill such a gap, which the later seal proves empty.
+
+The first version passed its scripts and 11,500 seeds, and was wrong on real processes. With a charter founded a week ago, 4
+replicas ran at about 3,700 epochs a second and left the other 2 behind. The 6 hours of retention passed in 6 seconds, so those
+2 emptied their stores and copied everything, again and again, and saves took up to 2 s. That showed three faults:
+
+- Retention was counted in epochs, so an outage used it up, and a transaction that was in flight could no longer be asked
+  about. Pruning now goes at most at twice the pace of time.
+- A replica far behind was fed one seal with each beacon, which kept it from ever starting to copy.
+- It takes 4 to seal but 5 to commit. Runs now wait for the fifth.
+
+Afterwards the same cluster sealed about 2,700 epochs a second for half a minute, which would be a week in 4 minutes, and then
+about 1,100 while one replica lagged. No store was emptied, and every save took under 200 ms. Both runs were on 16 cores of a
+machine at a load of about 145, at the lowest priority, and neither was taken to the end.
+
+## Checked by reading, and found sound
+
+- **Voting the known outcome** adds votes only once the decision is final, and never enough for the opposite one.
+- **Signed outcomes**: every path to `learn` has checked evidence, 5 acks, or the word of 2 replicas.
+- **Relayed MACs**: a good MAC beside a bad signature can cost a proof its fourth vote, which the receipt replaces.
+- **Applying in slices** can be begun again after a crash, for puts, deletes and adds.
+- **Copying** ends only when history has been replayed through the newest snapshot used, and restarts from the mark.
+- **Spilling** keeps all that is unsettled in memory, and gives up claims only in closed epochs.
+- **The hand-over** hears an honest voter of anything that committed with a lost vote. Its parts are never voted on.
+- **The shard clock** can be a liar's only while a replica is starting, when nothing uses it.
+- **Table rules and nets** cannot overflow, and a prefix never names a member that it has not spelled out.
+- **The client** never runs a closure again while an attempt might commit.
+
+## Left as it is
+
+- Allowances are for each member. Enough members together can keep a replica busy, each within its own.
+- One vote can still read 1,000 values of 1 MiB before its author is made to wait.
+- A shard's liar can send its peers validly signed messages, each under a new root, as fast as the transport lets one party.
+- While an outage is being sealed, a liar that claims to keep up can leave the fifth honest replica behind, and copying.
