@@ -2,7 +2,7 @@
 
 We read the replica, the commit machines and the client line by line against the four promises, looking hardest at signed
 outcomes, the sealed store, spilling, the hand-over and the shard clock. We found no way to make a replica panic, decide
-twice, or accept an unauthorized write. We found one way to make honest replicas throw away good stores, and four ways for
+twice, or accept an unauthorized write. We found one way to make honest replicas throw away good stores, and five ways for
 one member to use up a shard. Each has a script that failed before its fix.
 
 ## Honest replicas cut pages differently
