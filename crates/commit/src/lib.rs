@@ -9,10 +9,12 @@
 //! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
 //! | `settle` | one transaction, from its header to its outcome and its proof |
 //! | `tally` | what one shard has signed about it, verified only when it is needed |
+//! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
 //! | `lookup` | headers, seals and health |
 //! | `roster` | what experience says of each replica; it affects speed, and never safety |
 
+mod announcements;
 mod done;
 mod lookup;
 mod read;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject,
     Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
+use crate::announcements::Announcements;
 use crate::lookup::{Lookup, Question};
 use crate::read::Read;
 use crate::roster::Roster;
@@ -89,6 +91,7 @@ struct Task {
 pub struct Session {
     charter: Arc<Charter>,
     roster: Roster,
+    announcements: Announcements,
     tasks: HashMap<Tag, Task>,
     /// More than one task may be after the same transaction.
     settling: HashMap<TransactionId, Vec<Tag>>,
@@ -109,6 +112,7 @@ impl Session {
         Session {
             roster: Roster::new(&charter, seed),
             charter,
+            announcements: Announcements::default(),
             tasks: HashMap::default(),
             settling: HashMap::default(),
             timers: BTreeSet::new(),
@@ -233,8 +237,10 @@ impl Session {
         }
         self.roster.heard(from, &reply);
         // A complaint about an outcome's MACs comes when its task is over.
-        if let Reply::Garbled { signers, .. } = &reply {
-            for signer in signers.0.iter().filter(|signer| self.charter.has_shard(signer.shard)) {
+        if let Reply::Garbled { id, signers } = &reply {
+            self.announcements.complained(from, *id);
+            let named = signers.0.iter().take(self.charter.shards().len() * REPLICAS);
+            for signer in named.filter(|signer| self.charter.has_shard(signer.shard)) {
                 self.roster.complained(from, *signer, self.last_step);
             }
         }
@@ -281,7 +287,8 @@ impl Session {
 
     /// When to call [`step`](Self::step) even if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
-        if !(self.inbox.is_empty() && self.stirred.is_empty() && self.rejected.is_empty()) {
+        let is_idle = self.inbox.is_empty() && self.stirred.is_empty() && self.rejected.is_empty();
+        if !is_idle || !self.announcements.owed.is_empty() {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
@@ -291,9 +298,15 @@ impl Session {
     /// Does all that is due, verifying the signatures that it needs as one batch.
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Step {
         self.last_step = now;
-        let mut step = Step { requests: Vec::new(), done: std::mem::take(&mut self.rejected) };
-        let mut turn =
-            Turn { now, roster: &mut self.roster, verifier, requests: &mut step.requests };
+        let requests = std::mem::take(&mut self.announcements.owed);
+        let mut step = Step { requests, done: std::mem::take(&mut self.rejected) };
+        let mut turn = Turn {
+            now,
+            roster: &mut self.roster,
+            announcements: &mut self.announcements,
+            verifier,
+            requests: &mut step.requests,
+        };
 
         self.queued.clear();
         for (tag, from, reply) in self.inbox.drain(..) {

@@ -3,11 +3,13 @@
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{ReplicaId, Request, Timestamp, Verifier};
 
+use crate::announcements::Announcements;
 use crate::roster::Roster;
 
 pub(crate) struct Turn<'a> {
     pub now: Timestamp,
     pub roster: &'a mut Roster,
+    pub announcements: &'a mut Announcements,
     pub verifier: &'a mut Verifier,
     pub requests: &'a mut Vec<(ReplicaId, Request)>,
 }

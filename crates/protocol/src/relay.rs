@@ -148,3 +148,16 @@ impl Count<'_> {
         enough.then_some(decision)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The reference implementation's vector for a message of 32 bytes, the length of a digest.
+    #[test]
+    fn a_mac_is_the_published_siphash() {
+        let key = std::array::from_fn(|place| place as u8);
+        let message = Digest(std::array::from_fn(|place| place as u8));
+        assert_eq!(hex::encode(mac(&key, &message).0), "7c3956ca5eeafc3e363e9d556546eb68");
+    }
+}

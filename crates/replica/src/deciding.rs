@@ -119,13 +119,7 @@ impl<S: Store> Replica<S> {
         }
         match evidence.decides(header, &self.mac_keys) {
             Ok(outcome) => self.hear_outcome(from, header, outcome),
-            Err(signers) => {
-                self.complain(from, header, signers);
-                // The client has moved on, but our peers may have been given better MACs.
-                if self.unsettled.contains(&header.stamp()) {
-                    self.fetch(header.stamp());
-                }
-            }
+            Err(signers) => self.complain(from, header, signers),
         }
     }
 

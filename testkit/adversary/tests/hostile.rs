@@ -3,6 +3,7 @@
 mod common;
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use common::*;
 use ledgerline_adversary::{Hostile, Misbehaviour};
@@ -33,10 +34,9 @@ fn run(misbehaviour: Misbehaviour, shards: u16, last: Last, seed: u8) -> Run {
         for (to, request) in hostile.step(now, &mut verifier) {
             let kind = if to.seat.index() == 5 { last } else { Last::Honest };
             if let Some(statement) = run.answer(now, to, kind, &request) {
-                hostile.receive(
-                    to,
-                    Reply::Signed { signed: sign(to, statement), reason: None, macs: Vec::new() },
-                );
+                let (signed, macs) =
+                    (sign(to, statement), mac_keys(to).macs(&run.header, &statement));
+                hostile.receive(to, Reply::Signed { signed, reason: None, macs });
             }
             run.sent.push((now, to, request));
         }
@@ -59,10 +59,7 @@ impl Run {
             Request::Prepare { .. } if flips => Abort,
             Request::Prepare { .. } => Commit,
             Request::Inquire { .. } if now >= grace_ends() => Abort,
-            Request::Log { justification, .. } => {
-                return Some(Statement::Ack { stamp, view: 0, decision: justification.decision() });
-            }
-            _ => return None,
+            _ => return Some(Statement::Ack { stamp, view: 0, decision: justified(to, request)? }),
         };
         Some(Statement::Vote { stamp, decision })
     }
@@ -76,23 +73,47 @@ impl Run {
 
     /// When a valid justification of `decision` was shown to a replica, each time that it was.
     fn logged(&self, decision: Decision) -> Vec<Timestamp> {
-        let valid = |(when, _, request): &(Timestamp, ReplicaId, Request)| {
-            let Request::Log { header, justification } = request else { return None };
-            let justified = justification.verify(header, &mut verifier()).unwrap();
-            (justified.decision() == decision).then_some(*when)
+        let valid = |(when, to, request): &(Timestamp, ReplicaId, Request)| {
+            (justified(*to, request)? == decision).then_some(*when)
         };
         self.sent.iter().filter_map(valid).collect()
     }
 
     /// When a replica was sent valid evidence, each time that one was.
     fn decided(&self) -> Vec<Timestamp> {
-        let valid = |(when, _, request): &(Timestamp, ReplicaId, Request)| {
-            let Request::Decide { header, evidence } = request else { return None };
-            evidence.verify(header, &mut verifier()).unwrap();
+        let valid = |(when, to, request): &(Timestamp, ReplicaId, Request)| {
+            match request {
+                Request::Decide { header, evidence } => {
+                    evidence.verify(header, &mut verifier()).unwrap()
+                }
+                Request::DecideRelayed { header, evidence } => {
+                    evidence.decides(header, mac_keys(*to)).unwrap()
+                }
+                _ => return None,
+            };
             Some(*when)
         };
         self.sent.iter().filter_map(valid).collect()
     }
+}
+
+fn mac_keys(owner: ReplicaId) -> &'static MacKeys {
+    static KEYS: LazyLock<Vec<MacKeys>> = LazyLock::new(|| {
+        charter().replicas().map(|owner| MacKeys::new(charter(), owner, &key(owner))).collect()
+    });
+    KEYS.iter().find(|keys| keys.owner() == owner).unwrap()
+}
+
+/// The decision that a request asks `to` to ack. It must convince it.
+fn justified(to: ReplicaId, request: &Request) -> Option<Decision> {
+    let justified = match request {
+        Request::Log { header, justification } => {
+            justification.verify(header, &mut verifier()).unwrap()
+        }
+        Request::LogRelayed { header, votes } => votes.justifies(header, mac_keys(to)).unwrap(),
+        _ => return None,
+    };
+    Some(justified.decision())
 }
 
 fn grace_ends() -> Timestamp {
@@ -154,4 +175,14 @@ fn inside_grace_holds_three_replicas_of_each_shard_and_finishes_just_in_time() {
         assert_eq!(run.decided().len(), 12);
         assert!(run.decided().iter().all(|when| (nearly..grace_ends()).contains(when)));
     }
+}
+
+#[test]
+fn votes_and_outcomes_are_shown_now_in_signatures_and_now_under_macs() {
+    let runs = (0..8).map(|seed| run(Misbehaviour::InsideGrace, 2, Last::Silent, seed));
+    let sent = Vec::from_iter(runs.flat_map(|run| run.sent).map(|(.., request)| request));
+    assert!(sent.iter().any(|request| matches!(request, Request::Log { .. })));
+    assert!(sent.iter().any(|request| matches!(request, Request::LogRelayed { .. })));
+    assert!(sent.iter().any(|request| matches!(request, Request::Decide { .. })));
+    assert!(sent.iter().any(|request| matches!(request, Request::DecideRelayed { .. })));
 }

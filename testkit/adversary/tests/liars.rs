@@ -318,6 +318,23 @@ fn bad_signatures_spoils_a_batch_and_still_sends_good_votes() {
 }
 
 #[test]
+fn bad_macs_signs_the_truth_and_spoils_the_macs_of_one_seat_or_of_many() {
+    let (header, said) = (transaction(1, 0).header, vote(0, Commit));
+    let good = MacKeys::new(charter(), me(), &key(me())).macs(&header, &said);
+    let honest = Reply::Signed { signed: sign(me(), said), reason: None, macs: good.clone() };
+    let sent = liar(LiarKind::BadMacs).outbound(NOW, vec![(CLIENT, honest.into()); 64]);
+    assert_eq!(signed_replies(&sent), vec![sign(me(), said); 64]);
+    let spoiled = |(_, message): &(Address, Message)| match message {
+        Message::Reply(Reply::Signed { macs, .. }) => {
+            macs.iter().zip(&good).filter(|(a, b)| a != b).count()
+        }
+        other => panic!("{other:?}"),
+    };
+    let counts = BTreeSet::from_iter(sent.iter().map(spoiled));
+    assert!(counts.contains(&1) && counts.contains(&6), "{counts:?}");
+}
+
+#[test]
 fn root_per_vote_tells_the_truth_under_a_root_for_each_vote() {
     let sent = vote_on_many(&mut liar(LiarKind::RootPerVote), NOW, Commit);
     assert_eq!(said(&sent), Vec::from_iter((0..64).map(|number| vote(number, Commit))));

@@ -43,7 +43,7 @@ pub struct Options {
     pub patients: u32,
 
     /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
-    /// bad-signatures, root-per-vote or mixed.
+    /// bad-signatures, bad-macs, root-per-vote or mixed.
     #[arg(long, default_value = "none", value_name = "KIND")]
     pub liars: Liars,
 

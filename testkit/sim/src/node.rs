@@ -66,8 +66,9 @@ pub struct Node {
     pub liar: Option<Liar>,
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
-    signer: Signer,
+    /// They outlive its processes, because each pair's key costs a scalar multiplication.
     pub mac_keys: Arc<MacKeys>,
+    signer: Signer,
     /// The events of its earlier processes.
     past_events: BTreeMap<&'static str, u64>,
 }

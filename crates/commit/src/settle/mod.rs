@@ -47,8 +47,10 @@ struct Heard {
     refusal: Option<Refusal>,
     /// It holds the part, and is waiting for another transaction.
     blocked: bool,
-    /// The MACs that it was shown did not convince it, and it has not been sent signatures since.
+    /// The votes' MACs did not convince it.
     unconvinced: bool,
+    /// It has been sent signatures for that, which is done once however often it complains.
+    answered: bool,
 }
 
 pub(crate) struct Settle {

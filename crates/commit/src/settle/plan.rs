@@ -33,7 +33,7 @@ impl Basis {
     }
 
     /// The votes that it takes from a shard to justify the decision, or if `fast`, to make it final.
-    fn votes(self, fast: bool) -> usize {
+    pub fn votes(self, fast: bool) -> usize {
         match (self, fast) {
             (Basis::Commit, true) => REPLICAS,
             (Basis::Commit, false) | (Basis::Abort { .. }, true) => OVERLAP,
@@ -96,16 +96,16 @@ impl Settle {
     }
 
     fn basis(&self, decision: Decision, fast: bool) -> Option<Basis> {
-        let has =
-            |side: &Side, basis: Basis| side.tally.count(Word::Vote(decision)) >= basis.votes(fast);
+        let holds = |basis: &Basis| self.has_votes(*basis, fast);
         match decision {
-            Decision::Commit => {
-                self.sides.iter().all(|side| has(side, Basis::Commit)).then_some(Basis::Commit)
-            }
-            Decision::Abort => (self.sides.iter().enumerate())
-                .map(|(place, side)| (side, Basis::Abort { side: place }))
-                .find_map(|(side, basis)| has(side, basis).then_some(basis)),
+            Decision::Commit => Some(Basis::Commit).filter(holds),
+            Decision::Abort => (0..self.sides.len()).map(|side| Basis::Abort { side }).find(holds),
         }
+    }
+
+    pub(super) fn has_votes(&self, basis: Basis, fast: bool) -> bool {
+        let vote = Word::Vote(basis.decision());
+        self.voters(basis).iter().all(|side| side.tally.count(vote) >= basis.votes(fast))
     }
 
     /// The decision to show the log shard now, if any. It is chosen once, since showing both would

@@ -4,9 +4,15 @@ use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Evidence, Relayed, Request};
 
 use super::plan::{Basis, Ground};
-use super::{Settle, Side};
+use super::{Heard, Settle, Side};
 use crate::tally::Word;
 use crate::turn::Turn;
+
+impl Heard {
+    fn is_owed_signatures(&self) -> bool {
+        self.unconvinced && !self.answered
+    }
+}
 
 impl Settle {
     /// What `sides` have said of `word`, for the recipient at this place among our replicas.
@@ -29,28 +35,35 @@ impl Settle {
     /// Sends signatures to the replicas that MACs did not convince, and has them ready for a `retry`.
     /// If the votes turn out not to be signed, the decision is no longer justified, and is chosen anew.
     pub(super) fn fall_back_on_signatures(&mut self, retry: bool, turn: &mut Turn) {
-        let unconvinced = self.sides[self.log_side].seats.iter().any(|heard| heard.unconvinced);
+        let unconvinced = self.sides[self.log_side].seats.iter().any(Heard::is_owed_signatures);
         let Some(basis) = self.logged.filter(|_| self.outcome.is_none() && (retry || unconvinced))
         else {
             return;
         };
-        if self.justification.is_none() {
+        // Each failure discards a seat's signatures, and the rest may still be enough.
+        while self.justification.is_none() && self.has_votes(basis, false) {
+            for side in self.voters(basis) {
+                side.tally.expect(Word::Vote(basis.decision()), basis.votes(false), turn.verifier);
+            }
+            turn.verifier.verify_expected();
             self.justification = self.justify(basis, false, turn.verifier);
         }
         let seats = &mut self.sides[self.log_side].seats;
         for (replica, heard) in self.header.log_shard().replicas().zip(seats) {
-            if std::mem::take(&mut heard.unconvinced)
+            if heard.is_owed_signatures()
                 && let Some(justification) = self.justification.clone()
             {
+                heard.answered = true;
                 turn.send(replica, Request::Log { header: self.header.clone(), justification });
             }
+            heard.unconvinced = false;
         }
         if self.justification.is_none() {
             self.logged = None;
         }
     }
 
-    /// Tells every replica the outcome. One that MACs do not convince asks its peers.
+    /// Tells every replica the outcome. The `evidence` is kept for any that MACs do not convince.
     pub(super) fn announce(&self, ground: Ground, evidence: &Evidence, turn: &mut Turn) {
         let said = match ground {
             Ground::Fast(basis) => Some((self.voters(basis), Word::Vote(basis.decision()))),
@@ -59,6 +72,9 @@ impl Settle {
             }
             Ground::Vouched { .. } | Ground::Sealed { .. } => None,
         };
+        if said.is_some() {
+            turn.announcements.keep(self.header.clone(), evidence.clone(), turn.now);
+        }
         for (recipient, replica) in self.header.replicas().enumerate() {
             let header = self.header.clone();
             let request = match said {

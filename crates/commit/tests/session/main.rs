@@ -6,4 +6,5 @@ mod finishing;
 mod looking_up;
 mod reaching;
 mod reading;
+mod relaying;
 mod script;

@@ -206,7 +206,7 @@ fn only_two_answers_to_one_question_by_one_replica_are_a_contradiction() {
 }
 
 /// Changes each byte in turn.
-fn check_every_byte(name: &str, mut bytes: Vec<u8>, mut passes: impl FnMut(&[u8]) -> bool) {
+pub fn check_every_byte(name: &str, mut bytes: Vec<u8>, mut passes: impl FnMut(&[u8]) -> bool) {
     assert!(passes(&bytes), "{name} does not pass as it is");
     // Every value for a byte that could be a tag, a seat, an index or a length, which is where a
     // second reading could hide. Two for the rest, which are hashes and signatures.

@@ -5,6 +5,7 @@ mod evidence;
 mod limits;
 mod merkle;
 mod oracle;
+mod relay;
 mod rules;
 mod signatures;
 mod wire;

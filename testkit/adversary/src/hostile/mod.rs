@@ -12,10 +12,10 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Party, ReplicaId, Reply, Request, Signed, Submission, Timestamp, TransactionId,
+    Charter, Mac, Party, ReplicaId, Reply, Request, Signed, Submission, Timestamp, TransactionId,
     Verifier,
 };
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::UnknownName;
@@ -93,7 +93,7 @@ pub struct Hostile {
     charter: Arc<Charter>,
     dice: ChaCha8Rng,
     plots: BTreeMap<TransactionId, (Plot, Box<dyn Ploy>)>,
-    replies: Vec<(ReplicaId, TransactionId, Signed)>,
+    replies: Vec<(ReplicaId, TransactionId, Signed, Vec<Mac>)>,
     requests: Vec<(ReplicaId, Request)>,
     now: Timestamp,
 }
@@ -110,7 +110,7 @@ impl Hostile {
         if submission.header.check(&self.charter).is_err() || self.requests.len() >= QUEUED {
             return;
         }
-        let mut plot = Plot::new(submission, *self.charter.timing(), now);
+        let mut plot = Plot::new(submission, *self.charter.timing(), now, self.dice.random());
         let ploy = misbehaviour.open(&mut plot, &mut self.dice);
         self.requests.append(&mut plot.requests);
         if let Some(ploy) = ploy.filter(|_| self.plots.len() < PLOTS) {
@@ -120,27 +120,27 @@ impl Hostile {
 
     /// Queues a reply, if it is a signed one about a transaction that is still being followed.
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
-        if let Reply::Signed { signed, .. } = reply
+        if let Reply::Signed { signed, macs, .. } = reply
             && let Some((stamp, _)) = signed.statement.about()
             && self.plots.contains_key(&stamp.id)
             && self.replies.len() < QUEUED
         {
-            self.replies.push((from, stamp.id, signed));
+            self.replies.push((from, stamp.id, signed, macs));
         }
     }
 
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Vec<(ReplicaId, Request)> {
         self.now = now;
         // Its evidence must be good to do any harm, and liars send it bad signatures too.
-        for (from, _, signed) in &self.replies {
+        for (from, _, signed, _) in &self.replies {
             verifier.expect(Party::Replica(*from), from.shard, &signed.signature);
         }
         verifier.verify_expected();
-        for (from, id, signed) in self.replies.drain(..) {
+        for (from, id, signed, macs) in self.replies.drain(..) {
             if let Some((plot, _)) = self.plots.get_mut(&id)
                 && let Ok(signed) = verifier.verify(from, signed)
             {
-                plot.record(from, signed);
+                plot.record(from, signed, macs);
                 plot.wake = now;
             }
         }

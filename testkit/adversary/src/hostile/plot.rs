@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    Certificate, Decision, Evidence, Header, Justification, ReplicaId, Request, Seat, ShardId,
-    Signature, Signed, Statement, Submission, Timestamp, Timing, Verified,
+    Certificate, Decision, Evidence, Header, Justification, Mac, Relayed, ReplicaId, Request, Seat,
+    ShardId, Signature, Signed, Statement, Submission, Timestamp, Timing, Verified,
 };
 
 /// How a misbehaviour goes on after its opening move.
@@ -22,7 +22,7 @@ pub enum Next {
     Vanish,
 }
 
-type Tally = BTreeMap<(ShardId, Decision), BTreeMap<Seat, Signature>>;
+type Tally = BTreeMap<(ShardId, Decision), BTreeMap<Seat, (Signature, Vec<Mac>)>>;
 
 pub struct Plot {
     submission: Submission,
@@ -31,16 +31,18 @@ pub struct Plot {
     pub wake: Timestamp,
     /// By then its epoch is closed, and there is no more harm to do.
     pub expires: Timestamp,
+    /// Whether it shows votes and acks under MACs, or in signatures.
+    relays: bool,
     votes: Tally,
     /// In view 0.
     acks: Tally,
 }
 
 impl Plot {
-    pub fn new(submission: Submission, timing: Timing, now: Timestamp) -> Plot {
+    pub fn new(submission: Submission, timing: Timing, now: Timestamp, relays: bool) -> Plot {
         let expires = now + timing.horizon() + timing.close_after();
         let (requests, votes, acks) = Default::default();
-        Plot { submission, timing, requests, wake: now, expires, votes, acks }
+        Plot { submission, timing, requests, wake: now, expires, relays, votes, acks }
     }
 
     pub fn header(&self) -> &Header {
@@ -53,10 +55,10 @@ impl Plot {
 
     /// Every replica of every touched shard.
     pub fn replicas(&self) -> Vec<ReplicaId> {
-        self.header().shards().flat_map(ShardId::replicas).collect()
+        self.header().replicas().collect()
     }
 
-    pub fn record(&mut self, from: ReplicaId, signed: Verified<Signed>) {
+    pub fn record(&mut self, from: ReplicaId, signed: Verified<Signed>, macs: Vec<Mac>) {
         let Signed { statement, signature } = signed.into_inner();
         let ours = self.header().stamp();
         let (tally, decision) = match statement {
@@ -66,7 +68,7 @@ impl Plot {
             }
             _ => return,
         };
-        tally.entry((from.shard, decision)).or_default().insert(from.seat, signature);
+        tally.entry((from.shard, decision)).or_default().insert(from.seat, (signature, macs));
     }
 
     /// Sends their parts to the replicas that are `chosen`.
@@ -87,18 +89,46 @@ impl Plot {
 
     /// Asks the log shard's replicas that are `chosen` for an ack.
     pub fn log(&mut self, justification: &Justification, chosen: impl Fn(Seat) -> bool) {
-        let header = &self.submission.header;
-        for replica in header.log_shard().replicas().filter(|replica| chosen(replica.seat)) {
-            let (header, justification) = (header.clone(), justification.clone());
-            self.requests.push((replica, Request::Log { header, justification }));
+        let (stamp, decision) = (self.header().stamp(), justification.decision());
+        for replica in self.header().log_shard().replicas().filter(|replica| chosen(replica.seat)) {
+            let header = self.header().clone();
+            let request = match self.relayed(Statement::Vote { stamp, decision }, replica) {
+                Some(votes) => Request::LogRelayed { header, votes },
+                None => Request::Log { header, justification: justification.clone() },
+            };
+            self.requests.push((replica, request));
         }
     }
 
     pub fn decide(&mut self, evidence: &Evidence) {
+        let stamp = self.header().stamp();
+        let statement = match *evidence {
+            Evidence::Fast(ref votes) => {
+                Some(Statement::Vote { stamp, decision: votes.decision() })
+            }
+            Evidence::Slow { view, decision, .. } => Some(Statement::Ack { stamp, view, decision }),
+            Evidence::Vouched { .. } | Evidence::Sealed(_) => None,
+        };
         for replica in self.replicas() {
-            let (header, evidence) = (self.header().clone(), evidence.clone());
-            self.requests.push((replica, Request::Decide { header, evidence }));
+            let header = self.header().clone();
+            let request = match statement.and_then(|said| self.relayed(said, replica)) {
+                Some(evidence) => Request::DecideRelayed { header, evidence },
+                None => Request::Decide { header, evidence: evidence.clone() },
+            };
+            self.requests.push((replica, request));
         }
+    }
+
+    /// Every MAC for `recipient` on a vote or an ack, if this plot relays.
+    fn relayed(&self, statement: Statement, recipient: ReplicaId) -> Option<Relayed> {
+        let (_, decision) = statement.about().filter(|_| self.relays)?;
+        let tally = if let Statement::Vote { .. } = statement { &self.votes } else { &self.acks };
+        let place = self.header().replicas().position(|replica| replica == recipient)?;
+        let mac = |signer: ReplicaId| {
+            let (_, macs) = tally.get(&(signer.shard, decision))?.get(&signer.seat)?;
+            Some((signer, *macs.get(place)?))
+        };
+        Some(Relayed { statement, macs: self.header().replicas().filter_map(mac).collect() })
     }
 
     pub fn justification(&self, decision: Decision) -> Option<Justification> {
@@ -148,5 +178,5 @@ fn certificate(
     at_least: usize,
 ) -> Option<Certificate> {
     let signatures = tally.get(&(shard, decision)).filter(|seats| seats.len() >= at_least)?;
-    Some(signatures.values().cloned().collect())
+    Some(signatures.values().map(|(signature, _)| signature.clone()).collect())
 }

@@ -1,6 +1,7 @@
 //! A lying replica: an honest one, with an attacker between it and the network.
 
 mod abort;
+mod bad_macs;
 mod bad_signatures;
 mod equivocate;
 mod fakes;
@@ -37,6 +38,8 @@ pub enum LiarKind {
     Forge,
     /// Spoils verification batches.
     BadSignatures,
+    /// Spoils what clients relay, and blames others for it.
+    BadMacs,
     /// Defeats the cache of roots.
     RootPerVote,
     /// Changes among all the others.
@@ -44,7 +47,7 @@ pub enum LiarKind {
 }
 
 impl LiarKind {
-    pub const ALL: [LiarKind; 9] = [
+    pub const ALL: [LiarKind; 10] = [
         LiarKind::Silent,
         LiarKind::Slow,
         LiarKind::Abort,
@@ -52,6 +55,7 @@ impl LiarKind {
         LiarKind::Stale,
         LiarKind::Forge,
         LiarKind::BadSignatures,
+        LiarKind::BadMacs,
         LiarKind::RootPerVote,
         LiarKind::Mixed,
     ];
@@ -65,6 +69,7 @@ impl LiarKind {
             LiarKind::Stale => Box::new(stale::Stale::new()),
             LiarKind::Forge => Box::new(forge::Forge::default()),
             LiarKind::BadSignatures => Box::new(bad_signatures::BadSignatures),
+            LiarKind::BadMacs => Box::new(bad_macs::BadMacs),
             LiarKind::RootPerVote => Box::new(root_per_vote::RootPerVote),
             LiarKind::Mixed => Box::new(mixed::Mixed::new()),
         }
@@ -81,6 +86,7 @@ impl fmt::Display for LiarKind {
             LiarKind::Stale => "stale",
             LiarKind::Forge => "forge",
             LiarKind::BadSignatures => "bad-signatures",
+            LiarKind::BadMacs => "bad-macs",
             LiarKind::RootPerVote => "root-per-vote",
             LiarKind::Mixed => "mixed",
         })

@@ -1,7 +1,12 @@
 //! Mutated messages: what faulty parties send, changed in ways that no one thought of.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Address, Message, Peer, Reply, Signed, Signer, decode, encode};
+use ledgerline_protocol::{
+    Address, Header, MacKeys, Message, Peer, ReplicaId, Reply, Request, Signed, Signer, Stamp,
+    Statement, decode, encode,
+};
 
 use super::paths::Path;
 use super::{HOSTILE_MEMBERS, Run};
@@ -43,6 +48,18 @@ fn signed_in(message: &mut Message) -> Option<&mut Signed> {
     }
 }
 
+/// Makes a reply's MACs fit its statement again, so that the lie gets past them too.
+fn remake_macs(message: &mut Message, headers: &BTreeMap<Stamp, Header>, keys: &MacKeys) {
+    if let Message::Reply(Reply::Signed { signed, macs, .. }) = message
+        && let Some(header) = signed.statement.about().and_then(|(stamp, _)| headers.get(&stamp))
+    {
+        *macs = match signed.statement {
+            Statement::Outcome { .. } => Vec::new(),
+            statement => keys.macs(header, &statement),
+        };
+    }
+}
+
 impl Run {
     pub(super) fn start_mutating(&mut self) {
         let (rate, mut dice) = (self.plan.mutation, self.dice.fork());
@@ -52,16 +69,26 @@ impl Run {
         self.coverage.add(Path::Mutation);
         let charter = self.world.charter().clone();
         let faulty = charter.replicas().filter(|replica| self.world.is_faulty(*replica));
-        let signer = |id| Signer::new(charter.consortium(), id, &self.world.secret_key(id));
-        let signers: Vec<(Address, Signer)> = faulty.map(|id| (id.into(), signer(id))).collect();
+        let keys = |id: ReplicaId| {
+            let key = self.world.secret_key(id);
+            let signer = Signer::new(charter.consortium(), id, &key);
+            (id.into(), signer, MacKeys::new(charter.clone(), id, &key))
+        };
+        let signers: Vec<(Address, Signer, MacKeys)> = faulty.map(keys).collect();
+        let mut headers = BTreeMap::new();
         self.world.rule(move |packet| {
-            let signer = signers.iter().find(|(address, _)| *address == packet.from);
+            let header = packet.request().and_then(Request::header);
+            if let Some(header) = header.filter(|header| header.check(&charter).is_ok()) {
+                headers.entry(header.stamp()).or_insert_with(|| header.clone());
+            }
+            let signer = signers.iter().find(|(address, ..)| *address == packet.from);
             let is_hostile = HOSTILE_MEMBERS.map(crate::hostile).contains(&packet.from);
             if (signer.is_some() || is_hostile) && dice.chance(rate) {
                 match (signer, signed_in(&mut packet.message)) {
-                    (Some((_, signer)), Some(signed)) if dice.chance(0.7) => {
+                    (Some((_, signer, mac_keys)), Some(signed)) if dice.chance(0.7) => {
                         let statement = mutated(&signed.statement, &mut dice);
                         *signed = signer.sign_one(statement.unwrap_or(signed.statement));
+                        remake_macs(&mut packet.message, &headers, mac_keys);
                     }
                     _ => {
                         if let Some(message) = mutated(&packet.message, &mut dice) {

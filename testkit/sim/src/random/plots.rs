@@ -128,9 +128,11 @@ impl Run {
     fn conclude(&mut self, header: &Header, confidants: &[ReplicaId]) {
         let (from, shard, decision) = (raw(header.author()), header.log_shard(), Decision::Commit);
         if self.world.outcome(header).is_none() {
-            let justification = self.justification(header, shard, decision);
-            let request = Request::Log { header: header.clone(), justification };
-            return shard.replicas().for_each(|each| self.world.send(from, each, request.clone()));
+            for replica in shard.replicas() {
+                let request = self.log_request(header, shard, decision, replica);
+                self.world.send(from, replica, request);
+            }
+            return;
         }
         let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision };
         let evidence =

@@ -1,4 +1,4 @@
-//! An attacker who sees every signature ever made, and holds the keys of all faulty parties.
+//! An attacker who sees every signature and MAC ever made, and holds the keys of all faulty parties.
 //!
 //! It assembles whatever it can for either decision, and shows it to some replicas whether or not
 //! it is enough. So a quorum that is one too small is found by being offered one signature too few.
@@ -75,10 +75,10 @@ impl Run {
         });
         for (header, decision) in said.take(4).collect::<Vec<_>>() {
             let opposite = DECISIONS[usize::from(decision == Decision::Commit)];
-            let justification = self.justification(&header, victim.shard, opposite);
+            let log = self.log_request(&header, victim.shard, opposite, victim);
             let from = self.accomplice(&header);
             self.world.send(from, victim, Request::Inquire { header: header.clone() });
-            self.world.send(from, victim, Request::Log { header, justification });
+            self.world.send(from, victim, log);
         }
     }
 
@@ -91,12 +91,44 @@ impl Run {
         self.tell_some(self.accomplice(header), shard, request);
     }
 
-    pub(super) fn justification(
-        &self,
+    /// All the votes for `decision` that there are, in either form.
+    pub(super) fn log_request(
+        &mut self,
         header: &Header,
         shard: ShardId,
         decision: Decision,
-    ) -> Justification {
+        to: ReplicaId,
+    ) -> Request {
+        let (vote, header) = (Statement::Vote { stamp: header.stamp(), decision }, header.clone());
+        if self.dice.chance(0.5) {
+            Request::LogRelayed { votes: self.relay(&header, vote, to), header }
+        } else {
+            Request::Log { justification: self.justification(&header, shard, decision), header }
+        }
+    }
+
+    /// All the MACs on `statement` that there are, and now and then some that should not count.
+    fn relay(&mut self, header: &Header, statement: Statement, to: ReplicaId) -> Relayed {
+        let mut relayed = self.world.relayed(header, statement, to);
+        match self.dice.within(0..=11) {
+            0..=1 => relayed.macs = relayed.macs.iter().flat_map(|mac| [*mac; 2]).collect(),
+            2 => relayed = self.world.reflected(header, statement, to),
+            3 => {
+                let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
+                relayed.macs =
+                    self.world.relayed(header, Statement::Vote { stamp, decision }, to).macs;
+            }
+            4..=5 => {
+                let held = |signer| relayed.macs.iter().find(|(other, _)| *other == signer);
+                let padded = |signer| held(signer).copied().unwrap_or((signer, Mac::default()));
+                relayed.macs = header.replicas().map(padded).collect();
+            }
+            _ => {}
+        }
+        relayed
+    }
+
+    fn justification(&self, header: &Header, shard: ShardId, decision: Decision) -> Justification {
         let vote = Statement::Vote { stamp: header.stamp(), decision };
         let votes = |shard| self.world.certificate(shard, vote);
         match decision {
@@ -105,48 +137,11 @@ impl Run {
         }
     }
 
-    /// Relays the MACs that there are, and may pad them with repeats or with made-up ones.
-    fn relay(
-        &mut self,
-        header: &Header,
-        statement: Statement,
-        request: fn(Header, Relayed) -> Request,
-    ) {
-        let (padding, share) = (self.dice.within(1..=5), self.dice.pick(&[0.5, 1.0]));
-        for (recipient, mut relayed) in self.world.relayed(header, statement) {
-            let is_missing = |one: &ReplicaId| relayed.macs.iter().all(|(signer, _)| signer != one);
-            let extra: Vec<_> = match padding {
-                1 => relayed.macs.clone(),
-                2 => {
-                    header.replicas().filter(is_missing).map(|one| (one, Mac::default())).collect()
-                }
-                _ => Vec::new(),
-            };
-            relayed.macs.extend(extra);
-            relayed.macs.sort_by_key(|(signer, _)| *signer);
-            if self.dice.chance(share) {
-                self.world.send(
-                    self.accomplice(header),
-                    recipient,
-                    request(header.clone(), relayed),
-                );
-            }
-        }
-    }
-
     pub(super) fn show_justifications(&mut self, header: &Header) {
-        if self.dice.chance(0.4) {
-            for decision in DECISIONS {
-                let vote = Statement::Vote { stamp: header.stamp(), decision };
-                self.relay(header, vote, |header, votes| Request::LogRelayed { header, votes });
-            }
-            return;
-        }
         let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
-        let both = DECISIONS.map(|decision| self.justification(header, shard, decision));
         for replica in header.log_shard().replicas() {
-            let request =
-                Request::Log { header: header.clone(), justification: self.dice.pick(&both) };
+            let decision = self.dice.pick(&DECISIONS);
+            let request = self.log_request(header, shard, decision, replica);
             self.world.send(self.accomplice(header), replica, request);
         }
     }
@@ -164,20 +159,16 @@ impl Run {
     pub(super) fn show_evidence(&mut self, header: &Header, shard: ShardId) {
         let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
         let view = self.dice.within(0..=self.highest_view(header).into()) as View;
-        let ack = Statement::Ack { stamp, view, decision };
-        if self.dice.chance(0.4) {
-            for statement in [Statement::Vote { stamp, decision }, ack] {
-                self.relay(header, statement, |header, evidence| Request::DecideRelayed {
-                    header,
-                    evidence,
-                });
-            }
-            return;
-        }
-        let acks = self.world.certificate(header.log_shard(), ack);
+        let acks =
+            self.world.certificate(header.log_shard(), Statement::Ack { stamp, view, decision });
         let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
         if self.dice.chance(0.3) {
             outcomes = Certificate([outcomes.0.clone(), outcomes.0].concat());
+        }
+        if self.dice.chance(0.5) {
+            let said =
+                [Statement::Vote { stamp, decision }, Statement::Ack { stamp, view, decision }];
+            return said.into_iter().for_each(|said| self.relay_evidence(header, shard, said));
         }
         for evidence in [
             Evidence::Fast(self.justification(header, shard, decision)),
@@ -186,6 +177,17 @@ impl Run {
         ] {
             let request = Request::Decide { header: header.clone(), evidence };
             self.tell_some(self.accomplice(header), shard, request);
+        }
+    }
+
+    fn relay_evidence(&mut self, header: &Header, shard: ShardId, statement: Statement) {
+        let share = self.dice.pick(&[0.3, 0.6, 1.0]);
+        for replica in shard.replicas() {
+            if self.dice.chance(share) {
+                let evidence = self.relay(header, statement, replica);
+                let request = Request::DecideRelayed { header: header.clone(), evidence };
+                self.world.send(self.accomplice(header), replica, request);
+            }
         }
     }
 

@@ -109,18 +109,32 @@ impl World {
         signed.map(|signed| signed.signature).collect()
     }
 
-    /// The same under MACs, for each of the header's replicas.
-    pub fn relayed(&self, header: &Header, statement: Statement) -> Vec<(ReplicaId, Relayed)> {
-        let has_signed =
-            |replica| self.statements(replica).iter().any(|it| it.statement == statement);
-        let signers = header.replicas().filter(|one| self.is_faulty(*one) || has_signed(*one));
-        let macs: Vec<_> =
-            signers.map(|one| (one, self.node(one).mac_keys.macs(header, &statement))).collect();
-        let for_recipient = |(place, recipient): (usize, ReplicaId)| {
-            let macs = macs.iter().map(|(signer, macs)| (*signer, macs[place])).collect();
-            (recipient, Relayed { statement, macs })
-        };
-        header.replicas().enumerate().map(for_recipient).collect()
+    /// Whether an attacker could have `replica`'s word on `statement`.
+    pub(crate) fn vouches(&self, replica: ReplicaId, statement: Statement) -> bool {
+        let mut said = self.statements(replica).iter().rev();
+        self.is_faulty(replica) || said.any(|said| said.statement == statement)
+    }
+
+    /// The most that an attacker could relay to `recipient`, as [`certificate`](Self::certificate)
+    /// is the most that it could show in signatures.
+    pub fn relayed(&self, header: &Header, statement: Statement, recipient: ReplicaId) -> Relayed {
+        let place = header.replicas().position(|replica| replica == recipient);
+        let signers = header.replicas().filter(|signer| self.vouches(*signer, statement));
+        let mac = |signer| Some((signer, self.macs(signer, header, statement)[place?]));
+        Relayed { statement, macs: signers.filter_map(mac).collect() }
+    }
+
+    /// The MACs that `recipient` has itself made on `statement`, each passed off as coming from the
+    /// replica that it was made for.
+    pub fn reflected(
+        &self,
+        header: &Header,
+        statement: Statement,
+        recipient: ReplicaId,
+    ) -> Relayed {
+        let own =
+            self.vouches(recipient, statement).then(|| self.macs(recipient, header, statement));
+        Relayed { statement, macs: header.replicas().zip(own.unwrap_or_default()).collect() }
     }
 
     /// The outcome that could be proved by now, with the faulty replicas' help.

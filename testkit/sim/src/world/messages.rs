@@ -1,8 +1,8 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
 use ledgerline_protocol::{
-    Address, Header, Mac, MacKeys, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed,
-    Signer, Statement, Submission,
+    Address, Header, Mac, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer,
+    Statement, Submission,
 };
 
 use crate::setup::secret_key;
@@ -100,11 +100,11 @@ impl World {
             .sign_one(statement)
     }
 
-    /// A faulty replica's MACs on `statement`, for each of the header's replicas.
+    /// The MACs on `statement` of a replica that is faulty or has said it, for each of the header's.
     #[track_caller]
     pub fn macs(&self, replica: ReplicaId, header: &Header, statement: Statement) -> Vec<Mac> {
-        MacKeys::new(self.charter.clone(), replica, &self.secret_key(replica))
-            .macs(header, &statement)
+        assert!(self.vouches(replica, statement), "{replica} never said that");
+        self.node(replica).mac_keys.macs(header, &statement)
     }
 
     /// Shows the auditor every header and part that a replica could come to sign for.

@@ -1,4 +1,4 @@
-//! Attacks on the fallback, on sealing and on restarting, as scripts against the shipped replicas.
+//! Attacks on the fallback, on relaying, on sealing and on restarting, as scripts against the shipped replicas.
 //!
 //! Beside what a script asserts, the world panics if an honest replica ever contradicts itself, or
 //! if two outcomes or two seals could be assembled with the liar's help.
@@ -9,5 +9,6 @@ mod fallback;
 mod lost_disks;
 mod pages;
 mod rejoining;
+mod relaying;
 mod script;
 mod sealing;
