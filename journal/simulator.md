@@ -40,11 +40,16 @@ same 100 seeds took 4.5 s instead of 7.2 s.
    acknowledged only its highest position. Beside a stale disk, where all five others are needed, a liar that had been put
    right still held the shard up for good: 15 of 1,500 seeds. Peers now take its message for their own view, and acknowledge
    any position up to the one that they hold.
+4. **A sweep of spilling never ended under a trickle of questions.** It stopped only on an empty batch, so whatever was restored in a
+   tick was spilled again in that tick. This one the benchmark saw first, as 155,000 spills for 30,000 votes. A short batch now ends it.
+5. **Reporting empty epochs in runs could stall a shard for good.** One seed in 40,000 had a liar show only a late seal of a run. The
+   seals before it still had to be made, and two replicas, rebuilt one after the other, had their fences in that gap, which left three
+   signers. A report that a later seal's chain proves is now exempt from the fence.
 
 ## Where the checks were wrong
 
 - We demanded progress from a shard with a stale disk once its liar had stopped. A liar that has signed a position beyond its
-  own log cannot stop: at its next start it is proved stale, and the shard has two stale disks. Such runs, about 1 in 300, are
+  own log cannot stop: at its next start it is proved stale, and the shard has two stale disks. Such runs (5 of 1,500) are
   now checked for safety alone, and counted.
 - We demanded that an honest member commit at once after the storm. After fix 2 it was still throttled in 4 of 12,000 seeds,
   and the protocol allows that, since a bad network looks like stalling. Three checks replace that one: a member who took no

@@ -184,18 +184,26 @@ impl<S: Store> Replica<S> {
     /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
     /// may be that no one has the seals in between, which still have to be made.
     fn is_in_a_gap(&self, epoch: Epoch) -> bool {
-        let Some(later) = self.newest_seal().map(|seal| seal.report) else { return false };
-        let if_empty = || SealedIds::new([]).report(later.shard, epoch, self.applied_digest());
-        (epoch + 1..epoch + RUN_EPOCHS).contains(&later.epoch)
+        let if_empty = || SealedIds::new([]).report(self.me.shard, epoch, self.applied_digest());
+        epoch < self.standing().sealed
             && !self.sealing.seals.contains_key(&epoch)
-            && empty_after(if_empty()).any(|report| report == later)
+            && self.is_proved_by_a_seal(if_empty())
+    }
+
+    /// Whether a chain of empty reports leads from `report` to our newest seal.
+    pub(crate) fn is_proved_by_a_seal(&self, report: Report) -> bool {
+        let Some(later) = self.newest_seal().map(|seal| seal.report) else { return false };
+        (report.epoch + 1..report.epoch + RUN_EPOCHS).contains(&later.epoch)
+            && empty_after(report).any(|next| next == later)
     }
 
     fn may_report(&mut self, epoch: Epoch) -> bool {
         let settled = self.unsettled.first().is_none_or(|first| self.epoch_of(*first) > epoch);
-        let is_ripe = epoch > self.standing().sealed && epoch <= self.standing().closed && settled;
-        matches!(self.stage, Stage::Running)
+        let is_ripe = epoch > self.standing().sealed
+            && epoch <= self.standing().closed
             && self.charter.end_of(epoch - 1) > self.standing().fence
+            && settled;
+        matches!(self.stage, Stage::Running)
             && (is_ripe || self.is_in_a_gap(epoch))
             && self.catch_up_is_durable()
     }

@@ -52,6 +52,10 @@ impl<S: Store> Replica<S> {
     pub(crate) fn may_sign(&self, statement: &Statement) -> bool {
         let earliest_time = match statement {
             Statement::Position(_) => return true,
+            // It repeats what a seal says, whatever we may have forgotten.
+            Statement::Report(report) if self.is_proved_by_a_seal(*report) => {
+                return self.lease.holds(self.now);
+            }
             Statement::Report(report) => self.charter.end_of(report.epoch - 1),
             Statement::Vote { stamp, .. }
             | Statement::Ack { stamp, .. }

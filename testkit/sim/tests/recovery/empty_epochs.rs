@@ -96,6 +96,29 @@ fn a_seal_from_the_middle_of_a_run_leaves_no_gap_before_it() {
 }
 
 #[test]
+fn a_gap_is_filled_by_replicas_whose_fences_are_in_it() {
+    let mut world = World::new(Setup::default());
+    let [l, first, second, ..] = cast();
+    world.take_over(l);
+    world.run_until_sealed(world.now());
+    let kept = world.health(first).applied + 20;
+    let others = world.drop_if(move |packet| {
+        matches!(packet.statement(), Some(Statement::Report(report)) if report.epoch != kept)
+    });
+    world.wipe(first);
+    start_and_await(&mut world, first);
+    world.run_until(|world| world.seal(SHARD, kept).is_some());
+
+    // The seal has passed the first fence, so this is one fault, but only three have no fence.
+    world.run_for(ms(1_000));
+    world.wipe(second);
+    world.start(second);
+    world.run_for(ms(1_000));
+    world.lift(others);
+    world.run_until(|world| world.health(first).applied >= kept);
+}
+
+#[test]
 fn an_outage_does_not_use_up_the_retention_period() {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 160;
