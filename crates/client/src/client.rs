@@ -1,6 +1,6 @@
 //! A member's connection to the consortium, and what it can do outside a transaction.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
 };
 
-use crate::driver::{Handle, now};
+use crate::driver::{Handle, Lane, now};
 use crate::memory::Memory;
 use crate::queues::Queues;
 use crate::transaction::{Reading, record_of, total_of};
@@ -30,7 +30,10 @@ pub struct Client(Arc<Shared>);
 struct Shared {
     charter: Arc<Charter>,
     member: MemberId,
+    key: SecretKey,
     driver: Handle,
+    /// Started when it is first needed. `None` if that failed.
+    express: OnceLock<Option<Handle>>,
     queues: Queues,
     memory: Memory,
 }
@@ -48,11 +51,14 @@ impl Client {
         let Some(Party::Member(member)) = charter.party(&key.public()) else {
             return Err(Error::Stranger);
         };
-        let driver = Handle::spawn(&charter, key)?;
+        let driver = Handle::spawn(&charter, key, Lane::Ordinary)?;
+        let (key, express) = (key.clone(), OnceLock::new());
         Ok(Client(Arc::new(Shared {
             charter,
             member,
+            key,
             driver,
+            express,
             queues: Queues::default(),
             memory: Memory::default(),
         })))
@@ -73,11 +79,26 @@ impl Client {
 
     /// How many signatures this client has verified.
     pub fn verifications(&self) -> u64 {
-        self.0.driver.verifications()
+        let express = self.0.express.get().into_iter().flatten();
+        express.chain([&self.0.driver]).map(Handle::verifications).sum()
     }
 
     pub(crate) fn driver(&self) -> &Handle {
         &self.0.driver
+    }
+
+    /// The express lane is worth its connections only while the ordinary one is being slowed.
+    pub(crate) async fn driver_for(&self, lane: Lane) -> &Handle {
+        let Shared { charter, key, driver, express, .. } = &*self.0;
+        if lane == Lane::Express
+            && driver.is_pressed()
+            && let Some(express) = express.get_or_init(|| Handle::spawn(charter, key, lane).ok())
+        {
+            // The transaction before this one may have gone the ordinary way.
+            driver.hurry().await;
+            return express;
+        }
+        driver
     }
 
     pub(crate) fn queues(&self) -> &Queues {

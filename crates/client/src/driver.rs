@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
 use ledgerline_commit::{Done, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Charter, Message, ReplicaId, SecretKey, Tag, Timestamp, Verifier,
+    Address, Charter, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
@@ -29,6 +29,9 @@ const TASKS: usize = 32_768;
 /// How far apart steps get when the machine is short of processors.
 const LONGEST_ROUND: Duration = Duration::from_millis(8);
 
+/// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
+const OUTCOME_PATIENCE: u32 = 3;
+
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 
@@ -39,16 +42,32 @@ pub(crate) fn now() -> Timestamp {
 type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
 type Waiter = Box<dyn FnOnce(Result<Done, Error>) + Send>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Lane {
+    Ordinary,
+    /// For a transaction that others are queueing behind. Neither end lets its messages gather.
+    Express,
+}
+
 /// The way to a driver, which runs until every handle is dropped and its work is done.
 pub(crate) struct Handle {
     commands: mpsc::Sender<Command>,
-    verifications: Arc<AtomicU64>,
+    gauges: Arc<Gauges>,
+}
+
+#[derive(Default)]
+struct Gauges {
+    verifications: AtomicU64,
+    is_pressed: AtomicBool,
 }
 
 impl Handle {
-    pub fn spawn(charter: &Arc<Charter>, key: &SecretKey) -> Result<Handle, Error> {
-        let endpoint =
+    pub fn spawn(charter: &Arc<Charter>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
+        let mut endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
+        if lane == Lane::Express {
+            endpoint.dial_express();
+        }
         // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
         #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
         let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
@@ -57,20 +76,34 @@ impl Handle {
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
-            cadence: Cadence::new(LONGEST_ROUND),
+            cadence: Cadence::new(if lane == Lane::Express {
+                Duration::ZERO
+            } else {
+                LONGEST_ROUND
+            }),
             waiters: HashMap::default(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
-            verifications: Arc::default(),
+            gauges: Arc::default(),
         };
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
-        let verifications = driver.verifications.clone();
+        let gauges = driver.gauges.clone();
         tokio::spawn(driver.run(queue));
-        Ok(Handle { commands, verifications })
+        Ok(Handle { commands, gauges })
     }
 
     pub fn verifications(&self) -> u64 {
-        self.verifications.load(Ordering::Relaxed)
+        self.gauges.verifications.load(Ordering::Relaxed)
+    }
+
+    /// Whether round trips are now being lengthened to save processor time.
+    pub fn is_pressed(&self) -> bool {
+        self.gauges.is_pressed.load(Ordering::Relaxed)
+    }
+
+    /// Sends now the outcomes that are waiting for other messages.
+    pub async fn hurry(&self) {
+        self.send(Box::new(|driver, _| driver.endpoint.get_mut().flush_deferred(None))).await;
     }
 
     /// Looks at the session between two steps.
@@ -133,7 +166,7 @@ struct Driver {
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
     events: Vec<Event>,
-    verifications: Arc<AtomicU64>,
+    gauges: Arc<Gauges>,
 }
 
 impl Driver {
@@ -222,11 +255,16 @@ impl Driver {
         let now = now();
         commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
+        let patience =
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
+        let outcomes_by = patience.map(|patience| std::time::Instant::now() + patience);
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
-            endpoint.send(Address::Replica(replica), &Message::Request(request));
+            let deadline = outcomes_by.filter(|_| matches!(request, Request::DecideRelayed { .. }));
+            endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
-        self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
+        self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
+        self.gauges.is_pressed.store(patience.is_some(), Ordering::Relaxed);
         step.done
     }
 
@@ -261,6 +299,7 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.endpoint.get_mut().flush();
+        self.endpoint.get_mut().flush_deferred(None);
         self.waiters.drain().for_each(|(_, waiter)| waiter(Err(Outage::Stopped.into())));
     }
 }

@@ -62,6 +62,12 @@ impl Queues {
     }
 }
 
+impl Place<'_> {
+    pub fn has_followers(&self) -> bool {
+        self.queues.lock()[&self.key].places > 1
+    }
+}
+
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut queues = self.queues.lock();

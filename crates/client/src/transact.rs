@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 };
 
 use crate::client::TIMEOUT;
-use crate::driver::now;
+use crate::driver::{Lane, now};
 use crate::queues::Place;
 use crate::transaction::{Footprint, Reading};
 use crate::{Client, Error, Outage, Transaction};
@@ -144,7 +144,9 @@ impl Client {
 
     /// Sends a [drafted](Self::draft) transaction, with no retry.
     pub async fn submit(&self, submission: Submission) -> Result<Saved<()>, Error> {
-        self.send(now() + TIMEOUT, |_, _| Ok(submission)).await.map_err(|setback| setback.error)
+        self.send(Lane::Ordinary, now() + TIMEOUT, |_, _| Ok(submission))
+            .await
+            .map_err(|setback| setback.error)
     }
 
     fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
@@ -160,6 +162,7 @@ impl Client {
     /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
     async fn send(
         &self,
+        lane: Lane,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
     ) -> Result<Saved<()>, Setback> {
@@ -171,7 +174,7 @@ impl Client {
                 None => Ok((session.commit(submission.clone(), deadline), submission)),
             }
         };
-        let (done, submission) = self.driver().run(start).await?;
+        let (done, submission) = self.driver_for(lane).await.run(start).await?;
         match done {
             Ok(Done::Committed { proof: Some(proof), fast }) => {
                 Ok(Saved { value: (), proof, submission, attempts: 1, fast })
@@ -329,7 +332,9 @@ impl<'a> Run<'a> {
             }
             Ok(submission)
         };
-        match self.client.send(self.deadline + OVERTIME, build).await {
+        let is_awaited = self.places.iter().any(Place::has_followers);
+        let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
+        match self.client.send(lane, self.deadline + OVERTIME, build).await {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }

@@ -33,9 +33,18 @@ impl<I: Intercept> Network<I> {
         Ok(self.endpoint.poll(Some(timeout), &mut self.arrived)?)
     }
 
-    /// Hands over what has arrived, and says how much that was.
-    pub fn deliver(&mut self, now: Timestamp, mut receive: impl FnMut(Address, Message)) -> usize {
-        let count = self.arrived.len();
+    /// Waits up to `timeout` on the express connections alone, and says whether anything has arrived.
+    pub fn wait_express(&mut self, timeout: Duration) -> Result<bool, TransportError> {
+        let before = self.arrived.len();
+        self.endpoint.poll_express(timeout, &mut self.arrived)?;
+        Ok(self.arrived.len() > before)
+    }
+
+    pub fn arrived(&self) -> usize {
+        self.arrived.len()
+    }
+
+    pub fn deliver(&mut self, now: Timestamp, mut receive: impl FnMut(Address, Message)) {
         for event in self.arrived.drain(..) {
             match event {
                 Event::Message(from, message) => {
@@ -49,7 +58,6 @@ impl<I: Intercept> Network<I> {
                 Event::Rejected(..) => {}
             }
         }
-        count
     }
 
     pub fn send(&mut self, now: Timestamp, messages: Vec<(Address, Message)>) {
@@ -60,6 +68,9 @@ impl<I: Intercept> Network<I> {
                 self.endpoint.send(to, &message);
             }
         }
+    }
+
+    pub fn flush(&mut self) {
         self.endpoint.flush();
     }
 }

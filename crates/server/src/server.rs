@@ -19,6 +19,12 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How far apart ticks get when the machine is short of processors.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
 
+/// Polls are timed in whole milliseconds.
+const SHORTEST_REST: Duration = Duration::from_millis(2);
+
+/// The most extra ticks in a round. Anyone can claim to be express, so this is what that can cost.
+const EXPRESS_TICKS: usize = 6;
+
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
@@ -72,7 +78,7 @@ impl<I: Intercept> Server<I> {
         let mut life = self.recover()?;
         let mut logged: Option<Phase> = None;
         loop {
-            if let Some(restart) = self.tick(&mut life)? {
+            if let Some(restart) = self.round(&mut life)? {
                 return Ok(restart);
             }
             if logged != Some(life.replica.phase()) {
@@ -92,28 +98,51 @@ impl<I: Intercept> Server<I> {
         Ok(Life { replica: recovery.start(clock.now()), log, clock })
     }
 
-    /// Takes all that has arrived, syncs once and signs once. The busier the replica, the more
-    /// arrives during a tick, so batches grow with the load and there is nothing to tune.
-    fn tick(&mut self, life: &mut Life) -> Result<Option<Restart>, ServerError> {
+    /// One tick for all that has arrived. Then, for as long as the cadence lets other messages
+    /// gather, a small one whenever something comes by express.
+    fn round(&mut self, life: &mut Life) -> Result<Option<Restart>, ServerError> {
+        let before = life.clock.now();
+        self.network.wait(before, life.replica.next_wake().min(before + LONGEST_WAIT))?;
+        let began = Instant::now();
+        let next_round = self.cadence.next_round(began, self.network.arrived());
+        let mut restart = self.tick(life, next_round > began + SHORTEST_REST)?;
+
+        let mut express_ticks = 0;
+        while let Some(rest) = next_round.checked_duration_since(Instant::now())
+            && restart.is_none()
+        {
+            if express_ticks == EXPRESS_TICKS || rest < SHORTEST_REST {
+                std::thread::sleep(rest);
+            } else if self.network.wait_express(rest - SHORTEST_REST / 2)? {
+                express_ticks += 1;
+                restart = self.tick(life, true)?;
+            }
+        }
+        Ok(restart)
+    }
+
+    /// Syncs once and signs once. If it is `thrifty`, it also writes to each connection only once,
+    /// and so keeps reads waiting for the sync.
+    fn tick(&mut self, life: &mut Life, thrifty: bool) -> Result<Option<Restart>, ServerError> {
         let Life { replica, log, clock } = life;
-        let before = clock.now();
-        self.network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
-        let (began, now) = (Instant::now(), clock.now());
+        let now = clock.now();
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
 
-        let messages = self.network.deliver(now, |from, message| replica.receive(from, message));
+        self.network.deliver(now, |from, message| replica.receive(from, message));
         let mut effects = match replica.step(now) {
             Ok(effects) => effects,
             Err(StoreError::Damaged(damage)) => return Ok(Some(Restart::StoreDamaged(damage))),
             Err(failure) => return Err(ServerError::Store(failure)),
         };
         self.network.send(now, effects.take_immediate());
+        if !thrifty {
+            self.network.flush();
+        }
         let durable = effects.persist(log).map_err(ServerError::Log)?;
         self.network.send(now, durable.sign(&self.signer));
-        let next_round = self.cadence.next_round(began, messages);
-        std::thread::sleep(next_round.saturating_duration_since(Instant::now()));
+        self.network.flush();
         Ok(None)
     }
 }

@@ -73,15 +73,15 @@ pub struct Cadence {
     longest: Duration,
     sampled: Instant,
     messages: u32,
-    /// The period that the rate of messages allows, and the one that is in force.
+    /// The periods that the rate of messages allows, and that the wait for a processor calls for.
     by_rate: Duration,
-    period: Duration,
+    by_wait: Duration,
 }
 
 impl Cadence {
     pub fn new(longest: Duration) -> Cadence {
-        let (messages, by_rate, period) = Default::default();
-        Cadence { longest, sampled: Instant::now(), messages, by_rate, period }
+        let (messages, by_rate, by_wait) = Default::default();
+        Cadence { longest, sampled: Instant::now(), messages, by_rate, by_wait }
     }
 
     /// Notes a round that `began` with so many `messages`, and says when the next may begin.
@@ -93,9 +93,13 @@ impl Cadence {
             self.by_rate = smoothed(self.by_rate, PERIOD_PER_RATE.mul_f64(per_s));
             let wait = RUN_QUEUE.with_borrow_mut(|queue| queue.usual_wait(began));
             let pressure = wait.saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
-            let by_wait = self.longest.mul_f64(pressure.min(1.0));
-            (self.sampled, self.period) = (began, by_wait.min(self.by_rate));
+            (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        began + self.period
+        began + self.by_wait.min(self.by_rate)
+    }
+
+    /// How long it is worth delaying a message to save a write, however few there are.
+    pub fn patience(&self) -> Duration {
+        self.by_wait
     }
 }

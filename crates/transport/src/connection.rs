@@ -2,6 +2,7 @@
 
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::time::Instant;
 
 use ledgerline_protocol::{Party, ReplicaId};
 use mio::net::TcpStream;
@@ -31,7 +32,7 @@ impl Stage {
 }
 
 pub(crate) struct Connection {
-    socket: TcpStream,
+    pub socket: TcpStream,
     pub tls: rustls::Connection,
     pub remote: SocketAddr,
     pub stage: Stage,
@@ -41,6 +42,8 @@ pub(crate) struct Connection {
     pub readable: bool,
     /// Whether it is in the endpoint's list of connections to flush.
     pub unflushed: bool,
+    /// When it must be written to even if nothing more is sent.
+    pub deferred_until: Option<Instant>,
     /// The socket is full or still connecting, and will say when it has room.
     pub congested: bool,
     /// The stream has an end, which no further event will announce.
@@ -67,6 +70,7 @@ impl Connection {
             outbox: Outbox::default(),
             readable: false,
             unflushed: false,
+            deferred_until: None,
             congested: matches!(stage, Stage::Dialling(_)),
             hung_up: false,
             write_error: None,

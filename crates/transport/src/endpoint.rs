@@ -1,9 +1,10 @@
 //! All of one party's connections.
 
+mod express;
 mod lifecycle;
 mod reading;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::mem;
 use std::net::SocketAddr;
@@ -52,6 +53,9 @@ pub struct Endpoint {
     charter: Arc<Charter>,
     credentials: Credentials,
     poll: Poll,
+    /// Watches the express connections a second time, so that they can be waited for alone.
+    express: Option<Poll>,
+    dials_express: bool,
     readiness: mio::Events,
     listener: Option<TcpListener>,
 
@@ -72,6 +76,8 @@ pub struct Endpoint {
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
     unflushed: Vec<ConnectionId>,
+    /// Connections with a message that is waiting for company, and until when.
+    deferred: VecDeque<(Instant, ConnectionId)>,
     /// What the next poll will return.
     events: Vec<Event>,
     scratch: Box<[u8]>,
@@ -85,6 +91,8 @@ impl Endpoint {
             credentials: Credentials::new(charter.clone(), key)?,
             charter,
             poll: Poll::new()?,
+            express: None,
+            dials_express: false,
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
             connections: HashMap::default(),
@@ -98,6 +106,7 @@ impl Endpoint {
             round: 0,
             readable: Vec::new(),
             unflushed: Vec::new(),
+            deferred: VecDeque::new(),
             events: Vec::new(),
             scratch: vec![0; READ_BYTES].into(),
             frames: Vec::new(),
@@ -109,6 +118,7 @@ impl Endpoint {
     pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
         let mut listener = socket::listen(address)?;
         self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        self.express = Some(Poll::new()?);
         Ok(self.listener.insert(listener).local_addr()?)
     }
 
@@ -122,6 +132,12 @@ impl Endpoint {
     /// Queues a message for the next [`flush`](Self::flush). It is dropped if too much is already
     /// waiting, if the member's connection has gone, or if the next dial of the replica fails.
     pub fn send(&mut self, to: Address, message: &Message) {
+        self.send_by(to, message, None);
+    }
+
+    /// Like [`send`](Self::send), but with a `deadline` the message waits until then for another to
+    /// share its write. Deadlines must not go backwards by much.
+    pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
         let frame = Frame::Message(message);
         let account = self.accounts.get_mut(&Some(to.party()));
         let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
@@ -142,8 +158,13 @@ impl Endpoint {
         connection.outbox.push(&frame);
         account.output_bytes += connection.outbox.waiting().len() - before;
         self.may_be_overfull |= account.is_heavy();
-        if !mem::replace(&mut connection.unflushed, true) {
-            self.unflushed.push(id);
+        match deadline {
+            None if !mem::replace(&mut connection.unflushed, true) => self.unflushed.push(id),
+            Some(deadline) if connection.deferred_until.is_none() => {
+                connection.deferred_until = Some(deadline);
+                self.deferred.push_back((deadline, id));
+            }
+            _ => {}
         }
     }
 
@@ -166,11 +187,30 @@ impl Endpoint {
             }
         }
         self.unflushed = unflushed;
+        if !self.deferred.is_empty() {
+            self.flush_deferred(Some(Instant::now()));
+        }
+    }
+
+    /// Writes the messages whose deadline has come by `now`, or without it, all that have one.
+    pub fn flush_deferred(&mut self, now: Option<Instant>) {
+        while let Some((deadline, id)) = self.deferred.front().copied() {
+            let waits =
+                self.connections.get(&id).is_some_and(|it| it.deferred_until == Some(deadline));
+            if waits && now.is_some_and(|now| now < deadline) {
+                return;
+            }
+            self.deferred.pop_front();
+            if waits {
+                self.write(id);
+            }
+        }
     }
 
     fn write(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let before = connection.outbox.waiting().len();
+        connection.deferred_until = None;
         connection.write();
         let written = before - connection.outbox.waiting().len();
         self.accounts.entry(connection.stage.party()).or_default().output_bytes -= written;
@@ -204,7 +244,12 @@ impl Endpoint {
             return Some(Instant::now());
         }
         let timer = self.timers.first().map(|(due, _)| *due);
-        timer.into_iter().chain(self.handshakes.next_deadline().map(|(due, _)| due)).min()
+        let deferred = self.deferred.front().map(|(due, _)| *due);
+        timer
+            .into_iter()
+            .chain(deferred)
+            .chain(self.handshakes.next_deadline().map(|(due, _)| due))
+            .min()
     }
 
     fn note_readiness(&mut self) {

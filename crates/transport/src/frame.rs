@@ -19,6 +19,8 @@ pub enum Frame<M = Message> {
     /// looked at, so only this tells it that the connection is good.
     Welcome,
     Goodbye(Rejection),
+    /// What the dialler sends on this connection is worth waking up for.
+    Express,
 }
 
 /// Cuts a stream of bytes into frames. It holds only bytes that have really arrived, whatever a
