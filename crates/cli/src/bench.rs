@@ -1,18 +1,47 @@
-//! `ledgerline bench`, and the two kinds of process that it starts beside replicas and liars.
+//! `ledgerline bench` and `bench-merge`, and the two kinds of process that the first starts beside
+//! replicas and liars.
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 pub use ledgerline_bench::Options as Arguments;
-use ledgerline_bench::Severable;
+use ledgerline_bench::{Report, Severable};
+use ledgerline_transport::read_charter;
 
 use crate::replica;
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let report = ledgerline_bench::run(&std::env::current_exe()?, &arguments)?;
+    let binary = std::env::current_exe()?;
+    match &arguments.results {
+        Some(results) => ledgerline_bench::run_slice(&binary, &arguments, results),
+        None => show(&ledgerline_bench::run(&binary, &arguments)?, arguments.json),
+    }
+}
+
+#[derive(clap::Args)]
+pub struct MergeArguments {
+    /// The charter of the cluster that was measured.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+
+    /// End the output with the results as one line of JSON.
+    #[arg(long)]
+    json: bool,
+
+    /// What each slice wrote with --results.
+    #[arg(required = true)]
+    results: Vec<PathBuf>,
+}
+
+pub fn merge(arguments: MergeArguments) -> Result<()> {
+    let charter = read_charter(&arguments.charter)?;
+    show(&ledgerline_bench::merge(&charter, &arguments.results)?, arguments.json)
+}
+
+fn show(report: &Report, json: bool) -> Result<()> {
     write!(io::stdout(), "{report}")?;
-    if arguments.json {
+    if json {
         writeln!(io::stdout(), "{}", report.to_json())?;
     }
     if report.violations > 0 {

@@ -1,10 +1,10 @@
 //! `ledgerline dev`: a whole cluster on this machine.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_cluster::{Cluster, Plan, Topology};
 use ledgerline_protocol::MemberId;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -27,9 +27,16 @@ pub struct Arguments {
     /// The folder for the charter, keys, data and logs. A cluster already in it is started again.
     #[arg(long, default_value = "cluster")]
     dir: PathBuf,
+
+    /// Start nothing: only make a charter, and everyone's keys, for the hosts that this file lists.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["shards", "members"])]
+    topology: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if let Some(path) = &arguments.topology {
+        return prepare_hosts(&arguments.dir, &Topology::read(path)?);
+    }
     let began = Instant::now();
     let mut cluster = create_or_open(&arguments)?;
     cluster.start(std::env::current_exe()?)?;
@@ -51,7 +58,20 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn create_or_open(Arguments { shards, members, dir }: &Arguments) -> anyhow::Result<Cluster> {
+fn prepare_hosts(dir: &Path, topology: &Topology) -> anyhow::Result<()> {
+    let cluster = Cluster::create_across(dir, topology)?;
+    println!("Made {}. It is for trials only: one machine has seen every key.", dir.display());
+    println!("Copy it to the hosts, and on each run:");
+    for replica in cluster.replicas() {
+        let address = &cluster.charter().replica(replica).address;
+        let flags =
+            format!("--charter charter.toml --key keys/{replica}.key --data data/{replica}");
+        println!("  {address}  ledgerline replica {flags}");
+    }
+    Ok(())
+}
+
+fn create_or_open(Arguments { shards, members, dir, .. }: &Arguments) -> anyhow::Result<Cluster> {
     if !Cluster::exists(dir) {
         let plan = Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
         return Ok(Cluster::create(dir, &plan)?);

@@ -41,6 +41,8 @@ enum Command {
     Replica(replica::Arguments),
     /// Measure a cluster under load, attack and faults, and audit what it did.
     Bench(bench::Arguments),
+    /// Merge and audit the results of a benchmark that several hosts ran with --slice.
+    BenchMerge(bench::MergeArguments),
     #[command(hide = true)]
     BenchGenerator(bench::GeneratorArguments),
     #[command(hide = true)]
@@ -73,6 +75,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Verify(arguments) => verify::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
+        Command::BenchMerge(arguments) => bench::merge(arguments),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),
         Command::BenchReplica(arguments) => bench::run_replica(arguments),
         Command::Liar(arguments) => liar::run(arguments),

@@ -2,7 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::mem::discriminant;
 
+use foldhash::fast::FixedState;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_history::Operation;
 use serde::{Deserialize, Serialize};
@@ -85,6 +88,17 @@ impl Job {
     pub fn hostile(&self) -> BTreeSet<Member> {
         let misbehaving = self.arrivals.iter().filter(|arrival| arrival.misbehave.is_some());
         misbehaving.map(|arrival| arrival.member).collect()
+    }
+
+    /// Tells whether two hosts have drawn the same job.
+    pub fn digest(&self) -> u64 {
+        let mut hasher = FixedState::default().build_hasher();
+        (self.largest_bytes, self.loads.len()).hash(&mut hasher);
+        for arrival in &self.arrivals {
+            let misbehave = arrival.misbehave.as_ref().map(discriminant);
+            (arrival.due_us, arrival.member, arrival.affinity(), misbehave).hash(&mut hasher);
+        }
+        hasher.finish()
     }
 
     /// Cuts the job into at least `wanted` slices of about equal traffic, if it has enough to go

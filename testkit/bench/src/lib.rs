@@ -3,12 +3,14 @@
 //! One process, in `trial`, turns the Harbor workload or a trace into a job, and splits it among
 //! `generator` processes. They run the members' clients and only record. It then merges their
 //! `facts`, and judges them in `audit` and `latency`. `docs/benchmark.md` describes the results.
+//! Across hosts, each does the same for its `slice`, and their `findings` are merged first.
 
 mod audit;
 mod clock;
 mod facts;
 mod faults;
 mod filler;
+mod findings;
 mod generator;
 mod harbor;
 mod job;
@@ -23,6 +25,7 @@ mod report;
 mod rig;
 mod run;
 mod search;
+mod slice;
 mod summary;
 mod trace;
 mod trial;
@@ -31,4 +34,4 @@ pub use faults::Severable;
 pub use generator::generate;
 pub use options::Options;
 pub use report::Report;
-pub use run::run;
+pub use run::{merge, run, run_slice};

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use ledgerline_client::{Client, Error, Transaction};
 use ledgerline_cluster::Usage;
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::clock::wall_clock;
 use crate::rig::Rig;
+use crate::slice::Slice;
 
 /// How long a replica may take to start, to recover from a fault, or to seal.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -20,9 +22,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const SAMPLE_EVERY: Duration = Duration::from_millis(250);
-const SURVEY_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const SURVEY_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Count {
     ReplicaCpuUs,
     GeneratorCpuUs,
@@ -32,15 +34,26 @@ pub(crate) enum Count {
 }
 
 /// What was used and counted since the last [`Monitor::take`].
-#[derive(Debug, Default)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Totals {
     pub counts: BTreeMap<Count, u64>,
-    pub replica_rss_bytes: u64,
+    /// Like the replicas' CPU and writes, it is known only of those on this machine.
+    pub replica_rss_bytes: Option<u64>,
 }
 
 impl Totals {
-    pub fn of(&self, count: &Count) -> f64 {
-        self.counts.get(count).copied().unwrap_or(0) as f64
+    pub fn of(&self, count: &Count) -> Option<f64> {
+        self.counts.get(count).map(|total| *total as f64)
+    }
+
+    /// Takes in another host's. Each has generators of its own, but all watch the same replicas.
+    pub fn absorb(&mut self, other: Totals) {
+        for (count, theirs) in other.counts {
+            let is_own = count == Count::GeneratorCpuUs;
+            let ours = self.counts.entry(count).or_default();
+            *ours = if is_own { ours.saturating_add(theirs) } else { theirs.max(*ours) };
+        }
+        self.replica_rss_bytes = self.replica_rss_bytes.max(other.replica_rss_bytes);
     }
 }
 
@@ -68,8 +81,10 @@ pub(crate) struct Monitor<'a> {
 }
 
 impl<'a> Monitor<'a> {
-    pub async fn new(rig: &'a Rig) -> Result<Monitor<'a>> {
-        let key = rig.cluster.borrow().member_key(MemberId(0)).clone();
+    /// Each slice asks as another member, since replicas bound any one member's connections.
+    pub async fn new(rig: &'a Rig, slice: Slice) -> Result<Monitor<'a>> {
+        let member = usize::from(slice.number - 1) % rig.charter.terms().members.len();
+        let key = rig.cluster.borrow().member_key(MemberId(member as u16)).clone();
         let client = Client::connect(rig.charter.clone(), &key).await?;
         Ok(Monitor { rig, client, meter: RefCell::default(), accused: RefCell::default() })
     }
@@ -98,10 +113,12 @@ impl<'a> Monitor<'a> {
     pub fn sample(&self, generators: &[u32]) {
         let (cluster, mut meter) = (self.rig.cluster.borrow(), self.meter.borrow_mut());
         let usage = |process| Some((process, Usage::of(process)?));
-        for (process, usage) in self.rig.charter.replicas().filter_map(|r| usage(cluster.pid(r)?)) {
+        let local = |replica| usage(cluster.pid(replica).filter(|_| !self.rig.remote)?);
+        for (process, usage) in self.rig.charter.replicas().filter_map(local) {
             meter.observe(process, Count::ReplicaCpuUs, usage.cpu.as_micros() as u64);
             meter.observe(process, Count::WrittenBytes, usage.written_bytes);
-            meter.totals.replica_rss_bytes = meter.totals.replica_rss_bytes.max(usage.rss_bytes);
+            meter.totals.replica_rss_bytes =
+                meter.totals.replica_rss_bytes.max(Some(usage.rss_bytes));
         }
         for (process, usage) in generators.iter().copied().filter_map(usage) {
             meter.observe(process, Count::GeneratorCpuUs, usage.cpu.as_micros() as u64);
@@ -110,21 +127,26 @@ impl<'a> Monitor<'a> {
 
     /// Asks every replica about itself, and returns how far behind the slowest honest one's seals are.
     pub async fn survey(&self) -> Duration {
-        let lags = join_all(self.rig.charter.replicas().map(|replica| async move {
-            let process = self.rig.cluster.borrow().pid(replica)?;
-            let health = self.health(replica).await?;
-            let mut meter = self.meter.borrow_mut();
-            meter.observe(process, Count::Verifications, health.verifications);
-            if self.rig.is_liar(replica) {
-                return None;
-            }
-            for (name, count) in health.events {
-                meter.observe(process, Count::Event(name), count);
-            }
-            self.accused.borrow_mut().extend(health.contradictions.iter().map(|one| one.accused()));
-            let lag = wall_clock().since(self.rig.charter.end_of(health.applied));
-            (health.phase == Phase::Serving).then_some(lag)
-        }));
+        let lags =
+            join_all(self.rig.charter.replicas().zip(0..).map(|(replica, place)| async move {
+                // Of a process on another host, a restart shows only as counts that have fallen.
+                let pid = self.rig.cluster.borrow().pid(replica);
+                let process = if self.rig.remote { place } else { pid? };
+                let health = self.health(replica).await?;
+                let mut meter = self.meter.borrow_mut();
+                meter.observe(process, Count::Verifications, health.verifications);
+                if self.rig.is_liar(replica) {
+                    return None;
+                }
+                for (name, count) in health.events {
+                    meter.observe(process, Count::Event(name), count);
+                }
+                self.accused
+                    .borrow_mut()
+                    .extend(health.contradictions.iter().map(|one| one.accused()));
+                let lag = wall_clock().since(self.rig.charter.end_of(health.applied));
+                (health.phase == Phase::Serving).then_some(lag)
+            }));
         lags.await.into_iter().flatten().max().unwrap_or_default()
     }
 
@@ -197,6 +219,6 @@ mod tests {
         for (process, value) in [(1, 1_010), (1, 1_030), (2, 5), (2, 7), (2, 3)] {
             meter.observe(process, Count::Verifications, value);
         }
-        assert_eq!(meter.totals.of(&Count::Verifications), 30.0 + 7.0 + 3.0);
+        assert_eq!(meter.totals.of(&Count::Verifications), Some(30.0 + 7.0 + 3.0));
     }
 }

@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use ledgerline_adversary::{LiarKind, Misbehaviour, UnknownName};
+use ledgerline_protocol::Timestamp;
 
 use crate::faults::FaultKind;
+use crate::slice::Slice;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -41,6 +43,11 @@ pub struct Options {
     #[arg(long, default_value_t = 1_000_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000_000))]
     pub patients: u32,
+
+    /// Claims to load beforehand, which the run takes up first. Each adds 2 to 4 records.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=50_000_000))]
+    pub backlog: u32,
 
     /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
     /// bad-signatures, bad-macs, root-per-vote or mixed.
@@ -80,13 +87,38 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub cluster: Option<PathBuf>,
 
-    /// Load-generating processes [default: by the rate and the number of cores].
+    /// Load-generating processes on this host [default: by the rate and the number of cores].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub generators: Option<u16>,
+
+    /// Offer this share of the load to replicas that were started by hand, on any hosts. All the
+    /// slices must be given the same flags.
+    #[arg(long, value_name = "I/N", requires_all = ["cluster", "results"])]
+    #[arg(conflicts_with_all = ["find_rate", "trace", "faults", "liars", "json"])]
+    pub slice: Option<Slice>,
+
+    /// When the slices start the clock, in seconds since 1970 [default for 1/1: once it is ready].
+    #[arg(long, value_name = "TIME", requires = "slice")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..1 << 40))]
+    pub start_at: Option<u64>,
+
+    /// Where the slice writes what it saw, for `ledgerline bench-merge`.
+    #[arg(long, value_name = "FILE", requires = "slice")]
+    pub results: Option<PathBuf>,
+
+    /// The replicas, such as s0-5, that are run as liars at any time. They are not waited for.
+    #[arg(long, value_delimiter = ',', value_name = "LIST", requires = "slice")]
+    pub lying: Vec<String>,
 
     /// End the output with the results as one line of JSON.
     #[arg(long)]
     pub json: bool,
+}
+
+impl Options {
+    pub(crate) fn start_time(&self) -> Option<Timestamp> {
+        self.start_at.map(|seconds| Timestamp(seconds * 1_000_000))
+    }
 }
 
 /// A kind of liar, or `none`.

@@ -1,15 +1,16 @@
 //! The results, as JSON for tools and as a summary for people. `docs/benchmark.md` defines each.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
+use ledgerline_protocol::Charter;
 use serde::Serialize;
 
+use crate::audit::audit;
 use crate::faults::Injected;
-use crate::job::Member;
+use crate::findings::Findings;
 use crate::latency::{Service, ratio};
 use crate::monitor::Count;
-use crate::trial::{Findings, Trial};
 
 const P99_LIMIT_MS: f64 = 250.0;
 const LEAST_SAVED_SHARE: f64 = 0.999;
@@ -37,14 +38,18 @@ pub struct Report {
     pub service: Service,
     /// Whether this rate meets the benchmark's conditions.
     pub holds: bool,
-    pub cpu_us_per_tx: f64,
-    pub replica_cpu_us_per_tx: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_us_per_tx: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_cpu_us_per_tx: Option<f64>,
     pub client_cpu_us_per_tx: f64,
     pub verifications_per_tx: f64,
     pub client_verifications_per_tx: f64,
     pub reference_verify_us: f64,
-    pub replica_rss_mb_max: f64,
-    pub disk_written_mb: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub replica_rss_mb_max: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_written_mb: Option<f64>,
     pub seal_lag_s: f64,
     pub events: BTreeMap<String, u64>,
     pub faults_injected: usize,
@@ -72,46 +77,64 @@ pub struct Tried {
     pub cpu_us_per_tx: f64,
 }
 
+fn violations(charter: &Charter, findings: &Findings) -> Vec<String> {
+    let breaches = findings.read_back.map(|_| audit(charter, &findings.facts)).unwrap_or_default();
+    let honest = findings.caught.difference(&findings.setting.liars);
+    let accused = honest.map(|one| format!("honest {one} contradicted itself"));
+    breaches
+        .iter()
+        .map(ToString::to_string)
+        .chain(findings.troubles.clone())
+        .chain(accused)
+        .collect()
+}
+
 impl Report {
-    pub(crate) fn new(trial: &Trial, findings: Findings, hostile: &BTreeSet<Member>) -> Report {
-        let Findings { facts, totals, seal_lag, faults, mut violations, .. } = findings;
+    /// Audits the findings, and works out the figures.
+    pub(crate) fn new(charter: &Charter, findings: Findings) -> Report {
+        let auditing = Instant::now();
+        let mut violations = violations(charter, &findings);
+        let audit_s = findings.audit_s + auditing.elapsed().as_secs_f64();
+        let Findings { setting, facts, totals, seal_lag_s, faults, .. } = findings;
+        let hostile = &setting.hostile;
         let endings = facts.iter().flat_map(|facts| &facts.endings);
         let (by_hostile, honest): (Vec<_>, _) = endings.partition(|e| hostile.contains(&e.member));
-        let service = Service::new(honest, trial.duration_us);
+        let service = Service::new(honest, setting.duration_us);
         let per_tx = |total: f64| ratio(total, service.saved as f64);
         let replica_cpu_us = totals.of(&Count::ReplicaCpuUs);
-        let client_cpu_us = totals.of(&Count::GeneratorCpuUs);
+        let client_cpu_us = totals.of(&Count::GeneratorCpuUs).unwrap_or(0.0);
+        let by_replicas = totals.of(&Count::Verifications).unwrap_or(0.0);
         let by_clients = facts.iter().map(|facts| facts.verifications).sum::<u64>() as f64;
         let events = totals.counts.iter().filter_map(|(count, total)| match count {
             Count::Event(name) if *total > 0 => Some((name.clone(), *total)),
             _ => None,
         });
-        let (charter, timing) = (&trial.rig.charter, trial.rig.charter.timing());
+        let timing = charter.timing();
         Report {
             shards: charter.shards().len(),
             members: charter.terms().members.len(),
             generators: facts.len(),
-            seed: trial.options.seed,
-            seconds: trial.duration_us as f64 / 1e6,
-            liars: charter.replicas().count() - trial.rig.honest().count(),
-            liars_caught: findings.liars_caught,
+            seed: setting.seed,
+            seconds: setting.duration_us as f64 / 1e6,
+            liars: setting.liars.len(),
+            liars_caught: findings.caught.intersection(&setting.liars).count(),
             liars_reformed: findings.liars_reformed,
             hostile_members: hostile.len(),
             hostile_transactions: by_hostile.len(),
             holds: service.p99_ms < P99_LIMIT_MS
                 && service.saved_share >= LEAST_SAVED_SHARE
                 && !service.latency_growing
-                && seal_lag <= timing.epoch() + timing.close_after() + SEAL_SLACK
+                && seal_lag_s <= (timing.epoch() + timing.close_after() + SEAL_SLACK).as_secs_f64()
                 && violations.is_empty(),
-            cpu_us_per_tx: per_tx(replica_cpu_us + client_cpu_us),
-            replica_cpu_us_per_tx: per_tx(replica_cpu_us),
+            cpu_us_per_tx: replica_cpu_us.map(|replicas| per_tx(replicas + client_cpu_us)),
+            replica_cpu_us_per_tx: replica_cpu_us.map(per_tx),
             client_cpu_us_per_tx: per_tx(client_cpu_us),
-            verifications_per_tx: per_tx(totals.of(&Count::Verifications) + by_clients),
+            verifications_per_tx: per_tx(by_replicas + by_clients),
             client_verifications_per_tx: per_tx(by_clients),
-            reference_verify_us: 0.0,
-            replica_rss_mb_max: totals.replica_rss_bytes as f64 / MEGABYTE,
-            disk_written_mb: totals.of(&Count::WrittenBytes) / MEGABYTE,
-            seal_lag_s: seal_lag.as_secs_f64(),
+            reference_verify_us: findings.reference_verify_us,
+            replica_rss_mb_max: totals.replica_rss_bytes.map(|bytes| bytes as f64 / MEGABYTE),
+            disk_written_mb: totals.of(&Count::WrittenBytes).map(|bytes| bytes / MEGABYTE),
+            seal_lag_s,
             events: events.collect(),
             faults_injected: faults.len(),
             faults,
@@ -119,8 +142,8 @@ impl Report {
             audited_keys: facts.iter().map(|facts| facts.finals.len()).sum(),
             violations: violations.len(),
             first_violations: violations.drain(..).take(VIOLATIONS_LISTED).collect(),
-            setup_s: findings.setup_time.as_secs_f64(),
-            audit_s: findings.audit_time.as_secs_f64(),
+            setup_s: findings.setup_s,
+            audit_s,
             found_rate: None,
             tried: Vec::new(),
             service,
@@ -130,7 +153,14 @@ impl Report {
     pub(crate) fn as_tried(&self, rate: f64) -> Tried {
         let Report { holds: held, seal_lag_s, cpu_us_per_tx, .. } = *self;
         let Service { saved_share, p99_ms, .. } = self.service;
-        Tried { rate, held, saved_share, p99_ms, seal_lag_s, cpu_us_per_tx }
+        Tried {
+            rate,
+            held,
+            saved_share,
+            p99_ms,
+            seal_lag_s,
+            cpu_us_per_tx: cpu_us_per_tx.unwrap_or(0.0),
+        }
     }
 
     /// One line.

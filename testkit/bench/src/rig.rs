@@ -1,11 +1,11 @@
 //! The cluster under test: made, started or merely found, with its liars in their seats.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_history::Trace;
 use ledgerline_protocol::quorum::REPLICAS;
@@ -24,8 +24,12 @@ pub(crate) struct Rig {
     pub binary: PathBuf,
     /// Whether it may hold data from before.
     pub reused: bool,
-    /// With the kind of each.
+    /// Whether its replicas are started by hand, on any hosts, and known only by what they answer.
+    pub remote: bool,
+    /// Those that the benchmark seats, with the kind of each.
     liars: BTreeMap<ReplicaId, String>,
+    /// Those that someone else does.
+    lying: BTreeSet<ReplicaId>,
     _temporary: Option<TempDir>,
 }
 
@@ -51,7 +55,8 @@ impl Rig {
                 (temporary.path().to_owned(), Some(temporary))
             }
         };
-        let reused = Cluster::exists(&dir);
+        let remote = options.slice.is_some();
+        let reused = remote || Cluster::exists(&dir);
         let cluster = match reused {
             true => Cluster::open(dir)?,
             false => Cluster::create(dir, &plan(options, trace)?)?,
@@ -69,12 +74,20 @@ impl Rig {
             !cluster.is_running() || (unchanged && options.faults.is_empty()),
             "--liars and --faults restart replicas: stop the cluster, and let the benchmark start it"
         );
+        let named = |name: &String| {
+            let replica = charter.replicas().find(|replica| replica.to_string() == *name);
+            replica.with_context(|| format!("the charter has no replica {name}"))
+        };
+        let lying = options.lying.iter().map(named).collect::<Result<_>>()?;
         let (cluster, binary) = (cluster.into(), binary.to_owned());
-        Ok(Rig { cluster, charter, binary, reused, liars, _temporary: temporary })
+        Ok(Rig { cluster, charter, binary, reused, remote, liars, lying, _temporary: temporary })
     }
 
     /// Starts the cluster unless it is running, and seats again any liar that was reformed.
     pub fn start(&self, options: &Options) -> Result<()> {
+        if self.remote {
+            return Ok(());
+        }
         let mut cluster = self.cluster.borrow_mut();
         let is_running = cluster.is_running();
         for (replica, kind) in &self.liars {
@@ -109,7 +122,7 @@ impl Rig {
     }
 
     pub fn is_liar(&self, replica: ReplicaId) -> bool {
-        self.liars.contains_key(&replica)
+        self.liars.contains_key(&replica) || self.lying.contains(&replica)
     }
 
     pub fn honest(&self) -> impl Iterator<Item = ReplicaId> {

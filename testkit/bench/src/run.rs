@@ -1,20 +1,24 @@
-//! The command as a whole: one trial, a trace's replay, or a search over trials.
+//! The command as a whole: one trial, a trace's replay, a search over trials, or a slice of one.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_history::Trace;
+use ledgerline_protocol::Charter;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::audit::in_parallel;
 use crate::clock::wall_clock;
+use crate::findings::Findings;
 use crate::harbor::Workload;
 use crate::monitor::Monitor;
 use crate::progress::Progress;
 use crate::report::Report;
 use crate::rig::Rig;
 use crate::search::Search;
+use crate::slice::Slice;
 use crate::trial::Trial;
 use crate::{Options, machine, trace};
 
@@ -26,24 +30,54 @@ const LONGEST_RUN_US: u64 = 7 * 86_400 * 1_000_000;
 /// Runs the benchmark with the `ledgerline` at `binary` as its replicas and generators. However it
 /// ends, Ctrl-C included, it leaves no process and no temporary folder.
 pub fn run(binary: &Path, options: &Options) -> Result<Report> {
+    until_interrupted(with_trial(binary, options, async |trial, trace| match trace {
+        Some(trace) => replay(trial, trace).await,
+        None if options.find_rate => find_rate(trial).await,
+        None => Ok(Report::new(&trial.rig.charter, harbor(trial, options.rate, 0).await?)),
+    }))
+}
+
+/// Offers one host's slice of a run, and leaves what it saw in `results`, for [`merge`] to judge.
+pub fn run_slice(binary: &Path, options: &Options, results: &Path) -> Result<()> {
+    let is_alone = options.slice.is_none_or(|slice| slice == Slice::WHOLE);
+    ensure!(is_alone || options.start_at.is_some(), "several slices need a --start-at");
+    let about = || format!("cannot write the results {}", results.display());
+    // Before the run, so that a wrong path does not cost one.
+    let file = File::create(results).with_context(about)?;
+    let offer = async |trial: &Trial<'_>, _: Option<&Trace>| harbor(trial, options.rate, 0).await;
+    until_interrupted(with_trial(binary, options, offer))?.write(file).with_context(about)
+}
+
+/// Audits and reports the results of all the slices of a run. It does not need the cluster.
+pub fn merge(charter: &Charter, results: &[PathBuf]) -> Result<Report> {
+    let slices = in_parallel(results.iter(), |path| Findings::read(path));
+    Ok(Report::new(charter, Findings::merge(charter, slices.into_iter().collect::<Result<_>>()?)?))
+}
+
+fn until_interrupted<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
-            report = benchmark(binary, options) => report,
+            result = work => result,
             _ = interrupt.recv() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
         }
     })
 }
 
-async fn benchmark(binary: &Path, options: &Options) -> Result<Report> {
+async fn with_trial<T>(
+    binary: &Path,
+    options: &Options,
+    work: impl AsyncFnOnce(&Trial<'_>, Option<&Trace>) -> Result<T>,
+) -> Result<T> {
     let progress = &Progress::new();
     progress.doing("preparing");
     let trace = options.trace.as_deref().map(trace::read).transpose()?;
     let reference_verify_us = machine::reference_verify_us();
     let rig = &Rig::new(binary, options, trace.as_ref())?;
-    let monitor = &Monitor::new(rig).await?;
+    let slice = options.slice.unwrap_or(Slice::WHOLE);
+    let monitor = &Monitor::new(rig, slice).await?;
     let duration_us = match &trace {
         Some(trace) => {
             trace.transactions.last().map_or(0, |last| last.at_us) as f64 / options.speed
@@ -52,13 +86,8 @@ async fn benchmark(binary: &Path, options: &Options) -> Result<Report> {
     };
     let duration_us = (duration_us as u64).max(1);
     ensure!(duration_us <= LONGEST_RUN_US, "the run would take more than a week");
-    let trial = Trial { rig, monitor, options, progress, duration_us };
-    let report = match &trace {
-        Some(trace) => replay(&trial, trace).await?,
-        None if options.find_rate => find_rate(&trial).await?,
-        None => harbor(&trial, options.rate, 0).await?,
-    };
-    Ok(Report { reference_verify_us, ..report })
+    let trial = Trial { rig, monitor, options, progress, duration_us, slice, reference_verify_us };
+    work(&trial, trace.as_ref()).await
 }
 
 async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
@@ -70,19 +99,18 @@ async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
         File::create(path).with_context(|| format!("cannot write the history {}", path.display()))
     };
     let file = options.history.as_deref().map(create).transpose()?;
-    let hostile = job.hostile();
     let mut findings = trial.run(job).await?;
     let history = trace::history(trace, &findings.facts);
     file.map(|file| history.write(file)).transpose().context("cannot write the history")?;
-    if findings.audited {
+    if findings.read_back.is_some() {
         let anomalies = ledgerline_history::check(trace, &history);
-        findings.violations.extend(anomalies.iter().map(ToString::to_string));
+        findings.troubles.extend(anomalies.iter().map(ToString::to_string));
     }
-    Ok(Report::new(trial, findings, &hostile))
+    Ok(Report::new(&rig.charter, findings))
 }
 
 /// `earlier` counts the trials that have run on this cluster just before.
-async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Report> {
+async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> {
     let Trial { rig, options, duration_us, .. } = *trial;
     let all_traffic = rate * 100.0 / (100.0 - options.hostile_percent);
     ensure!(
@@ -98,19 +126,20 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Report> {
         seed: options.seed.wrapping_add(earlier),
         patients: options.patients,
         document_bytes: options.document_bytes,
+        backlog: options.backlog,
         hostile_members: if options.hostile_percent > 0.0 { hostile_members } else { 0 },
         hostile_percent: options.hostile_percent,
         misbehaviours: if chosen.is_empty() { &Misbehaviour::ALL } else { chosen }.to_vec(),
     };
     trial.progress.doing("drawing the workload");
     let is_fresh = !rig.reused && earlier == 0;
-    let run = if is_fresh { 0 } else { rig.charter.epoch_of(wall_clock()).0 };
+    let start = options.start_time().unwrap_or_else(wall_clock);
+    let run = if is_fresh { 0 } else { rig.charter.epoch_of(start).0 };
     let mut job = workload.draw(&rig.charter, run)?;
     if is_fresh {
         job.inherited.clear();
     }
-    let hostile = job.hostile();
-    Ok(Report::new(trial, trial.run(job).await?, &hostile))
+    trial.run(job).await
 }
 
 /// Reports the trial at the highest rate that held. If none did, or one found a violation, it
@@ -119,7 +148,8 @@ async fn find_rate(trial: &Trial<'_>) -> Result<Report> {
     let (mut search, mut rate) = (Search::default(), trial.options.rate);
     let (mut best, mut tried) = (None, Vec::new());
     let chosen = loop {
-        let report = harbor(trial, rate, tried.len() as u64).await?;
+        let report =
+            Report::new(&trial.rig.charter, harbor(trial, rate, tried.len() as u64).await?);
         let outcome = report.as_tried(rate);
         trial.progress.say(&outcome.to_string());
         let next = search.next(rate, outcome.held);

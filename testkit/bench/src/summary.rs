@@ -67,16 +67,16 @@ impl Report {
         let Report { client_cpu_us_per_tx: clients, reference_verify_us: plain, .. } = self;
         let Report { verifications_per_tx: all, client_verifications_per_tx: theirs, .. } = self;
         let Report { replica_rss_mb_max: rss, disk_written_mb: disk, seal_lag_s: lag, .. } = self;
+        let cpu = match cpu.zip(*replicas) {
+            Some((cpu, replicas)) => format!("{cpu:.0} µs each: {replicas:.0} in replicas, "),
+            None => "not known of replicas; µs each: ".into(),
+        };
+        let used = |(rss, disk)| format!("largest {rss:.0} MB, {disk:.0} MB written, ");
+        let used = rss.zip(*disk).map(used).unwrap_or_default();
         let mut rows = vec![
-            (
-                "CPU",
-                format!("{cpu:.0} µs each: {replicas:.0} in replicas, {clients:.0} in clients"),
-            ),
+            ("CPU", format!("{cpu}{clients:.0} in clients")),
             ("verified", format!("{all:.1} each, {theirs:.1} by clients; one takes {plain:.1} µs")),
-            (
-                "replicas",
-                format!("largest {rss:.0} MB, {disk:.0} MB written, seals {lag:.1} s old"),
-            ),
+            ("replicas", format!("{used}seals {lag:.1} s old")),
         ];
         rows.extend((!self.events.is_empty()).then(|| ("events", counts(&self.events))));
         rows

@@ -4,20 +4,20 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use ledgerline_protocol::{Epoch, ReplicaId};
+use ledgerline_protocol::Epoch;
 use tokio::time::sleep;
 
 use crate::Options;
-use crate::audit::audit;
 use crate::clock::{Clock, wall_clock};
-use crate::facts::Facts;
 use crate::faults::{self, Injected, Injector};
+use crate::findings::{Findings, Setting};
 use crate::job::Job;
-use crate::monitor::{Monitor, Totals};
+use crate::monitor::{Monitor, SURVEY_EVERY, Totals};
 use crate::orders::Order;
 use crate::pool::Pool;
 use crate::progress::Progress;
 use crate::rig::Rig;
+use crate::slice::Slice;
 use crate::{machine, trace};
 
 /// On a full machine a generator gets no more of it than a replica does, which is a fraction of a
@@ -31,20 +31,9 @@ const COUNTDOWN: Duration = Duration::from_millis(200);
 /// long as the liar stays silent. If the seals are held up this long, the lying is ended too.
 const REFORM_LIARS_AFTER: Duration = Duration::from_secs(15);
 
-/// All that is known once a trial is over.
-pub(crate) struct Findings {
-    pub facts: Vec<Facts>,
-    pub totals: Totals,
-    pub seal_lag: Duration,
-    pub faults: Vec<Injected>,
-    pub liars_reformed: bool,
-    pub liars_caught: usize,
-    /// Whether everything was decided and read back.
-    pub audited: bool,
-    pub violations: Vec<String>,
-    pub setup_time: Duration,
-    pub audit_time: Duration,
-}
+/// By this long after the last arrival, the generators on other hosts have ended too: it is retried
+/// for 5 s, and its last attempt gets 2 s more. The merge checks that they had.
+const OTHER_HOSTS_END_WITHIN: Duration = Duration::from_secs(15);
 
 pub(crate) struct Trial<'a> {
     pub rig: &'a Rig,
@@ -52,19 +41,23 @@ pub(crate) struct Trial<'a> {
     pub options: &'a Options,
     pub progress: &'a Progress,
     pub duration_us: u64,
+    pub slice: Slice,
+    pub reference_verify_us: f64,
 }
 
 impl Trial<'_> {
     pub async fn run(&self, job: Job) -> Result<Findings> {
-        let (start, arrivals) = (Instant::now(), job.arrivals.len());
-        let mut pool = self.set_up(job).await?;
+        let start = Instant::now();
+        let (setting, shares) = self.share_out(job)?;
+        let arrivals = shares.iter().map(|share| share.arrivals.len()).sum();
+        let mut pool = self.set_up(shares).await?;
         let setup_time = start.elapsed();
 
         self.monitor.survey().await;
         // On a cluster that is kept, these may have been an earlier run's liars.
         let accused_before = self.monitor.accused();
         self.progress.counting("running", arrivals);
-        let clock = Clock::starting_in(COUNTDOWN);
+        let clock = self.clock()?;
         let (ended, liars_reformed) = (Cell::new(None), Cell::new(false));
         let under_load = async {
             let measured = self.measure(&mut pool, clock).await?;
@@ -82,33 +75,64 @@ impl Trial<'_> {
         pool.order(Order::Testify, self.progress).await?;
         let facts = pool.facts()?;
         self.monitor.survey().await;
-        let (caught, mut honest): (Vec<_>, Vec<_>) =
-            self.monitor.accused().into_iter().partition(|replica| self.rig.is_liar(*replica));
-        honest.retain(|replica| !accused_before.contains(replica));
+        let mut caught = self.monitor.accused();
+        caught.retain(|replica| self.rig.is_liar(*replica) || !accused_before.contains(replica));
         Ok(Findings {
-            audited: read_back.is_ok(),
-            violations: self.violations(read_back.map(|()| &facts[..]), &faults, &honest),
-            liars_caught: caught.len(),
+            troubles: self.troubles(&read_back, &faults),
+            read_back: read_back.ok(),
             liars_reformed: liars_reformed.get(),
-            audit_time: ended.get().map(|ended| ended.elapsed()).unwrap_or_default(),
+            slice: self.slice,
+            seal_lag_s: seal_lag.as_secs_f64(),
+            reference_verify_us: self.reference_verify_us,
+            setup_s: setup_time.as_secs_f64(),
+            audit_s: ended.get().map_or(0.0, |ended| ended.elapsed().as_secs_f64()),
+            setting,
             facts,
             totals,
-            seal_lag,
             faults,
-            setup_time,
+            caught,
         })
     }
 
-    async fn set_up(&self, job: Job) -> Result<Pool> {
-        let loads = job.loads.len();
-        let slices = self.split(job)?;
+    /// Splits the job among all the hosts' generators, and keeps the shares of this one's.
+    fn share_out(&self, job: Job) -> Result<(Setting, Vec<Job>)> {
+        let Trial { rig, options, duration_us, .. } = *self;
+        let hostile = job.hostile();
+        let shares = self.split(job)?;
+        let setting = Setting {
+            consortium: rig.charter.terms().consortium,
+            digest: shares.iter().fold(0, |all: u64, share| all.rotate_left(1) ^ share.digest()),
+            seed: options.seed,
+            start_at: options.start_at,
+            liars: rig.charter.replicas().filter(|replica| rig.is_liar(*replica)).collect(),
+            duration_us,
+            hostile,
+        };
+        Ok((setting, self.slice.take(shares)))
+    }
+
+    /// A host that started late would offer its first seconds all at once.
+    fn clock(&self) -> Result<Clock> {
+        let Some(start) = self.options.start_time() else {
+            return Ok(Clock::starting_in(COUNTDOWN));
+        };
+        let now = wall_clock();
+        let late_s = (now + COUNTDOWN).since(start).as_secs_f64();
+        ensure!(late_s == 0.0, "it was ready {late_s:.1} s too late: give a later --start-at");
+        self.progress
+            .say(&format!("ready, {:.1} s before the start", start.since(now).as_secs_f64()));
+        Ok(Clock::starting_in(start.since(wall_clock())))
+    }
+
+    async fn set_up(&self, shares: Vec<Job>) -> Result<Pool> {
+        let loads = shares.iter().map(|share| share.loads.len()).sum();
         self.progress.doing("starting the replicas");
         self.rig.start(self.options)?;
         self.monitor.wait_for(self.rig.honest(), Epoch(0)).await?;
 
         self.progress.doing("connecting the members");
-        let mut pool = Pool::start(&self.rig.binary, self.rig.cluster.borrow().dir(), &slices)?;
-        drop(slices);
+        let mut pool = Pool::start(&self.rig.binary, self.rig.cluster.borrow().dir(), &shares)?;
+        drop(shares);
         pool.order(Order::Connect, self.progress).await?;
         if self.options.trace.is_some() {
             pool.order(Order::Testify, self.progress).await?;
@@ -133,15 +157,20 @@ impl Trial<'_> {
         let descriptors = machine::descriptors();
         let most_clients = descriptors.saturating_sub(SPARE_DESCRIPTORS) / each;
         ensure!(most_clients > 0, "{descriptors} open files are too few for even one member");
-        let rate = job.arrivals.len() as f64 * 1e6 / self.duration_us as f64;
+        let hosts = usize::from(self.slice.of);
+        let rate = job.arrivals.len() as f64 * 1e6 / self.duration_us as f64 / hosts as f64;
         let needed = ((rate / RATE_PER_GENERATOR).ceil() as usize).clamp(1, machine::cores());
-        Ok(job.split(self.options.generators.map_or(needed, usize::from), most_clients))
+        Ok(job.split(hosts * self.options.generators.map_or(needed, usize::from), most_clients))
     }
 
     /// The timed window: from the start until the last arrival has ended.
     async fn measure(&self, pool: &mut Pool, clock: Clock) -> Result<(Totals, Duration)> {
         let generators = pool.processes();
         let watch = async {
+            // The wait for other hosts may be long, and what they load meanwhile is not to count.
+            while clock.until(0) > 2 * SURVEY_EVERY {
+                tokio::join!(sleep(SURVEY_EVERY), self.monitor.survey());
+            }
             clock.sleep_until(0).await;
             self.monitor.sample(&generators);
             self.monitor.take();
@@ -169,6 +198,10 @@ impl Trial<'_> {
     async fn settle(&self, pool: &mut Pool) -> Result<Epoch> {
         self.progress.doing("waiting for everything to be decided and sealed");
         pool.order(Order::Cheat, self.progress).await?;
+        if let Some(start) = self.options.start_time() {
+            let ended = start + Duration::from_micros(self.duration_us) + OTHER_HOSTS_END_WITHIN;
+            sleep(ended.since(wall_clock())).await;
+        }
         let charter = &self.rig.charter;
         let last = charter.epoch_of(wall_clock() + charter.timing().horizon());
         self.monitor.wait_for(self.rig.honest(), last).await.map(|()| last)
@@ -189,27 +222,19 @@ impl Trial<'_> {
         }
     }
 
-    async fn read_back(&self, pool: &mut Pool, decided: Epoch) -> Result<()> {
+    async fn read_back(&self, pool: &mut Pool, decided: Epoch) -> Result<Epoch> {
         self.progress.doing("reading everything back");
-        pool.order(Order::ReadBack { epoch: decided.0 }, self.progress).await
+        pool.order(Order::ReadBack { epoch: decided.0 }, self.progress).await.map(|()| decided)
     }
 
     /// An audit that cannot be made is no clean audit.
-    fn violations(
-        &self,
-        facts: Result<&[Facts]>,
-        faults: &[Injected],
-        accused: &[ReplicaId],
-    ) -> Vec<String> {
-        let mut violations = match facts {
-            Ok(facts) => audit(&self.rig.charter, facts).iter().map(ToString::to_string).collect(),
-            Err(error) => vec![format!("the audit could not be made: {error:#}")],
-        };
-        violations.extend(self.rig.deaths());
-        violations.extend(accused.iter().map(|one| format!("honest {one} contradicted itself")));
+    fn troubles(&self, read_back: &Result<Epoch>, faults: &[Injected]) -> Vec<String> {
+        let unmade = |error| format!("the audit could not be made: {error:#}");
+        let mut troubles = Vec::from_iter(read_back.as_ref().err().map(unmade));
+        troubles.extend(self.rig.deaths());
         for Injected { kind, what, trouble, .. } in faults {
-            violations.extend(trouble.as_ref().map(|why| format!("{kind} of {what}: {why}")));
+            troubles.extend(trouble.as_ref().map(|why| format!("{kind} of {what}: {why}")));
         }
-        violations
+        troubles
     }
 }

@@ -15,7 +15,7 @@ use crate::error::{ClusterError, Result, at};
 use crate::folder::{self, Folder};
 use crate::ports::Ports;
 use crate::process::{self, Process};
-use crate::{Plan, Usage};
+use crate::{LiarSeat, Plan, Topology, Usage};
 
 /// The processes that it started end when it is dropped, or when this process ends in any way.
 /// Those that it only found running are left alone.
@@ -34,18 +34,37 @@ pub struct Cluster {
 impl Cluster {
     /// Makes keys and a charter in `dir`. It starts nothing.
     pub fn create(dir: impl AsRef<Path>, plan: &Plan) -> Result<Cluster> {
-        if plan.shards == 0 || plan.regions == 0 || usize::from(plan.members) < REPLICAS {
+        if plan.regions == 0 {
             return Err(ClusterError::TooSmall);
         }
-        let folder = Folder::new(dir.as_ref())?;
-        if Cluster::exists(&dir) {
+        let ports = Ports::choose(plan.replicas())?;
+        let topology = Topology::on_loopback(plan, &ports.numbers);
+        let (folder, charter) = Cluster::found(dir.as_ref(), &topology, &plan.liars)?;
+        Cluster::load(folder, charter, ports)
+    }
+
+    /// The same for replicas at addresses of the caller's choosing, which may be other hosts'.
+    pub fn create_across(dir: impl AsRef<Path>, topology: &Topology) -> Result<Cluster> {
+        Cluster::found(dir.as_ref(), topology, &[])?;
+        Cluster::open(dir)
+    }
+
+    fn found(dir: &Path, topology: &Topology, liars: &[LiarSeat]) -> Result<(Folder, Charter)> {
+        if topology.shards.is_empty() || usize::from(topology.members) < REPLICAS {
+            return Err(ClusterError::TooSmall);
+        }
+        let mut seats = topology.shards.iter().map(|shard| shard.replicas.len()).enumerate();
+        if let Some((shard, seats)) = seats.find(|(_, seats)| *seats != REPLICAS) {
+            return Err(ClusterError::Seats(shard, seats));
+        }
+        let folder = Folder::new(dir)?;
+        if Cluster::exists(dir) {
             return Err(ClusterError::Exists(folder.0));
         }
-        let ports = Ports::choose(plan.replicas())?;
         let keys = |count| (0..count).map(|_| SecretKey::from_seed(rand::random())).collect();
         let (members, replicas): (Vec<_>, Vec<_>) =
-            (keys(plan.members.into()), keys(plan.replicas()));
-        let charter = Charter::new(plan.terms(&members, &replicas, &ports.numbers))?;
+            (keys(topology.members.into()), keys(topology.shards.len() * REPLICAS));
+        let charter = Charter::new(topology.terms(&members, &replicas))?;
 
         folder.create()?;
         for (member, key) in charter.terms().members.iter().zip(&members) {
@@ -54,12 +73,12 @@ impl Cluster {
         for (replica, key) in charter.replicas().zip(&replicas) {
             folder.write_key(replica, key)?;
         }
-        for liar in &plan.liars {
+        for liar in liars {
             folder::write(&folder.liar(liar.replica), &liar.kind)?;
         }
         // Last, because it is what marks the folder as a cluster.
         folder::write(&folder.charter(), charter.to_toml())?;
-        Cluster::load(folder, charter, ports)
+        Ok((folder, charter))
     }
 
     pub fn exists(dir: impl AsRef<Path>) -> bool {

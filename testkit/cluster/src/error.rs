@@ -8,6 +8,10 @@ use ledgerline_transport::{FileError, TransportError};
 pub enum ClusterError {
     #[error("a cluster needs at least 1 shard, 1 region and 6 members")]
     TooSmall,
+    #[error("a shard has 6 replicas, and shard {0} is given {1}")]
+    Seats(usize, usize),
+    #[error("{0} is not a topology: {1}")]
+    Topology(PathBuf, Box<toml::de::Error>),
     #[error("there are not enough free ports on this machine")]
     NoPorts,
     #[error("{0} already holds a cluster")]

@@ -19,8 +19,10 @@ mod health;
 mod plan;
 mod ports;
 mod process;
+mod topology;
 
 pub use cluster::Cluster;
 pub use error::ClusterError;
 pub use plan::{LiarSeat, Plan, trace_tables};
 pub use process::{Usage, die_with};
+pub use topology::{Placement, Topology};

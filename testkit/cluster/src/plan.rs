@@ -9,6 +9,8 @@ use ledgerline_protocol::{
     TableTerms, Terms, Timing,
 };
 
+use crate::Topology;
+
 /// The exchange that a cluster is a scale model of.
 const HARBOR_INSURERS: usize = 40;
 const HARBOR_MEMBERS: usize = 340;
@@ -54,33 +56,35 @@ impl Plan {
     }
 
     pub fn insurers(&self) -> usize {
-        (usize::from(self.members) * HARBOR_INSURERS / HARBOR_MEMBERS).max(2)
+        insurers_among(self.members.into())
     }
 
     pub(crate) fn replicas(&self) -> usize {
         usize::from(self.shards) * REPLICAS
     }
+}
 
-    /// Founds a consortium now. The replicas' keys and `ports` are in the order of their ids.
-    pub(crate) fn terms(
-        &self,
-        members: &[SecretKey],
-        replicas: &[SecretKey],
-        ports: &[u16],
-    ) -> Terms {
+fn insurers_among(members: usize) -> usize {
+    (members * HARBOR_INSURERS / HARBOR_MEMBERS).max(2)
+}
+
+impl Topology {
+    /// Founds a consortium now. The replicas' keys are in the order of their ids.
+    pub(crate) fn terms(&self, members: &[SecretKey], replicas: &[SecretKey]) -> Terms {
+        let insurers = insurers_among(members.len());
         let member = |(number, key): (usize, &SecretKey)| MemberTerms {
             name: format!("m{number}"),
-            role: if number < self.insurers() { INSURER } else { HOSPITAL }.to_owned(),
+            role: if number < insurers { INSURER } else { HOSPITAL }.to_owned(),
             key: key.public(),
         };
         let replica = |number: usize| ReplicaTerms {
             operator: format!("m{}", number % members.len()),
             key: replicas[number].public(),
-            address: format!("127.0.0.1:{}", ports[number]),
+            address: self.shards[number / REPLICAS].replicas[number % REPLICAS].clone(),
         };
-        let shard = |shard: u16| ShardTerms {
-            region: format!("r{}", shard % self.regions),
-            replicas: std::array::from_fn(|seat| replica(usize::from(shard) * REPLICAS + seat)),
+        let shard = |shard: usize| ShardTerms {
+            region: self.shards[shard].region.clone(),
+            replicas: std::array::from_fn(|seat| replica(shard * REPLICAS + seat)),
         };
         Terms {
             consortium: ConsortiumId(rand::random()),
@@ -88,7 +92,7 @@ impl Plan {
             founded: SystemTime::now().into(),
             timing: self.timing,
             tables: [ledgerline_harbor::tables(), trace_tables()].concat(),
-            shards: (0..self.shards).map(shard).collect(),
+            shards: (0..self.shards.len()).map(shard).collect(),
             members: members.iter().enumerate().map(member).collect(),
         }
     }

@@ -108,7 +108,8 @@ impl Names {
     fn plan(&self, plan: Plan) -> CoverageId {
         CoverageId {
             region: self.regions[usize::from(plan.region)].clone(),
-            patient: format!("p{}-{}", self.run, plan.patient),
+            // The run comes last, so that its keys fall among those of earlier runs.
+            patient: format!("p{}-{}", plan.patient, self.run),
             payer: self.member(plan.payer).into(),
         }
     }

@@ -33,6 +33,8 @@ pub(crate) struct Workload {
     pub seed: u64,
     pub patients: u32,
     pub document_bytes: u32,
+    /// Claims that wait to be adjudicated at the start, whether or not the run gets to them.
+    pub backlog: u32,
     pub hostile_members: usize,
     pub hostile_percent: f64,
     pub misbehaviours: Vec<Misbehaviour>,
@@ -61,6 +63,10 @@ impl Workload {
             to_pay: Queue::default(),
             to_coordinate: Queue::default(),
         };
+        for _ in 0..self.backlog {
+            let claim = drawing.submitted();
+            drawing.to_adjudicate.0.push_back((0, claim));
+        }
         for due_us in poisson(&mut drawing.random, self.rate, self.duration_us) {
             drawing.arrive(due_us);
         }

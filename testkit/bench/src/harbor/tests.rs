@@ -27,6 +27,7 @@ fn workload() -> Workload {
         seed: 1,
         patients: 1_000_000,
         document_bytes: 1_000,
+        backlog: 0,
         hostile_members: 0,
         hostile_percent: 0.0,
         misbehaviours: Misbehaviour::ALL.into(),
