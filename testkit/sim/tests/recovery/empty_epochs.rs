@@ -59,6 +59,8 @@ fn a_run_of_reports_stops_short_of_an_undecided_transaction() {
     world.run_for(ms(10_000));
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, cast());
+    // Its epoch closes, and so comes within reach of a run.
+    world.run_for(ms(10_000));
     world.lift(reports);
     world.run_for(ms(10_000));
     assert!(!cast().iter().any(|replica| has_reported(&world, *replica, &submission.header)));
