@@ -134,9 +134,7 @@ impl<S: Store> Replica<S> {
         let epoch = seal.report.epoch;
         self.drop_spilled_through(epoch);
         let end = self.stamps(epoch, epoch).end;
-        while let Some(stamp) =
-            self.transactions.keys().copied().next().filter(|first| *first < end)
-        {
+        while let Some(stamp) = self.transactions.first().filter(|first| *first < end) {
             if self.transactions[&stamp].hold != Hold::Committed {
                 self.send_receipts(stamp);
             }

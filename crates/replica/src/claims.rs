@@ -2,9 +2,10 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp};
+
+use crate::key_map::KeyMap;
 
 /// How firmly a transaction claims its keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -74,11 +75,55 @@ impl Claimants {
     }
 }
 
+/// All the claims on one key. Nearly every key has just one.
+#[derive(Default)]
+enum OnKey {
+    #[default]
+    None,
+    One(Stamp, Access, Hold),
+    Many(Box<[Claimants; 3]>),
+}
+
+impl OnKey {
+    /// Says whether any claim is left.
+    fn change(&mut self, stamp: Stamp, access: Access, before: Hold, after: Hold) -> bool {
+        match *self {
+            OnKey::One(other, theirs, hold) if other != stamp => {
+                let mut many = Box::<[Claimants; 3]>::default();
+                many[theirs as usize].change(other, Hold::None, hold);
+                *self = OnKey::Many(many);
+                self.change(stamp, access, before, after)
+            }
+            OnKey::None | OnKey::One(..) => {
+                *self = OnKey::One(stamp, access, after);
+                after != Hold::None
+            }
+            OnKey::Many(ref mut many) => {
+                many[access as usize].change(stamp, before, after);
+                !many.iter().all(Claimants::is_empty)
+            }
+        }
+    }
+
+    fn obstacle(&self, stamp: Stamp, mine: Access) -> Option<Obstacle> {
+        match self {
+            OnKey::None => None,
+            OnKey::One(other, theirs, hold) => {
+                obstacle(stamp, *other, *hold).filter(|_| mine.conflicts_with(*theirs))
+            }
+            OnKey::Many(many) => {
+                let rivals = ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs));
+                rivals.filter_map(|theirs| many[theirs as usize].worst_obstacle(stamp)).max()
+            }
+        }
+    }
+}
+
 /// A committed claim may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
 #[derive(Default)]
 pub(crate) struct Claims {
-    keys: BTreeMap<Key, Box<[Claimants; 3]>>,
+    keys: KeyMap<OnKey>,
     /// By their prefix.
     ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Hold)>>,
     work_bytes: Cell<usize>,
@@ -87,11 +132,8 @@ pub(crate) struct Claims {
 impl Claims {
     pub fn change(&mut self, stamp: Stamp, part: &Part, before: Hold, after: Hold) {
         for item in &part.items {
-            let claimants = self.keys.entry(item.key.clone()).or_default();
-            claimants[item.access() as usize].change(stamp, before, after);
-            if claimants.iter().all(Claimants::is_empty) {
-                self.keys.remove(&item.key);
-            }
+            self.keys
+                .update(&item.key, |claims| claims.change(stamp, item.access(), before, after));
         }
         for scan in &part.scans {
             let claims = self.ranges.entry(scan.range.prefix.clone()).or_default();
@@ -109,15 +151,12 @@ impl Claims {
         let on_keys = part
             .items
             .iter()
-            .filter_map(|item| conflicting(self.keys.get(&item.key)?, item.access(), stamp));
+            .filter_map(|item| self.keys.get(&item.key)?.obstacle(stamp, item.access()));
         let in_my_ranges = part.scans.iter().flat_map(|scan| {
             // Adding its claim, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
-            let from = self.keys.range::<str, _>((scan.range.start(), Bound::Unbounded));
-            let within = from.take_while(|(key, _)| scan.range.contains(key.as_str()));
-            within
-                .inspect(|_| self.pass(1))
-                .filter_map(|(_, claimants)| conflicting(claimants, Access::Read, stamp))
+            let within = self.keys.keys_in(&scan.range).inspect(|_| self.pass(1));
+            within.filter_map(|key| self.keys.get(key)?.obstacle(stamp, Access::Read))
         });
         let in_their_ranges =
             part.writes().filter(|_| !self.ranges.is_empty()).flat_map(|(key, _)| {
@@ -141,12 +180,18 @@ impl Claims {
 
     /// A prepared transaction that would change `key` in this way.
     pub fn prepared(&self, key: &Key, access: Access) -> Option<Stamp> {
-        let undecided = &self.keys.get(key)?[access as usize].undecided;
-        undecided.iter().find(|(_, hold)| *hold == Hold::Prepared).map(|(stamp, _)| *stamp)
+        match self.keys.get(key)? {
+            OnKey::One(stamp, theirs, Hold::Prepared) if *theirs == access => Some(*stamp),
+            OnKey::Many(many) => {
+                let mut undecided = many[access as usize].undecided.iter();
+                undecided.find(|(_, hold)| *hold == Hold::Prepared).map(|(stamp, _)| *stamp)
+            }
+            _ => None,
+        }
     }
-}
 
-fn conflicting(claimants: &[Claimants; 3], mine: Access, stamp: Stamp) -> Option<Obstacle> {
-    let rivals = ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs));
-    rivals.filter_map(|theirs| claimants[theirs as usize].worst_obstacle(stamp)).max()
+    /// See [`KeyMap::rest`].
+    pub fn rest(&mut self) {
+        self.keys.rest();
+    }
 }

@@ -49,6 +49,7 @@ mod replica;
 mod row_cache;
 mod rows;
 mod transaction;
+mod transactions;
 
 pub use disk::{Change, Log, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};

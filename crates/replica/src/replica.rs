@@ -25,7 +25,7 @@ use crate::record::{Record, Standing};
 use crate::scrubbing::Scrubbing;
 use crate::sealing::Sealing;
 use crate::starting::Starting;
-use crate::transaction::Transaction;
+use crate::transactions::Transactions;
 use crate::witnessing::Lease;
 use crate::{Effects, Event, Events, Store, StoreError};
 
@@ -64,7 +64,7 @@ pub struct Replica<S> {
     pub(crate) lease: Lease,
 
     pub(crate) ledger: Ledger<S>,
-    pub(crate) transactions: BTreeMap<Stamp, Box<Transaction>>,
+    pub(crate) transactions: Transactions,
     /// Those that hold up a report: prepared and undecided, or committed with no part here.
     pub(crate) unsettled: BTreeSet<Stamp>,
     pub(crate) claims: Claims,
@@ -113,7 +113,7 @@ impl<S: Store> Replica<S> {
             peers: Peers::default(),
             lease: Lease::default(),
             ledger: Ledger::open(store),
-            transactions: BTreeMap::new(),
+            transactions: Transactions::default(),
             unsettled: BTreeSet::new(),
             claims: Claims::default(),
             due: BTreeSet::new(),

@@ -85,6 +85,7 @@ impl<S: Store> Replica<S> {
 
     fn close_through(&mut self, epoch: Epoch) {
         self.standing_mut().closed = epoch;
+        self.claims.rest();
         // Its waiters are refused. A waiter always comes after what it waits for.
         let end = self.stamps(epoch, epoch).end;
         let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);

@@ -76,7 +76,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn restore(&mut self, stamp: Stamp) {
         if self.ledger.spilled_through.is_some()
             && self.may_be_spilled(self.epoch_of(stamp))
-            && !self.transactions.contains_key(&stamp)
+            && self.transactions.get(&stamp).is_none()
             && let Some(transaction) = self.ledger.get(None, &rows::spilled(stamp))
         {
             self.bring_back(vec![transaction]);
@@ -102,7 +102,7 @@ impl<S: Store> Replica<S> {
             if let Some(part) = &transaction.part {
                 self.budgets.hold(&transaction.header, part);
             }
-            self.transactions.insert(stamp, Box::new(transaction));
+            self.transactions.get_or_add(stamp, || transaction);
             self.set_hold(stamp, hold);
         }
     }

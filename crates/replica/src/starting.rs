@@ -115,7 +115,7 @@ impl<S: Store> Replica<S> {
     fn become_stale(&mut self, fence: Timestamp) {
         self.events.note(Event::FoundStale);
         self.effects.clear_log();
-        for stamp in Vec::from_iter(self.transactions.keys().copied()) {
+        while let Some(stamp) = self.transactions.first() {
             self.evict(stamp);
         }
         self.ledger.clear_spill();

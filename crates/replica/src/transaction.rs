@@ -163,13 +163,12 @@ impl<S: Store> Replica<S> {
     /// What we know of a transaction, brought back into memory if it was spilled.
     pub(crate) fn find(&mut self, stamp: Stamp) -> Option<&mut Transaction> {
         self.restore(stamp);
-        self.transactions.get_mut(&stamp).map(|transaction| &mut **transaction)
+        self.transactions.get_mut(&stamp)
     }
 
     pub(crate) fn find_or_add(&mut self, header: &Header) -> &mut Transaction {
         self.restore(header.stamp());
-        let new = || Box::new(Transaction::new(header.clone()));
-        self.transactions.entry(header.stamp()).or_insert_with(new)
+        self.transactions.get_or_add(header.stamp(), || Transaction::new(header.clone()))
     }
 
     /// Gives a transaction its part, unless it has it.
