@@ -45,6 +45,8 @@ same 100 seeds took 4.5 s instead of 7.2 s.
 5. **Reporting empty epochs in runs could stall a shard for good.** One seed in 40,000 had a liar show only a late seal of a run. The
    seals before it still had to be made, and two replicas, rebuilt one after the other, had their fences in that gap, which left three
    signers. A report that a later seal's chain proves is now exempt from the fence.
+6. **A liar could keep a replica asking for listings without end,** by always saying that there was more. Every seed passed, but one drew
+   926,000 requests in 4.8 simulated seconds. Only a full page is now followed up.
 
 ## Where the checks were wrong
 

@@ -308,6 +308,8 @@ impl<S: Store> Replica<S> {
         // Fetching is cheaper, and is enough wherever two peers know the outcome.
         let to_finish = if round.repeats > 1 { FINISHED_PER_LISTING } else { 0 };
         let after = committed.last().map(Header::stamp);
+        // Or a liar could keep us asking for ever with a few bytes.
+        let more = more && committed.len() == LISTING_HEADERS;
         let is_news =
             |header: &Header| self.epoch_of(header.stamp()) == epoch && self.wants_outcome(header);
         let news: Vec<Header> =
