@@ -31,6 +31,7 @@ mod error;
 mod memory;
 mod queues;
 mod snapshot;
+mod status;
 mod transact;
 mod transaction;
 
@@ -43,5 +44,6 @@ pub use ledgerline_protocol::{
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use snapshot::Snapshot;
+pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use transact::{Options, Saved};
-pub use transaction::Transaction;
+pub use transaction::{Stretch, Transaction};

@@ -5,7 +5,7 @@ use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
 
 use crate::client::TIMEOUT;
 use crate::transaction::Reading;
-use crate::{Client, Error, Transaction};
+use crate::{Client, Error, Stretch, Transaction};
 
 /// Exactly the transactions with a timestamp before [`as_of`](Self::as_of), on every shard.
 ///
@@ -52,6 +52,11 @@ impl Snapshot {
     /// The first `limit` records in `range`, in the order of their keys.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
         self.reader().scan(range, limit).await
+    }
+
+    /// See [`Transaction::stretch`].
+    pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
+        self.reader().stretch(range, limit).await
     }
 
     /// A transaction that is never committed, and is dropped with what it has read.

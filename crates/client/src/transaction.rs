@@ -105,23 +105,28 @@ impl Footprint {
         self.seen.get(key).is_none_or(|entry| *entry == Entry::Absent)
     }
 
-    /// Notes that `rows` are all that `range` holds, and lays this transaction's writes over them.
-    fn cover(&mut self, range: KeyRange, rows: Vec<Row>) -> BTreeMap<Key, Value> {
-        let scan = Scan { range, version: scan_version(&rows) };
+    /// Lays this transaction's writes over what was scanned.
+    fn overlay(&self, Stretch { range, rows, .. }: Stretch) -> BTreeMap<Key, Value> {
         let mut records: BTreeMap<_, _> =
             rows.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, write) in self.writes.iter().filter(|(key, _)| scan.range.contains(key.as_str()))
-        {
+        for (key, write) in self.writes.iter().filter(|(key, _)| range.contains(key.as_str())) {
             match write {
                 Write::Put(value) => records.insert(key.clone(), value.clone()),
                 Write::Delete | Write::Add(_) => records.remove(key),
             };
         }
-        if !self.scans.contains(&scan) {
-            self.scans.push(scan);
-        }
         records
     }
+}
+
+/// The start of a scanned range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    /// The range of which `rows` are all the records.
+    pub range: KeyRange,
+    pub rows: Vec<Row>,
+    /// Whether the range that was asked for goes on past this one.
+    pub more: bool,
 }
 
 pub(crate) fn record_of(entry: Entry) -> Option<Value> {
@@ -191,22 +196,36 @@ impl Transaction {
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
         let mut records = Vec::new();
         let mut rest = Some(range);
-        while let Some(mut range) = rest.take().filter(|_| records.len() < limit) {
+        while let Some(range) = rest.take().filter(|_| records.len() < limit) {
             let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
-            let target =
-                Target::Range { range: range.clone(), limit: wanted.min(limits::SCAN_ROWS) as u32 };
-            let answer = self.0.client.read(target, self.0.reading).await;
-            let Answer::Rows { rows, more } = self.note(answer)? else {
-                return Err(Refusal::Invalid.into());
-            };
-            if let Some(last) = rows.last().filter(|_| more) {
-                rest = Some(KeyRange { after: Some(last.key.clone()), ..range.clone() });
-                range.through = Some(last.key.clone());
+            let stretch = self.stretch(range.clone(), wanted).await?;
+            if stretch.more {
+                rest = Some(KeyRange { after: stretch.range.through.clone(), ..range });
             }
-            records.extend(self.footprint().cover(range, rows));
+            records.extend(self.footprint().overlay(stretch));
         }
         records.truncate(limit);
         Ok(records)
+    }
+
+    /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
+    /// they were before this transaction.
+    pub async fn stretch(&self, mut range: KeyRange, limit: usize) -> Result<Stretch, Error> {
+        let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
+        let target = Target::Range { range: range.clone(), limit };
+        let answer = self.0.client.read(target, self.0.reading).await;
+        let Answer::Rows { rows, more } = self.note(answer)? else {
+            return Err(Refusal::Invalid.into());
+        };
+        let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
+        let more = stopped_at.is_some();
+        range.through = stopped_at.or(range.through);
+        let scan = Scan { range: range.clone(), version: scan_version(&rows) };
+        let scans = &mut self.footprint().scans;
+        if !scans.contains(&scan) {
+            scans.push(scan);
+        }
+        Ok(Stretch { range, rows, more })
     }
 
     /// Writes a record, whatever the key holds.
@@ -238,8 +257,8 @@ impl Transaction {
         self.footprint().seen.clone().into_iter().collect()
     }
 
-    /// What `key` held before this transaction.
-    pub(crate) async fn entry(&self, key: Key) -> Result<Entry, Error> {
+    /// What `key` held before this transaction, with its version.
+    pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
         if let Some(entry) = self.footprint().seen.get(&key) {
             return Ok(entry.clone());
         }

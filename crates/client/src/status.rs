@@ -1,0 +1,123 @@
+//! How the whole cluster is doing, for people and monitors. No transaction relies on it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_protocol::quorum::{FAULTS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::{Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Verifier};
+
+use crate::Client;
+use crate::driver::now;
+
+/// Every shard, in order.
+#[derive(Clone, Debug)]
+pub struct ClusterStatus {
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    /// In the order of their seats.
+    pub replicas: Vec<ReplicaStatus>,
+    /// The newest epoch that 2 replicas say they have sealed, so that one liar cannot inflate it.
+    pub sealed: Option<Epoch>,
+    /// How long ago that epoch ended. With the default timing, 2 to 3 seconds is healthy.
+    pub seal_lag: Option<Duration>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    /// Its own word, or `None` if it did not answer in time.
+    pub health: Option<Health>,
+    /// Proof that it has lied, whose signatures this client has verified.
+    pub evidence: Option<Contradiction>,
+}
+
+impl ClusterStatus {
+    pub fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.shards.iter().flat_map(|shard| &shard.replicas)
+    }
+}
+
+impl ShardStatus {
+    pub fn serving(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_serving()).count()
+    }
+
+    /// Whether enough replicas say that they are serving for transactions to be decided.
+    pub fn has_quorum(&self) -> bool {
+        self.serving() >= RESPONSIVE
+    }
+
+    /// How many more replicas may fail or lie, as far as anyone can tell: a liar that has left no
+    /// evidence looks honest. `None` if the shard already has more faults than it tolerates.
+    pub fn spare_faults(&self) -> Option<usize> {
+        FAULTS.checked_sub(self.replicas.iter().filter(|replica| replica.is_faulty()).count())
+    }
+}
+
+impl ReplicaStatus {
+    pub fn is_serving(&self) -> bool {
+        self.health.as_ref().is_some_and(|health| health.phase == Phase::Serving)
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        !self.is_serving() || self.evidence.is_some()
+    }
+}
+
+impl Client {
+    /// Asks every replica at once, and counts as down any that takes longer than `patience`.
+    pub async fn status(&self, patience: Duration) -> ClusterStatus {
+        let ask = |replica| async move {
+            let health = tokio::time::timeout(patience, self.health(replica)).await;
+            Some((replica, health.ok()?.ok()?))
+        };
+        // Lag is measured from here, so that waiting for a dead replica does not add to it.
+        let asked = now();
+        let answers = join_all(self.charter().replicas().map(ask)).await;
+        let mut healths: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let mut verifier = Verifier::new(self.charter().clone(), rand::random());
+        let mut evidence = convict(healths.values(), &mut verifier);
+
+        let summarize = |shard: ShardId| {
+            let of_replica = |replica| ReplicaStatus {
+                replica,
+                health: healths.remove(&replica),
+                evidence: evidence.remove(&replica),
+            };
+            let replicas: Vec<_> = shard.replicas().map(of_replica).collect();
+            let sealed = vouched_epoch(&replicas);
+            let seal_lag = sealed.map(|epoch| asked.since(self.charter().end_of(epoch)));
+            ShardStatus { shard, replicas, sealed, seal_lag }
+        };
+        ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
+    }
+}
+
+/// An honest replica keeps only evidence that holds, so an accuser is heard until its first forgery.
+fn convict<'a>(
+    accusers: impl Iterator<Item = &'a Health>,
+    verifier: &mut Verifier,
+) -> BTreeMap<ReplicaId, Contradiction> {
+    let mut convicted = BTreeMap::new();
+    for accuser in accusers {
+        for contradiction in &accuser.contradictions {
+            if !convicted.contains_key(&contradiction.accused()) {
+                let Ok(liar) = contradiction.verify(verifier) else { break };
+                convicted.insert(liar, contradiction.clone());
+            }
+        }
+    }
+    convicted
+}
+
+fn vouched_epoch(replicas: &[ReplicaStatus]) -> Option<Epoch> {
+    let mut epochs: Vec<Epoch> =
+        replicas.iter().filter_map(|replica| Some(replica.health.as_ref()?.applied)).collect();
+    epochs.sort_unstable();
+    epochs.into_iter().nth_back(VOUCH - 1)
+}
