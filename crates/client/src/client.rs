@@ -239,7 +239,7 @@ impl Client {
     pub(crate) async fn read_entry(&self, key: Key, reading: Reading) -> Result<Entry, Error> {
         match self.read(Target::Key(key), reading).await? {
             Answer::Entry(entry) => Ok(entry),
-            Answer::Rows { .. } => Err(Refusal::Invalid.into()),
+            _ => Err(Refusal::Invalid.into()),
         }
     }
 }

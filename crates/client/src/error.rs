@@ -38,6 +38,15 @@ pub enum Error {
         submission: Option<Submission>,
     },
 
+    /// Changes have been missed for good. Start a new feed, and only then read what is there now.
+    #[error(
+        "the feed's place is older than the retention period, so its changes are no longer kept"
+    )]
+    CursorExpired,
+
+    #[error("the cursor is damaged, or is from another member, prefix or consortium")]
+    BadCursor,
+
     #[error("this key is not the key of any member in the charter")]
     Stranger,
 

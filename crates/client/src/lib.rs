@@ -26,8 +26,10 @@
 //! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
 
 mod client;
+mod cursor;
 mod driver;
 mod error;
+mod feed;
 mod memory;
 mod queues;
 mod snapshot;
@@ -36,11 +38,13 @@ mod transact;
 mod transaction;
 
 pub use client::{Client, Outcome};
+pub use cursor::Cursor;
 pub use error::{Error, Outage};
+pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
-    Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Reason, Refusal,
-    ReplicaId, SecretKey, ShardId, Submission, TableTerms, Timestamp, TransactionId, Value,
-    Verified, Violation, limits,
+    Change, Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Reason,
+    Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission, TableTerms, Timestamp,
+    TransactionId, Value, Verified, Violation, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use snapshot::Snapshot;

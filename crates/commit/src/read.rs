@@ -83,7 +83,7 @@ impl Read {
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
-        let is_first = self.replies() == 0;
+        let is_first = self.replies() == 0 && !self.is_of_feed();
         let exchange = &mut self.exchanges[from.seat.index()];
         if from.shard != self.shard || !exchange.asked {
             return;
@@ -159,7 +159,16 @@ impl Read {
             self.ask(seat, place < full, turn);
         }
         self.started = turn.now;
-        self.timeout_at = turn.now + turn.roster.hedge_after(self.shard);
+        let patience = match self.is_of_feed() {
+            true => turn.roster.retry_after(self.shard, 0),
+            false => turn.roster.hedge_after(self.shard),
+        };
+        self.timeout_at = turn.now + patience;
+    }
+
+    /// A feed's page takes longer than other reads, costs more to ask for twice, and is in no hurry.
+    fn is_of_feed(&self) -> bool {
+        matches!(self.query.target, Target::Changes(_))
     }
 
     fn ask(&mut self, seat: Seat, full: bool, turn: &mut Turn) {

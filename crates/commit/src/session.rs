@@ -151,7 +151,7 @@ impl Session {
     /// Ends in [`Done::Read`].
     pub fn read(&mut self, query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
         let tag = self.new_tag();
-        match query.target.locate(&self.charter).map(|location| location.shard) {
+        match query.target.shard(&self.charter) {
             Ok(shard) => {
                 let read = Read::new(
                     tag,

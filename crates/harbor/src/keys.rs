@@ -50,6 +50,17 @@ pub struct ClaimId {
 }
 
 impl ClaimId {
+    /// The claim that the key of a claim, a status, a response or a payment is about.
+    pub fn from_key(key: &Key) -> Option<ClaimId> {
+        let segments: Vec<&str> = key.as_str().split('/').collect();
+        let [table, region, patient, provider, payer, id] = segments[..] else { return None };
+        let [region, patient, provider, payer] =
+            [region, patient, provider, payer].map(str::to_owned);
+        let claim = ClaimId { region, patient, provider, payer, id: id.parse().ok()? };
+        // "07" parses too, and would pass for claim 7.
+        (claim.key(table) == *key).then_some(claim)
+    }
+
     pub fn claim_key(&self) -> Key {
         self.key("claim")
     }

@@ -6,6 +6,7 @@
 
 mod enrolment;
 mod error;
+mod inbox;
 mod keys;
 mod operations;
 mod pricing;
@@ -14,6 +15,7 @@ mod tables;
 
 pub use enrolment::{agree, enrol};
 pub use error::Error;
+pub use inbox::{Arrival, Inbox};
 pub use keys::{ClaimId, ContractId, CoverageId, account_key};
 pub use operations::{Adjudicate, Coordinate, Operation, Pay, Submit};
 pub use pricing::CROSSOVER_FEE;

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ed25519::KeyPoints;
 use crate::quorum::REPLICAS;
-use crate::table::{Location, Table};
+use crate::table::{Location, Segments, Table};
 use crate::{
-    ConsortiumId, Epoch, Hasher, Key, KeyRange, MemberId, Party, PublicKey, ReplicaId, ShardId,
-    TableId, TableTerms, Timestamp, Violation, limits,
+    ConsortiumId, Epoch, Hasher, Key, KeyRange, MemberId, Party, PublicKey, ReplicaId, Scope,
+    ShardId, TableId, TableTerms, Timestamp, Violation, limits,
 };
 
 /// A charter as it is written down.
@@ -332,8 +332,30 @@ impl Charter {
         valid.then_some(location).ok_or(Violation::BadRange)
     }
 
-    /// Places the leading segments of a key, and counts them.
-    fn locate_segments<'a>(&'a self, text: &'a str) -> Result<(Location<'a>, usize), Violation> {
+    /// What a feed follows: a table's name, and then any number of its segments, with or without a
+    /// slash at the end. Unlike a range, it may span shards.
+    pub fn scope<'a>(&'a self, prefix: &'a str) -> Result<Scope<'a>, Violation> {
+        let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
+        let (number, segments, count) = self.split(prefix)?;
+        let table = &self.tables[number];
+        if count > table.segments {
+            return Err(Violation::BadKey);
+        }
+        let shards = match (self.locate_segments(prefix), table.region) {
+            (Ok((location, _)), _) => vec![location.shard],
+            (_, Some(place)) if place < count => self.shards_in(segments[place])?.to_vec(),
+            _ => self.shards.clone(),
+        };
+        Ok(Scope { prefix, shards, table })
+    }
+
+    fn shards_in(&self, region: &str) -> Result<&[ShardId], Violation> {
+        let found = self.regions.iter().find(|(name, _)| name == region);
+        Ok(&found.ok_or(Violation::UnknownRegion)?.1)
+    }
+
+    /// The number of the table that `text` begins with, its segments, and how many there are.
+    fn split<'a>(&self, text: &'a str) -> Result<(usize, Segments<'a>, usize), Violation> {
         if text.len() > limits::KEY_BYTES {
             return Err(Violation::TooLarge);
         }
@@ -345,18 +367,20 @@ impl Charter {
             count += 1;
         }
         let number = self.tables.iter().position(|table| table.name == segments[0]);
-        let number = number.ok_or(Violation::UnknownTable)?;
+        Ok((number.ok_or(Violation::UnknownTable)?, segments, count))
+    }
+
+    /// Places the leading segments of a key, and counts them.
+    fn locate_segments<'a>(&'a self, text: &'a str) -> Result<(Location<'a>, usize), Violation> {
+        let (number, segments, count) = self.split(text)?;
         let table = &self.tables[number];
         if table.group.iter().chain(&table.region).any(|place| *place >= count) {
             return Err(Violation::BadKey);
         }
 
         let candidates = match table.region {
-            None => &self.shards,
-            Some(place) => {
-                let region = self.regions.iter().find(|(name, _)| name == segments[place]);
-                &region.ok_or(Violation::UnknownRegion)?.1
-            }
+            None => &self.shards[..],
+            Some(place) => self.shards_in(segments[place])?,
         };
         let mut group = Hasher::new("group");
         table.group.iter().for_each(|place| group.add(segments[*place]));

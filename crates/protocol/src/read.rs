@@ -2,8 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::table::Location;
-use crate::{Charter, Digest, Epoch, Hasher, Key, KeyRange, Stamp, Value, Version, Violation};
+use crate::{
+    Charter, Digest, Epoch, FeedPage, FeedQuery, Hasher, Key, KeyRange, MemberTerms, ShardId,
+    Stamp, Value, Version, Violation,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Query {
@@ -20,14 +22,32 @@ pub enum Target {
         range: KeyRange,
         limit: u32,
     },
+    /// A page of the change feed.
+    Changes(Box<FeedQuery>),
 }
 
 impl Target {
-    pub fn locate<'a>(&'a self, charter: &'a Charter) -> Result<Location<'a>, Violation> {
-        match self {
-            Target::Key(key) => charter.locate(key),
-            Target::Range { range, .. } => charter.locate_range(range),
-        }
+    /// The shard to ask.
+    pub fn shard(&self, charter: &Charter) -> Result<ShardId, Violation> {
+        self.locate(charter, None).map(|(shard, _)| shard)
+    }
+
+    /// The shard to ask, and whether `asker` may. Anyone may follow a feed, which leaves out what
+    /// its asker may not read.
+    pub fn locate(
+        &self,
+        charter: &Charter,
+        asker: Option<&MemberTerms>,
+    ) -> Result<(ShardId, bool), Violation> {
+        let location = match self {
+            Target::Key(key) => charter.locate(key)?,
+            Target::Range { range, .. } => charter.locate_range(range)?,
+            Target::Changes(query) => {
+                let holds = charter.scope(query.prefix.as_str())?.shards.contains(&query.shard);
+                return holds.then_some((query.shard, true)).ok_or(Violation::WrongShard);
+            }
+        };
+        Ok((location.shard, asker.is_some_and(|asker| location.may_read(asker))))
     }
 }
 
@@ -72,6 +92,7 @@ pub enum Answer {
         rows: Vec<Row>,
         more: bool,
     },
+    Changes(Box<FeedPage>),
 }
 
 impl Answer {
@@ -87,6 +108,7 @@ impl Answer {
                 rows.iter().for_each(|row| hasher.add(&(&row.key, row.stamp, row.value.digest())));
                 hasher.finish()
             }
+            Answer::Changes(page) => page.digest(),
         }
     }
 }

@@ -116,11 +116,25 @@ struct Grant {
     segment: Option<usize>,
 }
 
+/// A key's segments, the table's name first. Beyond the end of a prefix they are empty.
+pub(crate) type Segments<'a> = [&'a str; limits::KEY_SEGMENTS];
+
+fn is_granted(grants: &[Grant], segments: &Segments, member: &MemberTerms) -> bool {
+    grants.iter().any(|grant| {
+        grant.role.as_ref().is_none_or(|role| *role == member.role)
+            && grant.segment.is_none_or(|place| segments[place] == member.name)
+    })
+}
+
 fn braced(text: &str) -> Option<&str> {
     text.strip_prefix('{')?.strip_suffix('}')
 }
 
 impl Table {
+    pub fn may_read(&self, segments: &Segments, member: &MemberTerms) -> bool {
+        is_granted(&self.read, segments, member)
+    }
+
     pub fn compile(terms: &TableTerms) -> Result<Table, String> {
         let (name, rest) = terms.pattern.split_once('/').ok_or("it has no segments")?;
         let names: Option<Vec<&str>> = rest.split('/').map(braced).collect();
@@ -167,7 +181,7 @@ pub struct Location<'a> {
     pub table_id: TableId,
     pub(crate) table: &'a Table,
     /// Empty beyond the end of a prefix, where they name no member.
-    pub(crate) segments: [&'a str; limits::KEY_SEGMENTS],
+    pub(crate) segments: Segments<'a>,
 }
 
 impl Location<'_> {
@@ -176,7 +190,7 @@ impl Location<'_> {
     }
 
     pub fn may_read(&self, member: &MemberTerms) -> bool {
-        self.grants(&self.table.read, member)
+        self.table.may_read(&self.segments, member)
     }
 
     pub fn may_write(&self, member: &MemberTerms) -> bool {
@@ -189,9 +203,6 @@ impl Location<'_> {
     }
 
     fn grants(&self, grants: &[Grant], member: &MemberTerms) -> bool {
-        grants.iter().any(|grant| {
-            grant.role.as_ref().is_none_or(|role| *role == member.role)
-                && grant.segment.is_none_or(|place| self.segments[place] == member.name)
-        })
+        is_granted(grants, &self.segments, member)
     }
 }

@@ -49,6 +49,7 @@ events! {
     /// An epoch took more than one slice to apply.
     FurtherSlice "further_slice",
     AnsweredFromSeal "answered_from_seal",
+    FeedPage "feed_page",
     HistoryPruned "history_pruned",
     Spilled "spilled",
     Restored "restored",

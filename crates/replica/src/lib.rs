@@ -20,6 +20,7 @@ mod voting;
 
 // The life of an epoch.
 mod applying;
+mod feed;
 mod history;
 mod sealing;
 mod spilling;

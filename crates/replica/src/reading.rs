@@ -41,11 +41,13 @@ impl<S: Store> Replica<S> {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        let location = query.target.locate(&self.charter).map_err(Refusal::Denied)?;
-        if location.shard != self.me.shard {
+        let asker = Some(self.charter.member(member));
+        let (shard, may_read) =
+            query.target.locate(&self.charter, asker).map_err(Refusal::Denied)?;
+        if shard != self.me.shard {
             return Err(Refusal::Invalid);
         }
-        if !location.may_read(self.charter.member(member)) {
+        if !may_read {
             return Err(Refusal::Denied(Violation::MayNotRead));
         }
         let writer = match &query {
@@ -110,6 +112,9 @@ impl<S: Store> Replica<S> {
                 let (rows, more) = self.ledger.scan(at, range, *limit as usize);
                 // Only a vote can confirm a range.
                 (Answer::Rows { rows, more }, at.is_none())
+            }
+            Target::Changes(query) => {
+                (Answer::Changes(Box::new(self.feed_page(read.from, query)?)), false)
             }
         };
         let work_bytes = ANSWER_WORK_BYTES + self.ledger.take_work_bytes();

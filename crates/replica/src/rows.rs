@@ -167,7 +167,22 @@ pub(crate) enum History {
     /// Row 0. Honest replicas agree on its report, but not on whose signatures it has.
     Seal(Seal),
     /// Some of the epoch's committed transactions in serial order, and the keys that they wrote.
-    Slice { headers: Vec<Header>, keys: Vec<Key> },
+    /// The keys come first, for [`visit_keys_of_slice`].
+    Slice { keys: Vec<Key>, headers: Vec<Header> },
+}
+
+/// Visits the keys of an encoded [`History::Slice`] where they lie, or fails if it is not one.
+/// Decoding it would allocate each key and hash each header.
+pub(crate) fn visit_keys_of_slice(row: &[u8], mut visit: impl FnMut(&str)) -> Option<()> {
+    const SLICE_VARIANT: u8 = 1;
+    let (count, mut rest) = row.strip_prefix(&[SLICE_VARIANT])?.split_first_chunk()?;
+    for _ in 0..u32::from_le_bytes(*count) {
+        let (length, after) = rest.split_first_chunk()?;
+        let (key, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        visit(str::from_utf8(key).ok()?);
+        rest = after;
+    }
+    Some(())
 }
 
 /// How far the store has come. It changes in the same batch as the rows that it describes.

@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) -> bool {
 
 fn check_request(request: Request) {
     match request {
-        Request::Read { query, .. } => _ = query.target.locate(charter()),
+        Request::Read { query, .. } => _ = query.target.shard(charter()),
         Request::Prepare { header, part } => check_part(&header, &part),
         Request::Log { header, justification } => {
             justification.certificates(&header);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, Beacon, Digest, Entry, Epoch, Evidence, Garbled, HandOver, Header, Health, Item,
-    Justification, KeyRange, Listed, Message, Page, PageQuery, Part, Peer, Phase, Position, Query,
-    Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement,
-    Subject, Target, Version, Violation, Welcome,
+    Answer, Beacon, Change, Digest, Entry, Epoch, Evidence, FeedPage, FeedQuery, Garbled, HandOver,
+    Header, Health, Item, Justification, KeyRange, Listed, Message, Page, PageQuery, Part, Peer,
+    Phase, Place, Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection,
+    ShardId, Signed, Statement, Subject, Target, Version, Violation, Welcome,
 };
 
 use crate::{
@@ -64,9 +64,12 @@ fn requests() -> Named<Request> {
         |statement| relayed(header, statement, log_shard.replicas(), replica(log_shard.0, 0));
     let objections = relay(Statement::Vote { stamp, decision: Abort });
     let evidence = relay(Statement::Ack { stamp, view: 0, decision: Commit });
+    let from = Place { epoch: Epoch(1), after: Some("note/r0/m0/1".into()) };
+    let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
         ("read-range", read(Target::Range { range: range(), limit: 10 }, Some(Epoch(2)))),
+        ("read-changes", read(Target::Changes(Box::new(feed)), None)),
         ("prepare", Request::Prepare { header: header.clone(), part: part() }),
         ("inquire", Request::Inquire { header: header.clone() }),
         ("log", Request::Log { header: header.clone(), justification: abort(2) }),
@@ -92,6 +95,9 @@ fn replies() -> Named<Reply> {
         contended: false,
     };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
+    let record = Some((stamp, "row".into()));
+    let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];
+    let page = FeedPage { changes, next: Place::start_of(Epoch(3)) };
     let vote = Statement::Vote { stamp, decision: Abort };
     let health = Health {
         phase: Phase::Serving,
@@ -109,6 +115,7 @@ fn replies() -> Named<Reply> {
         ("record", answer(Answer::Entry(Entry::Record { stamp, value: "text".into() }))),
         ("counter", answer(Answer::Entry(Entry::Counter { total: -5, adds: Digest([4; 32]) }))),
         ("rows", answer(Answer::Rows { rows, more: true })),
+        ("changes", answer(Answer::Changes(Box::new(page)))),
         ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
         ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),

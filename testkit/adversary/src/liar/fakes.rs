@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, Certificate, Entry, Header, Listed, MemberId, Part, Reason, Row, Seat, Signature,
-    Stamp, Timestamp, TransactionId, Value, Violation, Write,
+    Answer, Certificate, Change, Entry, FeedPage, Header, Listed, MemberId, Part, Place, Reason,
+    Row, Seat, Signature, Stamp, Timestamp, TransactionId, Value, Violation, Write,
 };
 use rand::RngExt;
 
@@ -40,6 +40,7 @@ pub fn answer(wire: &mut Wire, truth: Answer) -> Answer {
             Answer::Entry(Entry::Record { stamp, value: value(wire) })
         }
         Answer::Entry(_) => Answer::Entry(Entry::Record { stamp: newest, value: value(wire) }),
+        Answer::Changes(page) => Answer::Changes(Box::new(feed_page(wire, *page))),
         Answer::Rows { rows, more } if rows.is_empty() => Answer::Rows { rows, more: !more },
         Answer::Rows { rows, more } => {
             let rows = rows.into_iter().map(|row| Row { value: value(wire), ..row }).collect();
@@ -74,4 +75,22 @@ pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -
 pub fn certificate(signature: &Signature, under_every_seat: bool) -> Certificate {
     let seat = |seat| if under_every_seat { seat } else { signature.seat };
     Seat::all().map(|other| Signature { seat: seat(other), ..signature.clone() }).collect()
+}
+
+/// Hides a change, repeats one, swaps a value, makes a change up, or skips what comes next.
+fn feed_page(wire: &mut Wire, mut page: FeedPage) -> FeedPage {
+    match page.changes.pop() {
+        Some(_) if wire.one_in(4) => {}
+        Some(last) if wire.one_in(3) => page.changes.extend([last.clone(), last]),
+        Some(last) if wire.one_in(2) => {
+            let stamp = last.record.as_ref().map(|(stamp, _)| *stamp).unwrap_or_default();
+            page.changes.push(Change { record: Some((stamp, value(wire))), ..last });
+        }
+        Some(last) => {
+            let key = format!("{}0", last.key).into();
+            page.changes.extend([last.clone(), Change { key, ..last }]);
+        }
+        None => page.next = Place::start_of(page.next.epoch + 1_000),
+    }
+    page
 }

@@ -45,6 +45,11 @@ impl Stale {
                 let before_any_write = match truth {
                     Answer::Entry(_) => Answer::Entry(Entry::Absent),
                     Answer::Rows { .. } => Answer::Rows { rows: Vec::new(), more: false },
+                    // It owns up to nothing, however often it is asked.
+                    Answer::Changes(mut page) => {
+                        page.changes.clear();
+                        return wire.answer(to, tag, Answer::Changes(page));
+                    }
                 };
                 if encode(&truth).len() <= ANSWER_BYTES {
                     self.answers.entry(read.target, || truth);

@@ -220,7 +220,7 @@ impl Run {
         self.world.set_deadline(errand.member, if self.plan.is_fair { PROMISED } else { hasty });
         errand.draft.scans.clear();
         for target in errand.to_read.clone() {
-            let shard = target.locate(self.world.charter()).expect("it is valid").shard;
+            let shard = target.shard(self.world.charter()).expect("it is valid");
             let sealed = self.world.auditor.sealed(shard) - self.dice.within(0..=1);
             let (at, breadth) = match errand.kind {
                 Kind::LoneRead => (None, Breadth::Confirmed),

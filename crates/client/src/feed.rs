@@ -1,0 +1,208 @@
+//! Following the changes that a member may read.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_commit::Breadth;
+use ledgerline_protocol::{
+    Answer, Change, Epoch, FeedPage, FeedQuery, Hasher, Key, Place, Refusal, ShardId, Target,
+    Timestamp,
+};
+
+use crate::client::TIMEOUT;
+use crate::driver::now;
+use crate::transaction::Reading;
+use crate::{Client, Cursor, Error, Outage};
+
+/// A seal that is overdue is asked for this many times an epoch.
+const POLLS_PER_EPOCH: u32 = 4;
+
+/// [`Start::Oldest`] leaves out this fraction of the retention period, lest it expire at once.
+const RETENTION_MARGIN: u64 = 16;
+
+/// Where a feed begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// With every transaction that begins from now on, and perhaps the second or so before.
+    Now,
+    /// As far back as replicas are sure to keep: nearly the whole retention period.
+    Oldest,
+    /// With the epoch that this time falls in.
+    Since(Timestamp),
+    /// Exactly where an earlier feed of this member and prefix left off.
+    After(Cursor),
+}
+
+/// Each change to a key that the member may read under a prefix, exactly once, a few seconds after
+/// it was saved. Two replicas have vouched for each, and for there being no others.
+///
+/// One shard's changes come in order of epoch and then of key, so each key's are in order. Shards
+/// go at their own pace, and one that is down holds up no other. A feed holds at most a page for
+/// each shard, and asks for nothing while no one is waiting on it.
+pub struct Feed {
+    client: Client,
+    prefix: Key,
+    cursor: Cursor,
+    /// Every shard is in exactly one of these three.
+    idle: Vec<ShardId>,
+    asking: FuturesUnordered<BoxFuture<'static, (ShardId, Fetched)>>,
+    draining: Option<Draining>,
+}
+
+/// `None` if the shard has sealed nothing new.
+type Fetched = Result<Option<FeedPage>, Error>;
+
+struct Draining {
+    shard: ShardId,
+    changes: VecDeque<Change>,
+    next: Place,
+}
+
+impl Client {
+    /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
+    /// one key. It yields only what this member may read, however much else is there.
+    pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
+        let charter = self.charter();
+        let scope = charter.scope(prefix)?;
+        let feed = (charter.consortium(), self.name(), scope.prefix);
+        let feed = Hasher::new("feed").with(&feed).finish();
+        let from = |epoch: Epoch| {
+            let place = Place::start_of(epoch.max(Epoch(1)));
+            Cursor::new(feed, scope.shards.iter().map(|shard| (*shard, place.clone())).collect())
+        };
+        let retention = u64::from(charter.timing().retention_epochs);
+        let cursor = match start {
+            Start::Now => from(charter.epoch_of(now() - charter.timing().skew())),
+            Start::Oldest => {
+                from(charter.epoch_of(now()) - (retention - retention / RETENTION_MARGIN))
+            }
+            Start::Since(time) => from(charter.epoch_of(time)),
+            Start::After(cursor) if cursor.is_of(feed, &scope.shards) => cursor,
+            Start::After(_) => return Err(Error::BadCursor),
+        };
+        Ok(Feed {
+            client: self.clone(),
+            prefix: scope.prefix.into(),
+            cursor,
+            idle: scope.shards,
+            asking: FuturesUnordered::new(),
+            draining: None,
+        })
+    }
+
+    /// The next page from a place, if there is a seal for it.
+    async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place) -> Fetched {
+        let (first, through) = (from.epoch, self.newest_epoch(shard).await?);
+        if through < first {
+            return Ok(None);
+        }
+        // Within the period, a liar and a replica that has just refilled could both deny having it.
+        let may_be_pruned = first + self.charter().timing().retention_epochs.into() <= through;
+        let target = Target::Changes(Box::new(FeedQuery { shard, prefix, from, through }));
+        match self.read(target, Reading::within(TIMEOUT, Breadth::Narrow)).await {
+            Ok(Answer::Changes(page)) => Ok(Some(*page)),
+            Ok(_) => Err(Refusal::Invalid.into()),
+            Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
+                Err(Error::CursorExpired)
+            }
+            // Sealed history does not change, so replicas that disagree on it are at fault.
+            Err(Error::Conflict) => Err(Outage::TimedOut.into()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// How long until `epoch` could be sealed, or if it has not begun, until it is worth a look.
+    fn until_closed(&self, epoch: Epoch) -> Duration {
+        let timing = self.charter().timing();
+        let closed = self.charter().end_of(epoch) + timing.close_after();
+        closed.since(now()).min(timing.epoch() + timing.close_after())
+    }
+}
+
+impl Feed {
+    /// Just after the last change that was returned. It also moves on while nothing changes, so
+    /// keep it now and then even if the feed is quiet, or it will expire.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor.clone()
+    }
+
+    /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
+    pub async fn next(&mut self) -> Result<Change, Error> {
+        let poll = self.client.charter().timing().epoch() / POLLS_PER_EPOCH;
+        loop {
+            if let Some(change) = self.take_change() {
+                return Ok(change);
+            }
+            for shard in std::mem::take(&mut self.idle) {
+                let wait = self.client.until_closed(self.cursor.places[&shard].epoch);
+                self.ask(shard, if wait.is_zero() { wait } else { wait + poll });
+            }
+            if let Some(shard) = self.receive().await? {
+                self.ask(shard, poll);
+            }
+        }
+    }
+
+    /// The next change, or `None` once every shard has said that it has sealed no more.
+    pub async fn try_next(&mut self) -> Result<Option<Change>, Error> {
+        // What an earlier call asked may have been answered long ago.
+        let (mut asked, mut exhausted) = (Vec::new(), Vec::new());
+        loop {
+            if let Some(change) = self.take_change() {
+                return Ok(Some(change));
+            }
+            let due: Vec<_> =
+                self.idle.extract_if(.., |shard| !exhausted.contains(shard)).collect();
+            due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO));
+            asked.extend(due);
+            if self.asking.is_empty() {
+                return Ok(None);
+            }
+            if let Some(shard) = self.receive().await? {
+                self.idle.push(shard);
+                exhausted.extend(asked.contains(&shard).then_some(shard));
+            }
+        }
+    }
+
+    fn ask(&mut self, shard: ShardId, wait: Duration) {
+        let (client, prefix) = (self.client.clone(), self.prefix.clone());
+        let from = self.cursor.places[&shard].clone();
+        self.asking.push(Box::pin(async move {
+            if !wait.is_zero() {
+                tokio::time::sleep(wait).await;
+            }
+            (shard, client.feed_page(shard, prefix, from).await)
+        }));
+    }
+
+    /// Takes one shard's answer. If it has nothing new, it is returned for the caller to place.
+    async fn receive(&mut self) -> Result<Option<ShardId>, Error> {
+        let Some((shard, fetched)) = self.asking.next().await else { return Ok(None) };
+        let Some(FeedPage { changes, next }) = fetched.inspect_err(|_| self.idle.push(shard))?
+        else {
+            return Ok(Some(shard));
+        };
+        self.draining = Some(Draining { shard, changes: changes.into(), next });
+        Ok(None)
+    }
+
+    /// The only place where the cursor moves.
+    fn take_change(&mut self) -> Option<Change> {
+        let mut draining = self.draining.take()?;
+        let change = draining.changes.pop_front();
+        match &change {
+            Some(change) if !draining.changes.is_empty() => {
+                self.cursor.places.insert(draining.shard, Place::after(change));
+                self.draining = Some(draining);
+            }
+            _ => {
+                self.cursor.places.insert(draining.shard, draining.next);
+                self.idle.push(draining.shard);
+            }
+        }
+        change
+    }
+}

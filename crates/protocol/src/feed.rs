@@ -1,0 +1,95 @@
+//! The change feed: which keys a shard's sealed epochs wrote, as far as one member may know.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::table::Table;
+use crate::{Digest, Epoch, Hasher, Key, Kind, MemberTerms, ShardId, Stamp, Value, limits};
+
+/// Says that a key was put, deleted or added to in an epoch, once or more.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    pub key: Key,
+    pub epoch: Epoch,
+    /// Its writer's stamp and its value, if and only if the table is write-once. Any other key may
+    /// have changed again, and old values are not kept: read it to learn what it holds now.
+    pub record: Option<(Stamp, Value)>,
+}
+
+/// A place in one shard's changes, which are in order of epoch and then of key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    pub epoch: Epoch,
+    /// Without one, it is the start of the epoch.
+    pub after: Option<Key>,
+}
+
+impl Place {
+    pub fn start_of(epoch: Epoch) -> Place {
+        Place { epoch, after: None }
+    }
+
+    pub fn after(change: &Change) -> Place {
+        Place { epoch: change.epoch, after: Some(change.key.clone()) }
+    }
+
+    /// Whether a change to `key` in `epoch` is still to come.
+    pub fn precedes(&self, epoch: Epoch, key: &str) -> bool {
+        (self.epoch, self.after.as_ref().map(Key::as_str)) < (epoch, Some(key))
+    }
+}
+
+/// Asks for the first changes from a place, going no further than the end of a sealed epoch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedQuery {
+    pub shard: ShardId,
+    /// See [`Charter::scope`](crate::Charter::scope).
+    pub prefix: Key,
+    pub from: Place,
+    pub through: Epoch,
+}
+
+/// Every change that the asker may read, from the place that it asked for up to `next`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedPage {
+    pub changes: Vec<Change>,
+    pub next: Place,
+}
+
+impl FeedPage {
+    pub(crate) fn digest(&self) -> Digest {
+        let mut hasher = Hasher::new("changes").with(&self.next);
+        for Change { key, epoch, record } in &self.changes {
+            let record = record.as_ref().map(|(stamp, value)| (stamp, value.digest()));
+            hasher.add(&(key, epoch, record));
+        }
+        hasher.finish()
+    }
+}
+
+/// The keys of one table that begin with some whole segments.
+#[derive(Debug)]
+pub struct Scope<'a> {
+    /// Without a slash at the end.
+    pub prefix: &'a str,
+    /// Those that can hold such a key.
+    pub shards: Vec<ShardId>,
+    pub(crate) table: &'a Table,
+}
+
+impl Scope<'_> {
+    pub fn kind(&self) -> Kind {
+        self.table.kind
+    }
+
+    /// Whether a valid key is in the scope and `member` may read it. This runs on every key that an
+    /// epoch wrote, so it neither hashes nor allocates.
+    pub fn shows(&self, key: &str, member: &MemberTerms) -> bool {
+        let rest = key.strip_prefix(self.prefix);
+        if !rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+            return false;
+        }
+        let mut segments = [""; limits::KEY_SEGMENTS];
+        segments.iter_mut().zip(key.split('/')).for_each(|(place, segment)| *place = segment);
+        self.table.may_read(&segments, member)
+    }
+}
