@@ -29,6 +29,8 @@ pub use sweep::{Failure, Sweep, sweep};
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
 const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
 
+const FEED_READS: usize = 12;
+
 /// What a run that passed leaves behind.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Summary {
@@ -41,6 +43,7 @@ pub struct Summary {
 enum Action {
     /// Several errands at once, on the same few keys.
     Burst,
+    ReadFeed,
     Begin(Box<Errand>),
     /// A move of the schemer's, against this replica or any.
     Scheme(Option<ReplicaId>),
@@ -130,6 +133,7 @@ impl Run {
         // A fair run is held to a deadline, so its work waits for the first boot.
         self.run_agenda(if self.plan.is_fair { ms(1_000) } else { ms(100) });
         let actions = (0..bursts).map(|_| Action::Burst);
+        let actions = actions.chain((0..FEED_READS).map(|_| Action::ReadFeed));
         let actions = actions.chain((0..faults).map(|_| Action::Fault));
         for action in actions.chain((0..schemes).map(|_| Action::Scheme(None))) {
             let delay = self.dice.up_to(storm);
@@ -157,6 +161,7 @@ impl Run {
     fn act(&mut self, action: Action) {
         match action {
             Action::Burst => self.burst(),
+            Action::ReadFeed => self.read_feed(),
             Action::Begin(errand) => self.begin_errand(*errand),
             Action::Scheme(victim) => self.scheme(victim),
             Action::Plot(next) => self.make_move(next),

@@ -160,7 +160,11 @@ impl Generator {
                 }
                 Error::Unknown { .. } => Outcome::Unknown,
                 Error::Conflict => Outcome::Conflict,
-                Error::Unavailable(_) | Error::Stranger | Error::Setup(_) => Outcome::Unavailable,
+                Error::Unavailable(_)
+                | Error::CursorExpired
+                | Error::BadCursor
+                | Error::Stranger
+                | Error::Setup(_) => Outcome::Unavailable,
                 Error::Denied(_) | Error::AlreadyExists { .. } | Error::AlreadySaved { .. } => {
                     Outcome::Denied
                 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::{
-    Answer, Draft, Entry, Header, Key, KeyRange, MemberId, Query, Reason, Scan, ShardId, Target,
-    Timestamp, Value, Version, Write, scan_version,
+    Answer, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, MemberId, Place, Query, Reason,
+    Scan, ShardId, Target, Timestamp, Value, Version, Write, scan_version,
 };
 
 use super::paths::Path;
@@ -36,6 +36,7 @@ enum Kind {
     Hostile(Misbehaviour),
     LoneRead,
     SnapshotRead,
+    FeedRead,
 }
 
 /// What one member sets out to do.
@@ -79,6 +80,7 @@ impl Errand {
                 let (range, version) = (covered(&range, &rows, more), scan_version(&rows));
                 self.draft.scans.push(Scan { range, version });
             }
+            (Target::Changes(_), Answer::Changes(_)) => {}
             _ => unreachable!("the auditor has checked the answer's shape"),
         }
     }
@@ -90,6 +92,21 @@ impl Run {
         for _ in 0..self.dice.within(1..=5) {
             let (delay, errand) = (self.dice.up_to(spread), self.draw_errand());
             self.schedule(delay, Action::Begin(Box::new(errand)));
+        }
+    }
+
+    /// Feeds are read on top of the other errands, so that they take the place of none.
+    pub(super) fn read_feed(&mut self) {
+        let mut errand = Errand::new(self.dice.pick(&HONEST_MEMBERS), Kind::FeedRead);
+        let (shard, key) = (self.any_shard(), self.any_key("rec"));
+        let through = self.world.auditor.sealed(shard);
+        if through > Epoch(0) {
+            let epoch = Epoch(self.dice.within(1..=through.0));
+            let from = Place { epoch, after: self.dice.chance(0.3).then_some(key) };
+            let prefix = self.dice.pick(&["rec", "rec", "once", "acct", "acct/m0/"]).into();
+            let query = FeedQuery { shard, prefix, from, through };
+            errand.to_read.push(Target::Changes(Box::new(query)));
+            self.begin_errand(errand);
         }
     }
 
@@ -243,6 +260,7 @@ impl Run {
         match errand.kind {
             Kind::LoneRead => self.coverage.add(Path::ConfirmedRead),
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
+            Kind::FeedRead => self.coverage.add(Path::FeedRead),
             Kind::Honest => {
                 let submission = self.world.build_at(errand.member, &errand.draft, ts);
                 self.tickets.insert(self.world.start_commit(&submission), index);

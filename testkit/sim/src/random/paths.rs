@@ -26,6 +26,7 @@ paths! {
     UnknownResolved "client: unknown, and resolved later",
     ConfirmedRead "client: confirmed read",
     SnapshotRead "client: snapshot read",
+    FeedRead "client: page of a feed",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: schemer's move",

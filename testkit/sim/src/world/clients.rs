@@ -259,6 +259,10 @@ impl World {
                 let outcome = self.auditor.outcome(header);
                 assert_eq!(outcome, Some(Decision::Abort), "{header:?} was reported as aborted");
             }
+            (
+                Asked::Read(Query { target: Target::Changes(query), .. }, _),
+                Done::Read(Ok(Answer::Changes(page))),
+            ) => self.auditor.paged(member, query, page),
             (Asked::Read(query, breadth), Done::Read(Ok(answer))) => {
                 self.auditor.answered((query, *breadth), answer, (task.began, self.now));
             }
