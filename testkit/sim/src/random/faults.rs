@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Message, Phase, ReplicaId, ShardId, Statement, Timestamp};
 
 use super::paths::Path;
-use super::plan::Traitor;
+use super::plan::{Cargo, Traitor};
 use super::{Action, Run};
 use crate::{DiskImage, Fate, Packet, ms, replica};
 
@@ -298,7 +298,7 @@ impl Run {
         self.disks[usize::from(replica.shard.0)] = Some(DiskTrouble { replica, back: None });
         self.schedule(outage, Action::Start(replica));
         // Only while seals are held up is there anything to hand over.
-        if self.dice.chance(0.4) {
+        if self.dice.chance(0.4) || self.plan.cargo == Cargo::LargeValues {
             self.hold_up_seals(replica.shard, self.plan.storm);
         }
         if self.dice.chance(0.5) {
