@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
 };
 
+use crate::admission::Admission;
 use crate::driver::{Handle, Lane, now};
 use crate::memory::Memory;
 use crate::queues::Queues;
@@ -34,6 +35,7 @@ struct Shared {
     driver: Handle,
     /// Started when it is first needed. `None` if that failed.
     express: OnceLock<Option<Handle>>,
+    admission: Admission,
     queues: Queues,
     memory: Memory,
 }
@@ -59,6 +61,7 @@ impl Client {
             key,
             driver,
             express,
+            admission: Admission::default(),
             queues: Queues::default(),
             memory: Memory::default(),
         })))
@@ -99,6 +102,10 @@ impl Client {
             return express;
         }
         driver
+    }
+
+    pub(crate) fn admission(&self) -> &Admission {
+        &self.0.admission
     }
 
     pub(crate) fn queues(&self) -> &Queues {

@@ -66,7 +66,8 @@ pub enum Outage {
     /// Most likely, the replicas have another charter than this client.
     #[error("the replicas turn this client away: {0}")]
     Rejected(Rejection),
-    #[error("this client has too many requests in flight")]
+    /// It was shed without being sent. Try again later, and more slowly.
+    #[error("more is being asked than can be served")]
     Overloaded,
     #[error("this client has stopped, with its runtime or its network")]
     Stopped,

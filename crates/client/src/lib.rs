@@ -25,6 +25,7 @@
 //!
 //! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
 
+mod admission;
 mod client;
 mod cursor;
 mod driver;
@@ -36,6 +37,7 @@ mod snapshot;
 mod status;
 mod transact;
 mod transaction;
+mod window;
 
 pub use client::{Client, Outcome};
 pub use cursor::Cursor;

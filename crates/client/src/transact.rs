@@ -1,7 +1,7 @@
 //! Running a closure as a transaction, again and again until it is saved or certainly cannot be.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use ledgerline_commit::{Breadth, Done, Session};
@@ -10,14 +10,17 @@ use ledgerline_protocol::{
     Verified, Version, Violation, Write, limits,
 };
 
+use crate::admission::Pass;
 use crate::client::TIMEOUT;
 use crate::driver::{Lane, now};
 use crate::queues::Place;
 use crate::transaction::{Footprint, Reading};
 use crate::{Client, Error, Outage, Transaction};
 
-/// How long past its deadline a transaction that has been sent may take to learn its outcome.
-const OVERTIME: Duration = Duration::from_secs(2);
+/// In shares of the timeout: until when attempts are sent, and until when the last one's outcome is
+/// waited for. What is left lets the caller hear of it in time.
+const SENDING_SHARE: f64 = 0.85;
+const WAITING_SHARE: f64 = 0.98;
 
 /// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
 const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
@@ -35,7 +38,7 @@ pub struct Options {
     /// Of all of a member's transactions with the same key, at most one is ever saved, whichever
     /// clients run them and however they crash. The others end in [`Error::AlreadySaved`].
     pub idempotency_key: Option<Vec<u8>>,
-    /// For how long to try. An attempt that has been sent by then gets 2 seconds more.
+    /// By when it ends. Nothing is sent in the last 15%, so that the outcome is seldom unknown.
     pub timeout: Duration,
     /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
     pub skip_local_checks: bool,
@@ -76,6 +79,9 @@ impl Client {
     /// If `work` fails, nothing is written. Its error is returned once the replicas have confirmed
     /// what it read, so that no error rests on a state that never was.
     ///
+    /// While the replicas are overloaded it may have to wait its turn, and ends in
+    /// [`Outage::Overloaded`] if that does not come soon.
+    ///
     /// Dropping the future abandons the transaction, unless it has been sent: then it is taken to
     /// its outcome in the background.
     pub async fn transact<T, E, Work>(
@@ -101,6 +107,7 @@ impl Client {
     {
         let mut run = Run::new(self, &options);
         loop {
+            let pass = run.enter().await?;
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
             let footprint = std::mem::take(&mut *transaction.footprint());
@@ -117,6 +124,7 @@ impl Client {
                     Err(setback) => setback,
                 },
             };
+            drop(pass);
             run.recover(setback, &footprint).await?;
         }
     }
@@ -233,7 +241,9 @@ impl From<Error> for Setback {
 /// What the attempts at one transaction have in common.
 struct Run<'a> {
     client: &'a Client,
+    /// For reading and sending, and for the outcome of what was sent.
     deadline: Timestamp,
+    last_deadline: Timestamp,
     checks: bool,
     /// The record whose creation makes the transaction idempotent.
     request: Option<Key>,
@@ -258,7 +268,8 @@ impl<'a> Run<'a> {
         });
         Run {
             client,
-            deadline: now() + options.timeout,
+            deadline: now() + options.timeout.mul_f64(SENDING_SHARE),
+            last_deadline: now() + options.timeout.mul_f64(WAITING_SHARE),
             checks: !options.skip_local_checks,
             request,
             attempts: 0,
@@ -274,6 +285,10 @@ impl<'a> Run<'a> {
     fn reading(&self) -> Reading {
         let breadth = if self.reads_widely { Breadth::Wide } else { Breadth::Narrow };
         Reading { breadth, at: None, deadline: self.deadline, recalls: !self.reads_widely }
+    }
+
+    async fn enter(&self) -> Result<Pass<'a>, Error> {
+        Ok(self.client.admission().enter(self.deadline.since(now())).await?)
     }
 
     fn begin(&mut self) -> Transaction {
@@ -334,7 +349,13 @@ impl<'a> Run<'a> {
         };
         let is_awaited = self.places.iter().any(Place::has_followers);
         let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
-        match self.client.send(lane, self.deadline + OVERTIME, build).await {
+        let sent_at = Instant::now();
+        let result = self.client.send(lane, self.last_deadline, build).await;
+        // One that was overtaken is slow on purpose, and the express lane skips the queues.
+        if let (Ok(saved), 0, Lane::Ordinary) = (&result, overtaken, lane) {
+            self.client.admission().observe(&saved.proof.header, sent_at.elapsed());
+        }
+        match result {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }
@@ -367,7 +388,9 @@ impl<'a> Run<'a> {
             {
                 return Err(Error::Conflict);
             }
-            Error::Unavailable(Outage::Stopped | Outage::Rejected(_)) => return Err(error),
+            Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::Overloaded) => {
+                return Err(error);
+            }
             Error::Unavailable(_) => {
                 self.places.clear();
                 OUTAGE_PAUSE
@@ -407,7 +430,9 @@ impl<'a> Run<'a> {
         for (key, entry) in keys.iter().zip(join_all(reads).await) {
             match entry {
                 Ok(Entry::Record { stamp, .. }) if self.request.as_ref() == Some(key) => {
-                    let proof = self.client.provenance(key, stamp).await.ok().map(Box::new);
+                    let search = self.client.provenance(key, stamp);
+                    let found = tokio::time::timeout(self.last_deadline.since(now()), search).await;
+                    let proof = found.ok().and_then(Result::ok).map(Box::new);
                     return Err(Error::AlreadySaved { proof });
                 }
                 Ok(Entry::Absent) => {}

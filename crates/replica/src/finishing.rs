@@ -27,8 +27,15 @@ const IDLE_AFTER: u32 = 6;
 const IDLE_PATIENCE: Duration = Duration::from_millis(400);
 const IDLE_STAGGER: Duration = Duration::from_millis(50);
 
-/// A finisher that gets nowhere makes way for others, and is tried again after a rest.
+/// A finisher takes about this many of the usual times, so under load the turns are that far apart.
+const FINISHING_TAKES: u32 = 3;
+
+/// The most finishers, while the usual time is no more than this. There are fewer as it grows: under
+/// overload most slow transactions have live authors, and finishing them only adds to the load.
 const FINISHERS: usize = 512;
+const UNLOADED_PACE: Duration = Duration::from_millis(20);
+
+/// A finisher that gets nowhere makes way for others, and is tried again after a rest.
 const FINISHER_LIFE: Duration = Duration::from_millis(1_500);
 const FINISHER_REST: Duration = Duration::from_millis(250);
 
@@ -48,6 +55,11 @@ impl Finishing {
     pub fn next_wake(&self) -> Timestamp {
         self.session.next_wake()
     }
+
+    fn is_full(&self) -> bool {
+        let load = self.pace.usual().div_duration_f64(UNLOADED_PACE).max(1.0);
+        self.tags.len() as f64 * load >= FINISHERS as f64
+    }
 }
 
 impl<S: Store> Replica<S> {
@@ -62,8 +74,9 @@ impl<S: Store> Replica<S> {
         transaction.pending.prepared_at = Some(self.now);
         let log_shard_goes_first =
             if transaction.header.log_shard() == self.me.shard { 0 } else { 3 };
-        let patience = IDLE_PATIENCE.max(self.finishing.pace.usual() * IDLE_AFTER)
-            + IDLE_STAGGER * (self.turn(stamp) + log_shard_goes_first);
+        let usual = self.finishing.pace.usual();
+        let patience = IDLE_PATIENCE.max(usual * IDLE_AFTER)
+            + IDLE_STAGGER.max(usual * FINISHING_TAKES) * (self.turn(stamp) + log_shard_goes_first);
         self.alarms.set(stamp, Alarm::Finish, self.now + patience);
 
         let waiters = self.waiters_of(stamp).filter_map(|waiter| self.transactions.get(&waiter));
@@ -91,7 +104,7 @@ impl<S: Store> Replica<S> {
         else {
             return;
         };
-        if self.finishing.tags.len() >= FINISHERS {
+        if self.finishing.is_full() {
             return self.alarms.set(stamp, Alarm::Finish, self.now + FINISHER_REST);
         }
         let (header, now) = (known.header.clone(), self.now);

@@ -79,10 +79,12 @@ impl Service {
         let mut outcomes = BTreeMap::new();
         endings.iter().for_each(|ending| *outcomes.entry(ending.outcome.name()).or_default() += 1);
 
-        // What is saved after the last arrival lengthens the time that it is divided by.
         let saved_at = endings.iter().filter(|e| e.outcome.is_saved()).map(|ending| ending.end_us);
-        let saving_us = saved_at.clone().fold(duration_us, u64::max);
-        let mut saved_each_second = vec![0; (saving_us / SECOND_US) as usize + 1];
+        let last_us = saved_at.clone().fold(duration_us, u64::max);
+        let mut saved_each_second = vec![0; (last_us / SECOND_US) as usize + 1];
+        // What is saved after the load has ended does not count, so a backlog lowers the rate by
+        // its size, and a straggler by one.
+        let saved_in_time = saved_at.clone().filter(|end_us| *end_us <= duration_us).count() as f64;
         saved_at.for_each(|end_us| saved_each_second[(end_us / SECOND_US) as usize] += 1);
 
         let latencies = Sorted::of(&endings, latency_ms);
@@ -90,7 +92,7 @@ impl Service {
             offered: offered as u64,
             saved: saved as u64,
             offered_per_s: ratio(offered, duration_us as f64 / 1e6),
-            saved_per_s: ratio(saved, saving_us as f64 / 1e6),
+            saved_per_s: ratio(saved_in_time, duration_us as f64 / 1e6),
             saved_share: ratio(saved, offered),
             p50_ms: latencies.quantile(500),
             p99_ms: latencies.quantile(990),
@@ -163,5 +165,11 @@ mod tests {
     fn a_backlog_lowers_the_rate_and_shows_as_growth() {
         let service = service(|id| (2 * id + 4, SAVED));
         assert_eq!((service.saved_per_s, service.latency_growing), (250.0, true));
+    }
+
+    #[test]
+    fn a_straggler_costs_the_rate_only_itself() {
+        let service = service(|id| (if id == 900 { 5_000 } else { 1 }, SAVED));
+        assert_eq!((service.saved_per_s, service.saved_share), (499.5, 1.0));
     }
 }

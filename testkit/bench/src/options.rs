@@ -31,6 +31,11 @@ pub struct Options {
     #[arg(long, default_value_t = 30.0, value_parser = positive)]
     pub seconds: f64,
 
+    /// Offer this many times the rate from a quarter of the way through the run until half way.
+    #[arg(long, default_value_t = 1.0, value_parser = positive, value_name = "X")]
+    #[arg(conflicts_with_all = ["trace", "find_rate"])]
+    pub surge: f64,
+
     /// Decides the data, the arrivals and the faults.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,

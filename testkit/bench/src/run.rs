@@ -114,7 +114,7 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
     let Trial { rig, options, duration_us, .. } = *trial;
     let all_traffic = rate * 100.0 / (100.0 - options.hostile_percent);
     ensure!(
-        all_traffic * options.seconds <= MOST_ARRIVALS,
+        all_traffic * options.surge.max(1.0) * options.seconds <= MOST_ARRIVALS,
         "that is too many transactions to audit"
     );
     let a_tenth = (rig.charter.terms().members.len() / 10).max(1);
@@ -122,6 +122,7 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
     let chosen = &options.misbehave[..];
     let workload = Workload {
         rate,
+        surge: options.surge,
         duration_us,
         seed: options.seed.wrapping_add(earlier),
         patients: options.patients,

@@ -29,6 +29,8 @@ const STAGE_LAG_US: u64 = 6_000_000;
 pub(crate) struct Workload {
     /// Honest transactions a second.
     pub rate: f64,
+    /// What the rate is multiplied by in the second quarter of the run.
+    pub surge: f64,
     pub duration_us: u64,
     pub seed: u64,
     pub patients: u32,
@@ -67,13 +69,13 @@ impl Workload {
             let claim = drawing.submitted();
             drawing.to_adjudicate.0.push_back((0, claim));
         }
-        for due_us in poisson(&mut drawing.random, self.rate, self.duration_us) {
+        for due_us in self.poisson(&mut drawing.random, self.rate) {
             drawing.arrive(due_us);
         }
         let Drawing { mut job, mut random, .. } = drawing;
         if self.hostile_members > 0 && self.hostile_percent > 0.0 {
             let rate = self.rate * self.hostile_percent / (100.0 - self.hostile_percent);
-            let times = poisson(&mut random, rate, self.duration_us);
+            let times = self.poisson(&mut random, rate);
             let hostile = &population.hostile;
             targets::attack(&mut job, hostile, &times, &self.misbehaviours, &mut random)?;
         }
@@ -84,15 +86,17 @@ impl Workload {
     fn stage_lag_us(&self) -> u64 {
         (self.duration_us / 3).clamp(1_000_000, STAGE_LAG_US)
     }
-}
 
-fn poisson(random: &mut impl Rng, rate: f64, duration_us: u64) -> Vec<u64> {
-    let mut time_us = 0.0;
-    let times = std::iter::repeat_with(|| {
-        time_us -= (1.0 - random.random::<f64>()).ln() / rate * 1e6;
-        time_us as u64
-    });
-    times.take_while(|time_us| *time_us < duration_us).collect()
+    fn poisson(&self, random: &mut impl Rng, rate: f64) -> Vec<u64> {
+        let surging = self.duration_us / 4..self.duration_us / 2;
+        let mut time_us = 0.0;
+        let times = std::iter::repeat_with(|| {
+            let rate = if surging.contains(&(time_us as u64)) { rate * self.surge } else { rate };
+            time_us -= (1.0 - random.random::<f64>()).ln() / rate * 1e6;
+            time_us as u64
+        });
+        times.take_while(|time_us| *time_us < self.duration_us).collect()
+    }
 }
 
 /// Claims that wait for a stage, oldest first, each with the time from which it may have it.

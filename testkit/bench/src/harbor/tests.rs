@@ -23,6 +23,7 @@ static ATTACKED: LazyLock<Job> = LazyLock::new(|| {
 fn workload() -> Workload {
     Workload {
         rate: 10_000.0,
+        surge: 1.0,
         duration_us: 30_000_000,
         seed: 1,
         patients: 1_000_000,
