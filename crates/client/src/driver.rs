@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
-use ledgerline_commit::{Done, ReadError, Session};
+use ledgerline_commit::{Done, Goal, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
     Address, Charter, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
@@ -25,6 +25,10 @@ const QUEUED_COMMANDS: usize = 4_096;
 
 /// Beyond this many reads and commits in flight, new ones are shed.
 const TASKS: usize = 32_768;
+
+/// For how long after its timestamp a transaction is pursued although its caller has given up.
+/// Replicas suspend a member that keeps leaving them to finish its transactions.
+const PURSUED_FOR: Duration = Duration::from_secs(3);
 
 /// How far apart steps get when the machine is short of processors.
 const LONGEST_ROUND: Duration = Duration::from_millis(8);
@@ -274,9 +278,14 @@ impl Driver {
                 Done::Read(Err(error @ ReadError::Unavailable)) => Err(self.explain(error.into())),
                 done => Ok(done),
             };
-            if let Some(waiter) = self.waiters.remove(&tag) {
-                waiter(result);
+            let Some(waiter) = self.waiters.remove(&tag) else { continue };
+            if let Ok(Done::Unknown { header }) = &result {
+                let until = header.ts().min(now()) + PURSUED_FOR;
+                if now() < until {
+                    self.session.finish(header.clone(), Goal::Outcome, until);
+                }
             }
+            waiter(result);
         }
     }
 

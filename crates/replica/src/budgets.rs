@@ -43,16 +43,15 @@ const DEBT_TOLERATED: Duration = Duration::from_millis(250);
 /// network looks just like stalling, so one outage must bar no one, and several not for long.
 const DEBT_PER_STALL: Duration = Duration::from_millis(100);
 
+/// What a stall's cost is divided by unless its part was withheld: a busy machine stalls the honest too.
+const BENEFIT_OF_DOUBT: u32 = 4;
+
 /// A debt decays by one part in this many of the time that passes.
 const DEBT_DECAY: u32 = 100;
 
 /// Each prompt transaction repays this much more, at most once in every interval.
 const REPAYMENT: Duration = Duration::from_millis(5);
 const REPAYMENT_INTERVAL: Duration = Duration::from_millis(25);
-
-/// A transaction that took this long was held up by a shard without its quorum, not by its author,
-/// for replicas would have finished it.
-const BEYOND_BLAME: Duration = Duration::from_secs(2);
 
 /// How long a key stays sore, and how many can be.
 const SORE_FOR: Duration = Duration::from_secs(10);
@@ -200,12 +199,17 @@ impl Budgets {
     }
 
     /// Blames a member for a slow transaction that has been in others' way `since` some time.
-    pub fn blame(&mut self, member: MemberId, part: &Part, since: Timestamp, now: Timestamp) {
-        if now.since(since) > BEYOND_BLAME {
-            return;
-        }
+    pub fn blame(
+        &mut self,
+        member: MemberId,
+        part: &Part,
+        since: Timestamp,
+        withheld: bool,
+        now: Timestamp,
+    ) {
         let debt = self.debts.entry(member).or_default();
         let stalled = now.since(since.max(debt.charged_through)).min(DEBT_PER_STALL);
+        let stalled = if withheld { stalled } else { stalled / BENEFIT_OF_DOUBT };
         let owed = (debt.owed(now) + stalled).min(DEBT_TOLERATED + DEBT_PER_STALL);
         (debt.owed, debt.as_of, debt.charged_through) = (owed, now, now);
         if self.sore.len() < SORE_KEYS {

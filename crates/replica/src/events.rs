@@ -30,6 +30,8 @@ events! {
     Abandoned "abandoned",
     /// Voted abort on a member that is in debt, or whose parts have been too dear to check.
     Throttled "throttled",
+    /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.
+    MemberSuspended "member_suspended",
     ReadParked "read_parked",
     AbortWithinGrace "abort_within_grace",
     /// Relayed MACs did not convince it.

@@ -1,26 +1,25 @@
-//! Finishing transactions that their authors left undecided, and blaming those authors.
-//! Section 5 of the protocol.
+//! Finishing transactions that their authors left undecided. Section 5 of the protocol.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_commit::{Done, Goal, Session};
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Decision, Header, MemberId, Message, ReplicaId, Reply, Stamp, Tag, Timestamp,
-    TransactionId,
+    Address, Charter, Decision, Header, MemberId, Message, Refusal, ReplicaId, Reply, Stamp,
+    Subject, Tag, Timestamp, TransactionId,
 };
 
 use crate::alarms::Alarm;
+use crate::blaming::Testimony;
 use crate::claims::Hold;
 use crate::pace::Pace;
 use crate::{Event, Replica, Store};
 
-/// In multiples of the usual time: when a transaction is finished if someone is waiting for it, when
-/// its author is blamed for that, and when it is finished even if no one is.
+/// In multiples of the usual time: when a transaction is finished if someone is waiting for it, and
+/// when even if no one is.
 const HASTEN_AFTER: u32 = 2;
-const BLAME_AFTER: u32 = 4;
 const IDLE_AFTER: u32 = 6;
 
 /// With no one waiting there is no hurry, and so time for one finisher to spare the rest the work.
@@ -54,6 +53,15 @@ impl Finishing {
 
     pub fn next_wake(&self) -> Timestamp {
         self.session.next_wake()
+    }
+
+    pub fn usual(&self) -> Duration {
+        self.pace.usual()
+    }
+
+    /// The stamp of a transaction that is being finished.
+    pub fn stamp_of(&self, id: TransactionId) -> Option<Stamp> {
+        self.tags.keys().find(|stamp| stamp.id == id).copied()
     }
 
     fn is_full(&self) -> bool {
@@ -126,21 +134,14 @@ impl<S: Store> Replica<S> {
         match reply {
             Reply::NewestSeal { seal: Some(seal), .. } => self.on_foreign_seal(*seal),
             Reply::Blocked { id, .. } => {
-                self.hear_excuse(from, id);
+                self.hear_testimony(from, id, Testimony::Blocked);
+                self.finishing.session.receive(from, reply);
+            }
+            Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
+                self.hear_testimony(from, id, Testimony::NoPart);
                 self.finishing.session.receive(from, reply);
             }
             reply => self.finishing.session.receive(from, reply),
-        }
-    }
-
-    /// A replica says that a transaction which we are finishing is waiting there for another member.
-    fn hear_excuse(&mut self, from: ReplicaId, id: TransactionId) {
-        let stamp = self.finishing.tags.keys().find(|stamp| stamp.id == id);
-        if let Some(known) = stamp.and_then(|stamp| self.transactions.get_mut(stamp))
-            && known.header.touches(from.shard)
-            && !known.pending.excused_by.contains(&from)
-        {
-            known.pending.excused_by.push(from);
         }
     }
 
@@ -181,29 +182,6 @@ impl<S: Store> Replica<S> {
         {
             let took = self.now.since(prepared_at);
             self.finishing.pace.observe(known.header.author(), took, self.now);
-        }
-    }
-
-    /// Blames or credits the author of a transaction whose outcome we have just learned.
-    pub(crate) fn account_for_delay(&mut self, stamp: Stamp) {
-        let transaction = &self.transactions[&stamp];
-        let pending = &transaction.pending;
-        // Only a part that came from the author is certainly the author's doing.
-        let (Some(prepared_at), Some(part), true) =
-            (pending.prepared_at, &transaction.part, pending.charged)
-        else {
-            return;
-        };
-        let (author, took) = (transaction.header.author(), self.now.since(prepared_at));
-        let usual = self.finishing.pace.usual();
-        // Someone else may be holding it up in another shard, so that shard is heard first.
-        let has_asked = pending.chased_at.is_some_and(|at| self.now.since(at) >= usual);
-        let excuses = |shard| pending.excused_by.iter().filter(|it| it.shard == shard).count();
-        let excused = transaction.header.shards().any(|shard| excuses(shard) >= VOUCH);
-        if took <= usual * BLAME_AFTER {
-            self.budgets.repay(author, self.now);
-        } else if let Some(since) = pending.blocking_since.filter(|_| has_asked && !excused) {
-            self.budgets.blame(author, part, since, self.now);
         }
     }
 

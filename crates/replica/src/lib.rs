@@ -10,6 +10,7 @@
 //! A [`Recovery`] makes a replica from what is on its disk.
 
 // The life of a transaction.
+mod conduct;
 mod deciding;
 mod fallback;
 mod fetching;
@@ -36,6 +37,7 @@ mod witnessing;
 
 // What they keep their state in.
 mod alarms;
+mod blaming;
 mod budgets;
 mod claims;
 mod disk;

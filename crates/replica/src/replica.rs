@@ -13,6 +13,7 @@ use crate::applying::Applying;
 use crate::budgets::Budgets;
 use crate::catching_up::CatchingUp;
 use crate::claims::Claims;
+use crate::conduct::Conduct;
 use crate::fallback::Fallback;
 use crate::fetching::Fetch;
 use crate::finishing::Finishing;
@@ -75,6 +76,7 @@ pub struct Replica<S> {
     pub(crate) parked: ParkedReads,
     pub(crate) alarms: Alarms,
     pub(crate) budgets: Budgets,
+    pub(crate) conduct: Conduct,
     pub(crate) fallbacks: BTreeMap<Stamp, Box<Fallback>>,
     pub(crate) fetches: BTreeMap<Stamp, Box<Fetch>>,
     pub(crate) finishing: Finishing,
@@ -121,6 +123,7 @@ impl<S: Store> Replica<S> {
             parked: ParkedReads::default(),
             alarms: Alarms::default(),
             budgets: Budgets::default(),
+            conduct: Conduct::default(),
             fallbacks: BTreeMap::new(),
             fetches: BTreeMap::new(),
             finishing: Finishing::new(charter.clone(), seed),

@@ -46,9 +46,11 @@ impl<S: Store> Replica<S> {
             }
             Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
             Request::Decide { header, evidence } => {
+                self.hear_announcement(from, &header);
                 return self.on_decide(from, &header, &evidence);
             }
             Request::DecideRelayed { header, evidence } => {
+                self.hear_announcement(from, &header);
                 return self.on_decide_relayed(from, &header, &evidence);
             }
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Statement, Timestamp, View,
 };
 
+use crate::blaming::Testimony;
 use crate::claims::Hold;
 use crate::record::{Fact, Name, Record};
 use crate::{Replica, Store};
@@ -66,6 +67,9 @@ pub(crate) struct Transaction {
     pub handed_over: bool,
     pub stance: Option<Stance>,
     pub outcome: Option<Decision>,
+    /// Whether its author has told us the outcome.
+    #[borsh(skip)]
+    pub announced: bool,
     #[borsh(skip)]
     pub hold: Hold,
     #[borsh(skip)]
@@ -90,8 +94,8 @@ pub(crate) struct Pending {
     pub prepared_at: Option<Timestamp>,
     /// When we first set about finishing it.
     pub chased_at: Option<Timestamp>,
-    /// Replicas that said that it is waiting there through no fault of its author's.
-    pub excused_by: Vec<ReplicaId>,
+    /// What replicas have told our finisher of why they have not voted.
+    pub testimonies: Vec<(ReplicaId, Testimony)>,
     /// Since when it has been in the way of another member.
     pub blocking_since: Option<Timestamp>,
 }
@@ -112,6 +116,7 @@ impl Transaction {
             handed_over: false,
             stance: None,
             outcome: None,
+            announced: false,
             hold: Hold::None,
             pending: Pending::default(),
         }

@@ -58,7 +58,12 @@ impl<S: Store> Replica<S> {
             Some(known)
                 if known.part.is_some() || known.vote.is_some() || known.outcome.is_some() => {}
             _ => {
-                if !self.budgets.charge(header, self.me.shard, &part) {
+                if self.conduct.review(header.author(), self.now) {
+                    self.events.note(Event::MemberSuspended);
+                }
+                if self.conduct.is_suspended(header.author(), self.now)
+                    || !self.budgets.charge(header, self.me.shard, &part)
+                {
                     return Err(Refusal::Throttled);
                 }
                 self.keep_part(header, part);
@@ -79,7 +84,10 @@ impl<S: Store> Replica<S> {
                 .as_ref()
                 .is_none_or(|it| it.part.is_none() && it.vote.is_none() && it.outcome.is_none());
         if known.is_none() && !abandoned {
-            return Ok(());
+            // A finisher holds a missing part against its author, so not one that we have refused.
+            let testifies = matches!(from, Address::Replica(_))
+                && !self.conduct.is_suspended(header.author(), self.now);
+            return if testifies { Err(Refusal::NotKept) } else { Ok(()) };
         }
         if known.is_none() && !self.budgets.charge_unknown(from.party(), self.now) {
             return Err(Refusal::Throttled);

@@ -6,4 +6,5 @@ mod cheating;
 mod replaying;
 mod script;
 mod stopping_others;
+mod suspension;
 mod wrong_answers;

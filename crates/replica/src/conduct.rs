@@ -1,0 +1,135 @@
+//! Suspending a member that keeps leaving its transactions for the replicas to clear away.
+//!
+//! A strike rests only on what the author did or failed to do, never on how long others made it take.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use ledgerline_protocol::{MemberId, Stamp, Timestamp};
+
+/// An honest author announces every outcome, even one that replicas reached first. It gets this long.
+const ANNOUNCE_WITHIN: Duration = Duration::from_millis(500);
+
+/// A first suspension takes this many strikes, for transactions sent over at least this long. So a
+/// crash is forgiven, and so is the time that a client needs to notice that it is cut off.
+const STRIKES: usize = 4;
+const STRIKES_SPAN: Duration = Duration::from_millis(1_500);
+const STRIKES_AGAIN: usize = 2;
+
+/// Transactions that were sent this close together draw one strike between them.
+const STRIKES_APART: Duration = Duration::from_millis(50);
+const STRIKES_KEPT: usize = 64;
+const STRIKE_LIFE: Duration = Duration::from_secs(30);
+
+/// So many announced outcomes make up for one strike.
+const ANNOUNCEMENTS_PER_STRIKE: u32 = 8;
+
+/// Each suspension is several times the last, which is forgotten a while after it has ended.
+const FIRST_SUSPENSION: Duration = Duration::from_secs(4);
+const LONGEST_SUSPENSION: Duration = Duration::from_secs(64);
+const SUSPENSION_GROWTH: u32 = 4;
+const SUSPENSION_REMEMBERED: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Offence {
+    /// We learned the outcome, and not from the author, who may yet announce it.
+    Deserted,
+    /// The author kept its part from so many replicas that no one could finish it.
+    Withheld,
+}
+
+struct Strike {
+    stamp: Stamp,
+    offence: Offence,
+    prepared_at: Timestamp,
+    counts_from: Timestamp,
+}
+
+#[derive(Default)]
+struct Record {
+    strikes: VecDeque<Strike>,
+    announcements: u32,
+    /// The latest suspension's length, or zero, and its end.
+    suspension: Duration,
+    suspended_until: Timestamp,
+}
+
+impl Record {
+    fn deserves_suspension(&self, now: Timestamp) -> bool {
+        let counting = self.strikes.iter().filter(|strike| strike.counts_from <= now);
+        let times = counting.map(|strike| strike.prepared_at);
+        let (Some(first), Some(last)) = (times.clone().min(), times.clone().max()) else {
+            return false;
+        };
+        if self.suspension.is_zero() {
+            times.count() >= STRIKES && last.since(first) >= STRIKES_SPAN
+        } else {
+            times.count() >= STRIKES_AGAIN
+        }
+    }
+}
+
+/// Only members with a recent strike or suspension have a record.
+#[derive(Default)]
+pub(crate) struct Conduct(BTreeMap<MemberId, Record>);
+
+impl Conduct {
+    pub fn strike(
+        &mut self,
+        member: MemberId,
+        stamp: Stamp,
+        offence: Offence,
+        prepared_at: Timestamp,
+        now: Timestamp,
+    ) {
+        let record = self.0.entry(member).or_default();
+        let is_close = |other: &Strike| {
+            prepared_at.since(other.prepared_at).max(other.prepared_at.since(prepared_at))
+                < STRIKES_APART
+        };
+        if prepared_at < record.suspended_until || record.strikes.iter().any(is_close) {
+            return;
+        }
+        if record.strikes.len() == STRIKES_KEPT {
+            record.strikes.pop_front();
+        }
+        let counts_from = if offence == Offence::Deserted { now + ANNOUNCE_WITHIN } else { now };
+        record.strikes.push_back(Strike { stamp, offence, prepared_at, counts_from });
+    }
+
+    /// A member has told us the outcome of one of its own transactions.
+    pub fn announced(&mut self, member: MemberId, stamp: Stamp) {
+        let Some(record) = self.0.get_mut(&member) else { return };
+        record.strikes.retain(|it| (it.stamp, it.offence) != (stamp, Offence::Deserted));
+        record.announcements = (record.announcements + 1) % ANNOUNCEMENTS_PER_STRIKE;
+        if record.announcements == 0 {
+            record.strikes.pop_front();
+        }
+    }
+
+    /// Suspends a member if its strikes now call for that, and says whether they did.
+    pub fn review(&mut self, member: MemberId, now: Timestamp) -> bool {
+        let Some(record) = self.0.get_mut(&member).filter(|it| it.deserves_suspension(now)) else {
+            return false;
+        };
+        record.suspension =
+            (record.suspension * SUSPENSION_GROWTH).clamp(FIRST_SUSPENSION, LONGEST_SUSPENSION);
+        record.suspended_until = now + record.suspension;
+        record.strikes.clear();
+        true
+    }
+
+    pub fn is_suspended(&self, member: MemberId, now: Timestamp) -> bool {
+        self.0.get(&member).is_some_and(|record| now < record.suspended_until)
+    }
+
+    pub fn forget_the_past(&mut self, now: Timestamp) {
+        self.0.retain(|_, record| {
+            record.strikes.retain(|strike| now.since(strike.prepared_at) < STRIKE_LIFE);
+            if now.since(record.suspended_until) >= SUSPENSION_REMEMBERED {
+                record.suspension = Duration::ZERO;
+            }
+            !(record.strikes.is_empty() && record.suspension.is_zero())
+        });
+    }
+}
