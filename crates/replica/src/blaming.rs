@@ -56,7 +56,7 @@ impl<S: Store> Replica<S> {
             && let Some(known) = self.transactions.get_mut(&header.stamp())
             && !std::mem::replace(&mut known.announced, true)
         {
-            self.conduct.announced(header.author(), header.stamp());
+            self.conduct.announced(header.author(), header.stamp(), self.now);
         }
     }
 

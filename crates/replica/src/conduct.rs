@@ -30,6 +30,10 @@ const LONGEST_SUSPENSION: Duration = Duration::from_secs(64);
 const SUSPENSION_GROWTH: u32 = 4;
 const SUSPENSION_REMEMBERED: Duration = Duration::from_secs(60);
 
+/// A bad network looks like deserting, so a member that sees a refused transaction through to its
+/// abort, as an honest client does, has no more than this left to serve.
+const SUSPENSION_ON_APPEAL: Duration = Duration::from_secs(8);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Offence {
     /// We learned the outcome, and not from the author, who may yet announce it.
@@ -49,8 +53,9 @@ struct Strike {
 struct Record {
     strikes: VecDeque<Strike>,
     announcements: u32,
-    /// The latest suspension's length, or zero, and its end.
+    /// The latest suspension's length, or zero, and its start and end.
     suspension: Duration,
+    suspended_at: Timestamp,
     suspended_until: Timestamp,
 }
 
@@ -98,8 +103,11 @@ impl Conduct {
     }
 
     /// A member has told us the outcome of one of its own transactions.
-    pub fn announced(&mut self, member: MemberId, stamp: Stamp) {
+    pub fn announced(&mut self, member: MemberId, stamp: Stamp, now: Timestamp) {
         let Some(record) = self.0.get_mut(&member) else { return };
+        if stamp.ts > record.suspended_at {
+            record.suspended_until = record.suspended_until.min(now + SUSPENSION_ON_APPEAL);
+        }
         record.strikes.retain(|it| (it.stamp, it.offence) != (stamp, Offence::Deserted));
         record.announcements = (record.announcements + 1) % ANNOUNCEMENTS_PER_STRIKE;
         if record.announcements == 0 {
@@ -114,7 +122,7 @@ impl Conduct {
         };
         record.suspension =
             (record.suspension * SUSPENSION_GROWTH).clamp(FIRST_SUSPENSION, LONGEST_SUSPENSION);
-        record.suspended_until = now + record.suspension;
+        (record.suspended_at, record.suspended_until) = (now, now + record.suspension);
         record.strikes.clear();
         true
     }

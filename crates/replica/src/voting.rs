@@ -77,6 +77,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn on_inquire(&mut self, from: Address, header: &Header) -> Result<(), Refusal> {
         let grace_is_over = self.is_past_grace(header);
+        let is_suspended = self.conduct.is_suspended(header.author(), self.now);
         let known = self.find(header.stamp());
         let ack = known.as_ref().and_then(|known| known.stance?.ack(header.stamp()));
         let abandoned = grace_is_over
@@ -85,8 +86,7 @@ impl<S: Store> Replica<S> {
                 .is_none_or(|it| it.part.is_none() && it.vote.is_none() && it.outcome.is_none());
         if known.is_none() && !abandoned {
             // A finisher holds a missing part against its author, so not one that we have refused.
-            let testifies = matches!(from, Address::Replica(_))
-                && !self.conduct.is_suspended(header.author(), self.now);
+            let testifies = matches!(from, Address::Replica(_)) && !is_suspended;
             return if testifies { Err(Refusal::NotKept) } else { Ok(()) };
         }
         if known.is_none() && !self.budgets.charge_unknown(from.party(), self.now) {
@@ -94,7 +94,8 @@ impl<S: Store> Replica<S> {
         }
         if abandoned {
             self.events.note(Event::Abandoned);
-            self.cast(header, Vote::Abort(Reason::Abandoned));
+            let reason = if is_suspended { Reason::Throttled } else { Reason::Abandoned };
+            self.cast(header, Vote::Abort(reason));
         }
         self.answer_with_vote(from, header);
         self.send_statement(from, header, ack);

@@ -21,6 +21,7 @@ mod options;
 mod orders;
 mod pool;
 mod progress;
+mod pulse;
 mod report;
 mod rig;
 mod run;
@@ -28,6 +29,7 @@ mod search;
 mod slice;
 mod summary;
 mod trace;
+mod traffic;
 mod trial;
 
 pub use faults::Severable;

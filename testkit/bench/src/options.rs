@@ -7,7 +7,9 @@ use ledgerline_adversary::{LiarKind, Misbehaviour, UnknownName};
 use ledgerline_protocol::Timestamp;
 
 use crate::faults::FaultKind;
+use crate::pulse::Pulse;
 use crate::slice::Slice;
+use crate::traffic::Traffic;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -76,6 +78,10 @@ pub struct Options {
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
     pub faults: Vec<FaultKind>,
 
+    /// Offer traffic of this shape instead of the Harbor workload.
+    #[arg(long, value_name = "SHAPE", conflicts_with_all = ["trace", "find_rate", "slice"])]
+    pub traffic: Option<Traffic>,
+
     /// Replay this trace instead of the Harbor workload. Its hostile members are its own.
     #[arg(long, value_name = "FILE")]
     pub trace: Option<PathBuf>,
@@ -123,6 +129,10 @@ pub struct Options {
 impl Options {
     pub(crate) fn start_time(&self) -> Option<Timestamp> {
         self.start_at.map(|seconds| Timestamp(seconds * 1_000_000))
+    }
+
+    pub(crate) fn pulse(&self) -> Pulse {
+        Pulse { duration_us: (self.seconds * 1e6) as u64, surge: self.surge }
     }
 }
 

@@ -36,6 +36,9 @@ pub struct Report {
     pub hostile_transactions: usize,
     #[serde(flatten)]
     pub service: Service,
+    /// The updates of a hot record, which `service` leaves out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hot_record: Option<Service>,
     /// Whether this rate meets the benchmark's conditions.
     pub holds: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -147,6 +150,7 @@ impl Report {
             found_rate: None,
             tried: Vec::new(),
             service,
+            hot_record: None,
         }
     }
 

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::Options;
 use crate::faults::FaultKind;
 
-const MEMBERS: u16 = 340;
+pub(crate) const MEMBERS: u16 = 340;
 
 pub(crate) struct Rig {
     /// Before the folder, so that the processes have gone by the time that it is removed.

@@ -7,20 +7,22 @@ use anyhow::{Context, Result, bail, ensure};
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_history::Trace;
 use ledgerline_protocol::Charter;
+use ledgerline_protocol::quorum::REPLICAS;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::audit::in_parallel;
 use crate::clock::wall_clock;
 use crate::findings::Findings;
 use crate::harbor::Workload;
+use crate::latency::Service;
 use crate::monitor::Monitor;
 use crate::progress::Progress;
 use crate::report::Report;
-use crate::rig::Rig;
+use crate::rig::{MEMBERS, Rig};
 use crate::search::Search;
 use crate::slice::Slice;
 use crate::trial::Trial;
-use crate::{Options, machine, trace};
+use crate::{Options, machine, trace, traffic};
 
 /// A schedule is held in memory, and so is all that the audit needs.
 const MOST_ARRIVALS: f64 = 1e8;
@@ -73,7 +75,14 @@ async fn with_trial<T>(
 ) -> Result<T> {
     let progress = &Progress::new();
     progress.doing("preparing");
-    let trace = options.trace.as_deref().map(trace::read).transpose()?;
+    let trace = match options.traffic {
+        Some(shape) => {
+            ensure_auditable(options, options.rate)?;
+            let members = options.members.unwrap_or(MEMBERS).max(REPLICAS as u16);
+            Some(traffic::draw(shape, options, members.into()))
+        }
+        None => options.trace.as_deref().map(trace::read).transpose()?,
+    };
     let reference_verify_us = machine::reference_verify_us();
     let rig = &Rig::new(binary, options, trace.as_ref())?;
     let slice = options.slice.unwrap_or(Slice::WHOLE);
@@ -88,6 +97,15 @@ async fn with_trial<T>(
     ensure!(duration_us <= LONGEST_RUN_US, "the run would take more than a week");
     let trial = Trial { rig, monitor, options, progress, duration_us, slice, reference_verify_us };
     work(&trial, trace.as_ref()).await
+}
+
+fn ensure_auditable(options: &Options, rate: f64) -> Result<()> {
+    let all_traffic = rate * options.surge.max(1.0) * 100.0 / (100.0 - options.hostile_percent);
+    ensure!(
+        all_traffic * options.seconds <= MOST_ARRIVALS,
+        "that is too many transactions to audit"
+    );
+    Ok(())
 }
 
 async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
@@ -106,17 +124,18 @@ async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
         let anomalies = ledgerline_history::check(trace, &history);
         findings.troubles.extend(anomalies.iter().map(ToString::to_string));
     }
-    Ok(Report::new(&rig.charter, findings))
+    let hot = options.traffic.map(|_| traffic::hot_updates(trace)).unwrap_or_default();
+    let endings = findings.facts.iter_mut().map(|facts| &mut facts.endings);
+    let hot = Vec::from_iter(endings.flat_map(|all| all.extract_if(.., |it| hot.contains(&it.id))));
+    let hot_record =
+        (!hot.is_empty()).then(|| Service::new(hot.iter().collect(), trial.duration_us));
+    Ok(Report { hot_record, ..Report::new(&rig.charter, findings) })
 }
 
 /// `earlier` counts the trials that have run on this cluster just before.
 async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> {
     let Trial { rig, options, duration_us, .. } = *trial;
-    let all_traffic = rate * 100.0 / (100.0 - options.hostile_percent);
-    ensure!(
-        all_traffic * options.surge.max(1.0) * options.seconds <= MOST_ARRIVALS,
-        "that is too many transactions to audit"
-    );
+    ensure_auditable(options, rate)?;
     let a_tenth = (rig.charter.terms().members.len() / 10).max(1);
     let hostile_members = options.hostile_members.map_or(a_tenth, usize::from);
     let chosen = &options.misbehave[..];

@@ -51,7 +51,7 @@ impl Report {
             [service.p50_ms, service.p99_ms, service.max_ms, service.longest_to_end_ms].map(time);
         let growing = if service.latency_growing { ", and growing" } else { "" };
         let attempts = service.attempts_per_tx;
-        vec![
+        let mut rows = vec![
             ("saved", format!("{saved:.0}/s of {offered:.0}/s offered: {share}")),
             ("latency", format!("p50 {p50}, p99 {p99}, max {max}{growing}")),
             ("outcomes", format!("{}; all ended within {longest}", counts(&service.outcomes))),
@@ -59,7 +59,13 @@ impl Report {
                 "paths",
                 format!("{fast} fast, {crossing} across shards, {attempts:.3} attempts each"),
             ),
-        ]
+        ];
+        rows.extend(self.hot_record.iter().map(|hot| {
+            let (rate, outcomes) = (hot.saved_per_s, counts(&hot.outcomes));
+            let longest = time(hot.longest_to_end_ms);
+            ("hot", format!("{rate:.0} updates a second: {outcomes}; all ended within {longest}"))
+        }));
+        rows
     }
 
     fn spent(&self) -> Vec<(&'static str, String)> {

@@ -9,11 +9,12 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_harbor::account_key;
 use ledgerline_protocol::{Charter, limits};
 use rand::rngs::Xoshiro256PlusPlus;
-use rand::{Rng, RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng};
 
 use super::population::Population;
 use super::{Claim, Names, Plan, Record, Stage, Task, targets};
 use crate::job::{Arrival, Job, Load, Member, Work};
+use crate::pulse::Pulse;
 
 /// The spread of documents' sizes: 1 in 100 is over 3.4 times the mean.
 const DOCUMENT_SIGMA: f64 = 0.6;
@@ -29,7 +30,6 @@ const STAGE_LAG_US: u64 = 6_000_000;
 pub(crate) struct Workload {
     /// Honest transactions a second.
     pub rate: f64,
-    /// What the rate is multiplied by in the second quarter of the run.
     pub surge: f64,
     pub duration_us: u64,
     pub seed: u64,
@@ -69,13 +69,14 @@ impl Workload {
             let claim = drawing.submitted();
             drawing.to_adjudicate.0.push_back((0, claim));
         }
-        for due_us in self.poisson(&mut drawing.random, self.rate) {
+        let pulse = Pulse { duration_us: self.duration_us, surge: self.surge };
+        for due_us in pulse.arrivals(&mut drawing.random, self.rate) {
             drawing.arrive(due_us);
         }
         let Drawing { mut job, mut random, .. } = drawing;
         if self.hostile_members > 0 && self.hostile_percent > 0.0 {
             let rate = self.rate * self.hostile_percent / (100.0 - self.hostile_percent);
-            let times = self.poisson(&mut random, rate);
+            let times = pulse.arrivals(&mut random, rate);
             let hostile = &population.hostile;
             targets::attack(&mut job, hostile, &times, &self.misbehaviours, &mut random)?;
         }
@@ -85,17 +86,6 @@ impl Workload {
     /// A run too short for the full lag still takes some claims through every stage.
     fn stage_lag_us(&self) -> u64 {
         (self.duration_us / 3).clamp(1_000_000, STAGE_LAG_US)
-    }
-
-    fn poisson(&self, random: &mut impl Rng, rate: f64) -> Vec<u64> {
-        let surging = self.duration_us / 4..self.duration_us / 2;
-        let mut time_us = 0.0;
-        let times = std::iter::repeat_with(|| {
-            let rate = if surging.contains(&(time_us as u64)) { rate * self.surge } else { rate };
-            time_us -= (1.0 - random.random::<f64>()).ln() / rate * 1e6;
-            time_us as u64
-        });
-        times.take_while(|time_us| *time_us < self.duration_us).collect()
     }
 }
 

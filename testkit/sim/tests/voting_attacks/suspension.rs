@@ -2,7 +2,9 @@
 
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Address, MemberId, Refusal, Reply, Request, Subject, Submission};
+use ledgerline_protocol::{
+    Address, MemberId, Reason, Refusal, Reply, Request, Subject, Submission,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, World, ms, raw};
 
@@ -49,6 +51,12 @@ fn a_member_that_goes_on_deserting_gets_in_ever_more_seldom() {
     }
     let admitted = world.count(all[0], Event::VotedCommit);
     assert!(admitted < 300, "{admitted} of 1,500");
+
+    // It has most of a minute left to serve, unless it now behaves.
+    let appeal = fresh(&mut world, ATTACKER, 1_500);
+    assert_eq!(world.abort_reason(&appeal), Reason::Throttled);
+    world.run_for(ms(8_100));
+    world.run(ATTACKER, draft([], [(X, put("reformed"))]));
     world.settle();
 }
 
