@@ -1,4 +1,4 @@
-//! How RocksDB is set up. `journal/storage.md` has the measurements.
+//! How RocksDB is set up. `journal/{storage,store-costs}.md` have the measurements.
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
@@ -15,6 +15,10 @@ const BLOB_BYTES: u64 = 512;
 /// Compaction empties this oldest share of the blob files. Most large values are never replaced, so
 /// a larger share would mostly copy live ones.
 const BLOB_COLLECTION_SHARE: f64 = 0.05;
+
+/// Each compaction of the newest files rewrites all of the level below, so it pays to gather more of
+/// them first, though a read must then ask more filters.
+const NEWEST_FILES: i32 = 8;
 
 const OPEN_FILES: i32 = 256;
 
@@ -35,6 +39,7 @@ pub fn options() -> Options {
     options.set_enable_blob_gc(true);
     options.set_blob_gc_age_cutoff(BLOB_COLLECTION_SHARE);
 
+    options.set_level_zero_file_num_compaction_trigger(NEWEST_FILES);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(OPEN_FILES);
