@@ -157,9 +157,12 @@ fn pruning_drops_only_old_records_and_the_start_stays_guarded() {
         let (condition, records) = judge(&image);
         assert_eq!((condition, records.end), (Intact, SAMPLE.1.end));
         assert!((1..=through + 1).contains(&records.start));
+        assert_eq!(image.0["first"][..8], u64::to_le_bytes(first));
 
         let mut headless = image.clone();
         headless.0.retain(|name, _| !(0..=first).any(|number| *name == segment(number)));
+        assert_eq!(judge(&headless).0, Damaged);
+        headless.0.remove("synced");
         assert_eq!(judge(&headless).0, Damaged);
         let mut unreadable = image;
         unreadable.file("first")[0] ^= 3;
