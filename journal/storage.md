@@ -31,7 +31,8 @@ its first sector that it does not change.
 | written beforehand or recycled (chosen) | 55 to 57 µs, 111 to 129 µs | 105 to 112 µs, 1.6 to 1.7 ms, 7.8 to 8.4 ms |
 | the same without the note | 52 to 59 µs, 123 to 125 µs | 96 to 109 µs, 1.6 to 1.8 ms, 8.1 to 8.5 ms |
 
-It nearly halves the median, and does nothing for the tail. Segments start at 256 KiB and double to 8 MiB, so starting 96
+It nearly halves the median, and does nothing for the tail. (Filling *new* segments with zeros was later given up:
+[store-costs.md](store-costs.md).) Segments start at 256 KiB and double to 8 MiB, so starting 96
 replicas writes 24 MiB. Another thread makes the next one, so rolling costs the tick no extra sync, and if that thread is late
 the present segment grows instead.
 

@@ -1,7 +1,7 @@
 //! Adding bytes to a file durably, in one system call and without the page cache.
 //!
-//! The cache would cost a copy, and memory for pages that are never read. It would also send the
-//! disk more than was written, because it keeps a file in pieces of many blocks.
+//! The cache would cost a copy, and hundreds of megabytes of pages that nothing reads, which would
+//! push out the store's.
 
 use std::fs::File;
 use std::io;
