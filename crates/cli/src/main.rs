@@ -24,9 +24,19 @@ struct Arguments {
     #[command(subcommand)]
     command: Command,
 
+    /// How to write the log, which goes to standard error.
+    #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
+
     /// The id of the parent process, which this one must not outlive.
     #[arg(long, global = true, hide = true)]
     die_with: Option<u32>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
 }
 
 #[derive(Subcommand)]
@@ -53,8 +63,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run(Arguments::parse()) {
+    let arguments = Arguments::parse();
+    let log_format = arguments.log_format;
+    match run(arguments) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if log_format == LogFormat::Json => {
+            tracing::error!("{error:#}");
+            ExitCode::FAILURE
+        }
         Err(error) => {
             // Unlike `eprintln!`, this does not panic when the error is that the disk is full.
             let _ = writeln!(io::stderr(), "error: {error:#}");
@@ -64,10 +80,10 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<()> {
+    start_logging(arguments.log_format);
     if let Some(parent) = arguments.die_with {
         ledgerline_cluster::die_with(parent)?;
     }
-    start_logging();
     use_allowed_descriptors();
     match arguments.command {
         Command::Demo(arguments) => demo::run(arguments),
@@ -83,15 +99,18 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 /// Logs to standard error. `LEDGERLINE_LOG=debug` shows more.
-fn start_logging() {
+fn start_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| "info".into());
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 }
 
 /// The usual soft limit of 1,024 is for programs that use `select`, and is less than a replica's

@@ -24,6 +24,14 @@ pub struct Arguments {
     /// Where to listen [default: its address in the charter]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+
+    /// Serve /metrics, /healthz and /readyz here. They need no key, so keep the address private.
+    #[arg(long, value_name = "HOST:PORT")]
+    monitor: Option<String>,
+
+    /// Append to this file who read which keys, and when. It will name patients.
+    #[arg(long, value_name = "FILE")]
+    read_log: Option<PathBuf>,
 }
 
 impl Arguments {
@@ -33,6 +41,8 @@ impl Arguments {
             key: read_key(&self.key)?,
             data_dir: self.data,
             listen: self.listen,
+            monitor: self.monitor,
+            read_log: self.read_log,
         })
     }
 }

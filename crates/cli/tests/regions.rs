@@ -98,6 +98,8 @@ impl Tapped {
             key: cluster.replica_key(replica).clone(),
             data_dir: cluster.data_dir(replica),
             listen: None,
+            monitor: None,
+            read_log: None,
         };
         let findings = Arc::<Findings>::default();
         let tap = Tap { me: replica, findings: findings.clone() };

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Charter, Digest, Epoch, FeedPage, FeedQuery, Hasher, Key, KeyRange, MemberTerms, ShardId,
-    Stamp, Value, Version, Violation,
+    Stamp, Value, Version, Violation, limits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,10 @@ impl Target {
             Target::Key(key) => charter.locate(key)?,
             Target::Range { range, .. } => charter.locate_range(range)?,
             Target::Changes(query) => {
+                let after = query.from.after.as_ref();
+                if after.is_some_and(|key| key.as_str().len() > limits::KEY_BYTES) {
+                    return Err(Violation::TooLarge);
+                }
                 let holds = charter.scope(query.prefix.as_str())?.shards.contains(&query.shard);
                 return holds.then_some((query.shard, true)).ok_or(Violation::WrongShard);
             }

@@ -47,6 +47,11 @@ impl Effects {
         std::mem::take(&mut self.immediate)
     }
 
+    /// Whether [`persist`](Self::persist) will wait for the disk.
+    pub fn will_sync(&self) -> bool {
+        !self.records.is_empty() && !self.after_sync.is_empty()
+    }
+
     /// Appends the tick's records, and syncs them if any message depends on the log.
     pub fn persist(self, log: &mut impl Log) -> io::Result<Durable> {
         let mut durable = self.after_sync;
@@ -56,7 +61,7 @@ impl Effects {
         for (epoch, place) in self.records {
             log.append(epoch, &self.encoded[place])?;
         }
-        if !durable.statements.is_empty() || !durable.unsigned.is_empty() {
+        if !durable.is_empty() {
             log.sync()?;
             if let Some(epoch) = self.prune_through {
                 log.prune(epoch)?;
@@ -133,6 +138,10 @@ impl Effects {
 }
 
 impl Durable {
+    fn is_empty(&self) -> bool {
+        self.statements.is_empty() && self.unsigned.is_empty()
+    }
+
     /// Signs all of the tick's statements under one root.
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
         let mut messages = self.unsigned;

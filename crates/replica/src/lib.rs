@@ -57,5 +57,6 @@ mod transactions;
 pub use disk::{Change, Log, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
+pub use reading::Disclosure;
 pub use recovery::Recovery;
 pub use replica::Replica;

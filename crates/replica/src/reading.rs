@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Access, Address, Answer, Phase, Query, Refusal, Reply, Stamp, Subject, Tag, Target, Violation,
+    Access, Address, Answer, Key, MemberId, Phase, Query, Refusal, Reply, Stamp, Subject, Tag,
+    Target, Violation,
 };
 
 use crate::alarms::Alarm;
@@ -24,6 +25,17 @@ struct Read {
     full: bool,
 }
 
+/// A read that was answered.
+#[derive(Clone, Debug)]
+pub struct Disclosure {
+    pub member: MemberId,
+    pub query: Query,
+    /// Whether the answer itself was sent, and not only its digest.
+    pub full: bool,
+    /// Those in the answer to a scan, or in a page of a feed.
+    pub keys: Vec<Key>,
+}
+
 /// Reads of a value that is about to change. Answering at once would only earn their readers an abort.
 #[derive(Default)]
 pub(crate) struct ParkedReads {
@@ -33,6 +45,26 @@ pub(crate) struct ParkedReads {
 }
 
 impl<S: Store> Replica<S> {
+    /// The reads that were answered since the last call. None are kept until the first, so a driver
+    /// that wants them calls this before its first step, and after each.
+    pub fn take_disclosures(&mut self) -> Vec<Disclosure> {
+        self.disclosures.replace(Vec::new()).unwrap_or_default()
+    }
+
+    fn disclose(&mut self, read: &Read, answer: &Answer) {
+        let (Some(disclosures), Address::Member { member, .. }) =
+            (&mut self.disclosures, read.from)
+        else {
+            return;
+        };
+        let keys = match answer {
+            Answer::Entry(_) => Vec::new(),
+            Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
+            Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
+        };
+        disclosures.push(Disclosure { member, query: read.query.clone(), full: read.full, keys });
+    }
+
     pub(crate) fn on_read(
         &mut self,
         from: Address,
@@ -119,6 +151,7 @@ impl<S: Store> Replica<S> {
         };
         let work_bytes = ANSWER_WORK_BYTES + self.ledger.take_work_bytes();
         self.budgets.spend_work(read.from.party(), self.now, work_bytes);
+        self.disclose(read, &answer);
         let (tag, digest) = (read.tag, answer.digest());
         let answer = read.full.then_some(answer);
         self.effects.reply(read.from, Reply::Answer { tag, digest, answer, contended });

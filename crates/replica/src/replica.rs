@@ -21,7 +21,7 @@ use crate::hand_over::Rejoining;
 use crate::history::Archive;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
-use crate::reading::ParkedReads;
+use crate::reading::{Disclosure, ParkedReads};
 use crate::record::{Record, Standing};
 use crate::scrubbing::Scrubbing;
 use crate::sealing::Sealing;
@@ -74,6 +74,7 @@ pub struct Replica<S> {
     /// Pairs of a transaction and one that is waiting for it.
     pub(crate) waiters: BTreeSet<(Stamp, Stamp)>,
     pub(crate) parked: ParkedReads,
+    pub(crate) disclosures: Option<Vec<Disclosure>>,
     pub(crate) alarms: Alarms,
     pub(crate) budgets: Budgets,
     pub(crate) conduct: Conduct,
@@ -121,6 +122,7 @@ impl<S: Store> Replica<S> {
             due: BTreeSet::new(),
             waiters: BTreeSet::new(),
             parked: ParkedReads::default(),
+            disclosures: None,
             alarms: Alarms::default(),
             budgets: Budgets::default(),
             conduct: Conduct::default(),

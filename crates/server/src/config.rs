@@ -11,6 +11,10 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// `host:port`, if not the address in the charter, as behind a forwarded port.
     pub listen: Option<String>,
+    /// `host:port` for metrics, health and readiness.
+    pub monitor: Option<String>,
+    /// A file to append to who read what.
+    pub read_log: Option<PathBuf>,
 }
 
 impl Config {

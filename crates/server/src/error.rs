@@ -17,6 +17,10 @@ pub enum ServerError {
     Log(io::Error),
     #[error("the disk is full or failing: {0}")]
     Store(StoreError),
+    #[error("cannot serve metrics on {0}: {1}")]
+    Monitor(String, io::Error),
+    #[error("cannot use the read log {0}: {1}")]
+    ReadLog(PathBuf, io::Error),
     #[error(transparent)]
     Transport(#[from] TransportError),
 }

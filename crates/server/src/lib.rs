@@ -9,10 +9,14 @@ mod config;
 mod disk;
 mod error;
 mod intercept;
+mod metrics;
+mod monitor;
 mod network;
+mod read_log;
 mod server;
 
 pub use config::Config;
 pub use error::ServerError;
 pub use intercept::Intercept;
+pub use monitor::Monitor;
 pub use server::run;

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Health, MacKeys, Phase, Signer, Verifier};
+use ledgerline_protocol::{Health, MacKeys, Phase, Signer, Timestamp, Verifier};
 use ledgerline_replica::{Recovery, Replica, StoreError};
 use ledgerline_storage::{RocksStore, VoteLog};
 use ledgerline_transport::Cadence;
+use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
 use crate::disk::Disk;
+use crate::metrics::Metrics;
 use crate::network::Network;
+use crate::read_log::ReadLog;
 use crate::{Config, Intercept, ServerError};
 
 /// Timeouts run on the monotonic clock, so this is also how soon a step of the wall clock shows.
@@ -34,10 +37,24 @@ pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError>
     // The port comes first, so that a clash is reported now and not after a long replay.
     let network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
+    let lost_reads = Counter::default();
+    let read_log = config.read_log.as_ref().map(|path| {
+        ReadLog::start(path, config.charter.clone(), lost_reads.clone())
+            .map_err(|error| ServerError::ReadLog(path.clone(), error))
+    });
+    let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
     let signer = Signer::new(config.charter.consortium(), me, &config.key);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let mut server =
-        Server { config, mac_keys, network, disk, signer, cadence: Cadence::new(LONGEST_TICK) };
+    let mut server = Server {
+        config,
+        mac_keys,
+        network,
+        disk,
+        signer,
+        metrics,
+        read_log,
+        cadence: Cadence::new(LONGEST_TICK),
+    };
     loop {
         let began = Instant::now();
         match server.serve()? {
@@ -57,6 +74,8 @@ struct Server<I> {
     network: Network<I>,
     disk: Disk,
     signer: Signer,
+    metrics: Option<Metrics>,
+    read_log: Option<ReadLog>,
     cadence: Cadence,
 }
 
@@ -76,6 +95,7 @@ enum Restart {
 impl<I: Intercept> Server<I> {
     fn serve(&mut self) -> Result<Restart, ServerError> {
         let mut life = self.recover()?;
+        self.log_reads(life.clock.now(), &mut life.replica);
         let mut logged: Option<Phase> = None;
         loop {
             if let Some(restart) = self.round(&mut life)? {
@@ -125,7 +145,7 @@ impl<I: Intercept> Server<I> {
     /// and so keeps reads waiting for the sync.
     fn tick(&mut self, life: &mut Life, thrifty: bool) -> Result<Option<Restart>, ServerError> {
         let Life { replica, log, clock } = life;
-        let now = clock.now();
+        let (began, now) = (Instant::now(), clock.now());
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
@@ -136,13 +156,25 @@ impl<I: Intercept> Server<I> {
             Err(StoreError::Damaged(damage)) => return Ok(Some(Restart::StoreDamaged(damage))),
             Err(failure) => return Err(ServerError::Store(failure)),
         };
+        self.log_reads(now, replica);
         self.network.send(now, effects.take_immediate());
         if !thrifty {
             self.network.flush();
         }
+        let syncing = (self.metrics.is_some() && effects.will_sync()).then(Instant::now);
         let durable = effects.persist(log).map_err(ServerError::Log)?;
+        let sync = syncing.map(|began| began.elapsed());
         self.network.send(now, durable.sign(&self.signer));
         self.network.flush();
+        if let Some(metrics) = &mut self.metrics {
+            metrics.tick_ended(began, sync, || replica.health());
+        }
         Ok(None)
+    }
+
+    fn log_reads(&self, now: Timestamp, replica: &mut Replica<RocksStore>) {
+        if let Some(read_log) = &self.read_log {
+            read_log.note(now, replica.take_disclosures());
+        }
     }
 }

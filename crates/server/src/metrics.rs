@@ -1,0 +1,131 @@
+//! What a replica tells Prometheus. Every name and label is a constant, so none can hold data.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use ledgerline_protocol::{Charter, Health, Phase, Timestamp};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::{Config, Monitor, ServerError};
+
+/// How often the tick thread leaves its health for the monitor's.
+const SAMPLE_EVERY: Duration = Duration::from_millis(250);
+
+/// A replica that has left none for this long is stuck, or is replaying its log.
+const SAMPLE_LIFE: Duration = Duration::from_secs(5);
+
+const PHASES: [(Phase, &str); 5] = [
+    (Phase::Starting, "starting"),
+    (Phase::Rejoining, "rejoining"),
+    (Phase::CatchingUp, "catching_up"),
+    (Phase::Isolated, "isolated"),
+    (Phase::Serving, "serving"),
+];
+
+/// The tick thread's end. A scrape never waits for a tick, nor a tick for a scrape's network.
+pub(crate) struct Metrics {
+    ticks: Histogram,
+    syncs: Histogram,
+    latest: Latest,
+    next_sample: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct Latest {
+    charter: Arc<Charter>,
+    sample: Arc<Mutex<Option<(Instant, Arc<Health>)>>>,
+}
+
+impl Metrics {
+    /// `None` unless the configuration asks for a monitor.
+    pub fn serve(config: &Config, lost_reads: Counter) -> Result<Option<Metrics>, ServerError> {
+        let Some(address) = &config.monitor else { return Ok(None) };
+        // From 50 µs to 3.3 s.
+        let histogram = || Histogram::new(exponential_buckets(50e-6, 2.0, 17));
+        let (ticks, syncs) = (histogram(), histogram());
+        let latest = Latest { charter: config.charter.clone(), sample: Arc::default() };
+
+        let mut registry = Registry::with_prefix("ledgerline");
+        registry.register("tick_seconds", "How long a tick takes, with its sync", ticks.clone());
+        registry.register("sync_seconds", "How long a sync of the vote log takes", syncs.clone());
+        registry.register("read_log_lost", "Reads that the read log left out", lost_reads);
+        registry.register_collector(Box::new(latest.clone()));
+        let watched = latest.clone();
+        Monitor::serve(address, registry, move || watched.is_ready())
+            .map_err(|error| ServerError::Monitor(address.clone(), error))?;
+        Ok(Some(Metrics { ticks, syncs, latest, next_sample: Instant::now() }))
+    }
+
+    pub fn tick_ended(
+        &mut self,
+        began: Instant,
+        sync: Option<Duration>,
+        health: impl FnOnce() -> Health,
+    ) {
+        let now = Instant::now();
+        self.ticks.observe((now - began).as_secs_f64());
+        sync.inspect(|sync| self.syncs.observe(sync.as_secs_f64()));
+        if now >= self.next_sample {
+            self.next_sample = now + SAMPLE_EVERY;
+            let sample = Some((now, Arc::new(health())));
+            *self.latest.sample.lock().unwrap_or_else(PoisonError::into_inner) = sample;
+        }
+    }
+}
+
+impl Latest {
+    /// The sample's age, and the sample.
+    fn get(&self) -> Option<(Duration, Arc<Health>)> {
+        let (taken, health) = self.sample.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
+        Some((taken.elapsed(), health))
+    }
+
+    fn is_ready(&self) -> bool {
+        self.get().is_some_and(|(age, health)| age < SAMPLE_LIFE && health.phase == Phase::Serving)
+    }
+
+    fn gauges(&self, age: Duration, health: &Health) -> [(&'static str, &'static str, f64); 6] {
+        let lag = Timestamp::from(SystemTime::now()).since(self.charter.end_of(health.applied));
+        [
+            ("sample_age_seconds", "How long ago a tick gave these figures.", age.as_secs_f64()),
+            ("seal_lag_seconds", "How long ago the applied epoch ended.", lag.as_secs_f64()),
+            ("applied_epoch", "The newest sealed epoch in the store.", health.applied.0 as f64),
+            ("transactions", "Transactions held in memory.", health.transactions as f64),
+            ("undecided", "Transactions that are prepared and undecided.", health.undecided as f64),
+            ("contradictions", "Replicas proved to lie.", health.contradictions.len() as f64),
+        ]
+    }
+}
+
+impl Collector for Latest {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let sample = self.get();
+        let current = sample.as_ref().map_or(Phase::Starting, |(_, health)| health.phase);
+        let help = "1 for the phase that the replica is in.";
+        let mut phases = encoder.encode_descriptor("phase", help, None, MetricType::Gauge)?;
+        for (phase, name) in PHASES {
+            phases.encode_family(&[("phase", name)])?.encode_gauge(&i64::from(phase == current))?;
+        }
+        let Some((age, health)) = sample else { return Ok(()) };
+        for (name, help, value) in self.gauges(age, &health) {
+            encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;
+        }
+        encoder
+            .encode_descriptor("verifications", "Signatures verified.", None, MetricType::Counter)?
+            .encode_counter::<[(&str, &str); 0], _, u64>(&health.verifications, None)?;
+        let help = "Votes, and other notable events.";
+        let mut events = encoder.encode_descriptor("events", help, None, MetricType::Counter)?;
+        for (name, count) in &health.events {
+            events
+                .encode_family(&[("event", name.as_str())])?
+                .encode_counter::<[(&str, &str); 0], _, u64>(count, None)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! The log of who read what, written by a thread of its own.
+//!
+//! The replica never waits for it. If its disk is too slow or fails, reads are left out and counted,
+//! and the log says how many: a replica that stopped for it would be its shard's one fault.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_protocol::{Charter, Key, Target, Timestamp};
+use ledgerline_replica::Disclosure;
+use prometheus_client::metrics::counter::Counter;
+use serde_json::{Value, json};
+
+const WRITE_EVERY: Duration = Duration::from_millis(200);
+
+/// The most that waits for the disk. A read counts as one, and one more for each key it returned.
+const WAITING: usize = 1 << 17;
+
+#[derive(Default)]
+struct Queue {
+    reads: Vec<(Timestamp, Disclosure)>,
+    weight: usize,
+    /// Left out since the last line that said so.
+    lost: u64,
+}
+
+#[derive(Clone)]
+pub(crate) struct ReadLog {
+    path: PathBuf,
+    charter: Arc<Charter>,
+    queue: Arc<Mutex<Queue>>,
+    lost: Counter,
+}
+
+impl ReadLog {
+    pub fn start(path: &Path, charter: Arc<Charter>, lost: Counter) -> io::Result<ReadLog> {
+        open(path)?;
+        let log = ReadLog { path: path.to_owned(), charter, queue: Arc::default(), lost };
+        let writer = log.clone();
+        thread::Builder::new().name("read-log".into()).spawn(move || writer.keep_writing())?;
+        Ok(log)
+    }
+
+    pub fn note(&self, now: Timestamp, reads: Vec<Disclosure>) {
+        let mut queue = self.queue();
+        for read in reads {
+            if queue.weight < WAITING {
+                queue.weight += 1 + read.keys.len();
+                queue.reads.push((now, read));
+            } else {
+                queue.lost += 1;
+                self.lost.inc();
+            }
+        }
+    }
+
+    fn queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn keep_writing(&self) {
+        let mut is_failing = false;
+        loop {
+            thread::sleep(WRITE_EVERY);
+            let result = self.write();
+            if let (Err(error), false) = (&result, is_failing) {
+                tracing::warn!(%error, "cannot write the read log; reads are going unrecorded");
+            }
+            is_failing = result.is_err();
+        }
+    }
+
+    /// Writes all that is waiting, or none of it.
+    fn write(&self) -> io::Result<()> {
+        let Queue { reads, lost, .. } = std::mem::take(&mut *self.queue());
+        let gap =
+            (lost > 0).then(|| json!({ "time": time(SystemTime::now().into()), "lost": lost }));
+        let lines = reads.iter().map(|(now, read)| self.line(*now, read)).chain(gap);
+        let text: String = lines.map(|line| line.to_string() + "\n").collect();
+        if text.is_empty() {
+            return Ok(());
+        }
+        append(&self.path, &text).inspect_err(|_| {
+            self.queue().lost += lost + reads.len() as u64;
+            self.lost.inc_by(reads.len() as u64);
+        })
+    }
+
+    fn line(&self, now: Timestamp, read: &Disclosure) -> Value {
+        let keys: Vec<&str> = read.keys.iter().map(Key::as_str).collect();
+        let mut line = match &read.query.target {
+            Target::Key(key) => json!({ "key": key.as_str() }),
+            Target::Range { range, .. } => json!({ "scan": range.prefix.as_str(), "keys": keys }),
+            Target::Changes(query) => json!({ "feed": query.prefix.as_str(), "keys": keys }),
+        };
+        line["time"] = time(now).into();
+        line["member"] = self.charter.member(read.member).name.as_str().into();
+        line["sent"] = if read.full { "answer" } else { "digest" }.into();
+        if let Some(epoch) = read.query.at {
+            line["snapshot"] = epoch.0.into();
+        }
+        line
+    }
+}
+
+fn time(now: Timestamp) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(now.0);
+    humantime::format_rfc3339_micros(time).to_string()
+}
+
+/// It is opened anew for each write, so that renaming it is all that rotation takes.
+fn append(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = open(path)?;
+    let length = file.metadata()?.len();
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_data());
+    // Half a line would spoil the one after it.
+    written.inspect_err(|_| drop(file.set_len(length)))
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path)?;
+    if file.metadata()?.permissions().mode() & 0o077 != 0 {
+        return Err(io::Error::other("it names patients, and others may open it: chmod 600 it"));
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use ledgerline_protocol::{MemberId, Query};
+
+    use super::*;
+
+    /// With no thread, so that it is as slow as the test likes.
+    fn log_at(path: PathBuf) -> ReadLog {
+        let charter = ledgerline_samples::charter().clone();
+        ReadLog { path, charter, queue: Arc::default(), lost: Counter::default() }
+    }
+
+    fn reads(count: usize) -> Vec<Disclosure> {
+        let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+        vec![Disclosure { member: MemberId(0), query, full: true, keys: Vec::new() }; count]
+    }
+
+    fn lines(path: &Path) -> Vec<Value> {
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    #[test]
+    fn a_slow_disk_costs_bounded_memory_and_the_log_owns_up_to_the_gap() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = log_at(folder.path().join("reads"));
+        log.note(Timestamp(1), reads(WAITING + 5));
+        log.write().unwrap();
+        let lines = lines(&log.path);
+        assert_eq!((lines.len(), &lines[WAITING]["lost"]), (WAITING + 1, &json!(5)));
+        assert_eq!(log.lost.get(), 5);
+    }
+
+    #[test]
+    fn reads_that_could_not_be_written_are_counted_once_the_disk_is_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = log_at(folder.path().join("gone/reads"));
+        for count in [2, 3] {
+            log.note(Timestamp(1), reads(count));
+            log.write().unwrap_err();
+        }
+        fs::create_dir(folder.path().join("gone")).unwrap();
+        log.write().unwrap();
+        assert_eq!((&lines(&log.path)[0]["lost"], log.lost.get()), (&json!(5), 5));
+    }
+
+    #[test]
+    fn a_file_that_others_may_read_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        open(file.path()).unwrap();
+        fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
+        open(file.path()).unwrap_err();
+    }
+}

@@ -1,0 +1,195 @@
+//! The change feed, as scripts. The world checks every page that a client believes against what
+//! committed; these add who may see what, where pages end, and what liars and lost disks do.
+
+use std::time::Duration;
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_commit::{Breadth, Done, ReadError};
+use ledgerline_protocol::{
+    Answer, Change, Draft, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Place, Query, Refusal,
+    Reply, Request, ShardId, TableTerms, Target, Timing, Version, Write, limits,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, raw, replica};
+
+const READER: MemberId = MemberId(1);
+const WRITER: MemberId = MemberId(7);
+
+fn world_with(timing: Timing) -> World {
+    let mail = TableTerms::new("mail/{to}/{id}", Kind::WriteOnce, &["to"]);
+    let tables = vec![mail.read_by(&["{to}"]).written_by(&["anyone"])];
+    World::new(Setup { tables, timing, ..Setup::default() })
+}
+
+fn world() -> World {
+    world_with(Timing::default())
+}
+
+/// Commits the writes as one transaction, and returns its epoch.
+fn commit(world: &mut World, writes: impl IntoIterator<Item = (String, Write)>) -> Epoch {
+    let mut draft = Draft::default();
+    for (key, write) in writes {
+        if key.starts_with("mail/") {
+            draft.reads.insert(key.as_str().into(), Version::Absent);
+        }
+        draft.writes.insert(key.into(), write);
+    }
+    let submission = world.build(WRITER, &draft);
+    assert!(matches!(world.commit(&submission), Done::Committed { .. }));
+    world.charter().epoch_of(submission.header.ts())
+}
+
+fn send(world: &mut World, to: &str, ids: std::ops::Range<usize>, value: &[u8]) -> Epoch {
+    commit(world, ids.map(|id| (format!("mail/{to}/{id:04}"), Write::Put(value.to_vec().into()))))
+}
+
+/// Runs to the start of an epoch, with all before `now` sealed. Returns the last of those epochs.
+fn seal(world: &mut World) -> Epoch {
+    let now = world.now();
+    world.run_until_sealed(now);
+    let charter = world.charter().clone();
+    world.run_for(charter.end_of(charter.epoch_of(world.now())).since(world.now()));
+    charter.epoch_of(now)
+}
+
+fn query(prefix: &str, from: Place, through: Epoch) -> Query {
+    let query = FeedQuery { shard: ShardId(0), prefix: prefix.into(), from, through };
+    Query { target: Target::Changes(Box::new(query)), at: None }
+}
+
+fn pages(world: &mut World, prefix: &str, through: Epoch) -> Vec<FeedPage> {
+    let (mut pages, mut from) = (Vec::new(), Place::start_of(Epoch(1)));
+    while from.epoch <= through {
+        match world.read(READER, query(prefix, from, through), Breadth::Narrow) {
+            Done::Read(Ok(Answer::Changes(page))) => {
+                from = page.next.clone();
+                pages.push(*page);
+            }
+            other => panic!("a page ended in {other:?}"),
+        }
+    }
+    pages
+}
+
+fn changes(world: &mut World, prefix: &str, through: Epoch) -> Vec<Change> {
+    pages(world, prefix, through).into_iter().flat_map(|page| page.changes).collect()
+}
+
+fn sizes(pages: &[FeedPage]) -> Vec<usize> {
+    pages.iter().map(|page| page.changes.len()).collect()
+}
+
+#[test]
+fn a_key_that_can_change_comes_once_an_epoch_and_without_a_value() {
+    let mut world = world();
+    let write = |write| [("rec/r0/g/k".to_owned(), write)];
+    let first = commit(&mut world, write(Write::Put("one".into())));
+    // Enough to push the second write into another slice of the epoch.
+    send(&mut world, "m2", 0..1_000, b"");
+    send(&mut world, "m3", 0..100, b"");
+    assert_eq!(commit(&mut world, write(Write::Put("two".into()))), first);
+    commit(&mut world, [("rec/r0/g/k2".to_owned(), Write::Put("near miss".into()))]);
+    seal(&mut world);
+    let second = commit(&mut world, write(Write::Delete));
+    let through = seal(&mut world);
+
+    let change = |epoch| Change { key: Key::from("rec/r0/g/k"), epoch, record: None };
+    assert_eq!(changes(&mut world, "rec/r0/g/k", through), [change(first), change(second)]);
+    assert!(world.count(replica(0, 0), Event::FurtherSlice) > 0);
+}
+
+#[test]
+fn pages_are_the_same_whatever_others_were_sent() {
+    let read = |others: usize, value: &[u8]| {
+        let mut world = world();
+        send(&mut world, "m1", 500..1_200, b"mine");
+        send(&mut world, "m0", 0..others, value);
+        send(&mut world, "m10", 0..others, value);
+        send(&mut world, "m1", 0..500, b"mine");
+        let through = seal(&mut world);
+        let mut pages = pages(&mut world, "mail", through);
+        // Stamps are salted.
+        pages.iter_mut().flat_map(|page| &mut page.changes).for_each(|it| it.record = None);
+        pages
+    };
+    let beside_little = read(1, b"");
+    assert_eq!(sizes(&beside_little), [limits::SCAN_ROWS, 200]);
+    let mut changes = beside_little.iter().flat_map(|page| &page.changes);
+    assert!(changes.all(|change| change.key.as_str().starts_with("mail/m1/")));
+    assert!(beside_little == read(1_000, &[0; 3_000]));
+}
+
+#[test]
+fn large_values_end_a_page_early() {
+    let mut world = world();
+    send(&mut world, "m1", 0..5, &vec![7; limits::VALUE_BYTES]);
+    let through = seal(&mut world);
+    assert_eq!(sizes(&pages(&mut world, "mail", through)), [3, 2]);
+}
+
+#[test]
+fn an_idle_stretch_takes_one_page() {
+    let mut world = world();
+    world.run_for(Duration::from_secs(600));
+    send(&mut world, "m1", 0..1, b"at last");
+    let through = seal(&mut world);
+    assert_eq!(sizes(&pages(&mut world, "mail", through)), [1]);
+}
+
+#[test]
+fn no_liar_in_any_seat_adds_or_hides_a_change() {
+    for (kind, seat) in LiarKind::ALL.into_iter().flat_map(|kind| (0..6).map(move |n| (kind, n))) {
+        let mut world = world();
+        send(&mut world, "m1", 0..3, b"true");
+        let through = seal(&mut world);
+        world.lie(replica(0, seat), kind);
+        for _ in 0..6 {
+            assert_eq!(changes(&mut world, "mail", through).len(), 3, "{kind} in seat {seat}");
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_lost_its_disk_cuts_the_same_pages_once_it_has_refilled() {
+    let mut world = world();
+    send(&mut world, "m1", 0..3, b"old");
+    world.run_for(Duration::from_secs(10));
+    world.wipe(replica(0, 0));
+    world.start(replica(0, 0));
+    world.settle();
+    let through = seal(&mut world);
+    assert_eq!(world.count(replica(0, 0), Event::FullCopy), 1);
+
+    (2..6).for_each(|seat| _ = world.isolate(replica(0, seat)));
+    assert_eq!(changes(&mut world, "mail", through).len(), 3);
+}
+
+#[test]
+fn pruned_and_unsealed_epochs_are_refused_and_never_pass_for_empty() {
+    let mut world = world_with(Timing { retention_epochs: 4, ..Timing::default() });
+    let epoch = send(&mut world, "m1", 0..1, b"pruned");
+    let request = |through| {
+        let query = query("mail", Place::start_of(epoch), through);
+        Request::Read { tag: 1, query, full: true }
+    };
+    let early = world.ask(raw(READER), replica(0, 0), request(epoch));
+    assert!(matches!(early[..], [Reply::Refused { refusal: Refusal::NotReady, .. }]));
+
+    world.run_for(Duration::from_secs(20));
+    let through = seal(&mut world);
+    let late = world.read(READER, query("mail", Place::start_of(epoch), through), Breadth::Narrow);
+    assert_eq!(late, Done::Read(Err(ReadError::Refused(Refusal::NotKept))));
+}
+
+#[test]
+fn history_that_is_searched_in_vain_is_still_paid_for() {
+    let mut world = world();
+    (0..12).for_each(|n| _ = send(&mut world, &format!("{n:0>200}"), 0..1_000, b""));
+    let through = seal(&mut world);
+    let query = query("mail", Place::start_of(Epoch(1)), through);
+    let request = Request::Read { tag: 1, query, full: false };
+    (0..30).for_each(|_| world.send(raw(READER), replica(0, 0), request.clone()));
+    let throttled = |it: &Reply| matches!(it, Reply::Refused { refusal: Refusal::Throttled, .. });
+    assert!(world.ask(raw(READER), replica(0, 0), request.clone()).iter().any(throttled));
+    assert!(matches!(world.ask(raw(WRITER), replica(0, 0), request)[..], [Reply::Answer { .. }]));
+}
