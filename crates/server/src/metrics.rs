@@ -36,10 +36,13 @@ pub(crate) struct Metrics {
     next_sample: Instant,
 }
 
+/// A replica's health, and when it was taken.
+type Sample = (Instant, Arc<Health>);
+
 #[derive(Clone, Debug)]
 struct Latest {
     charter: Arc<Charter>,
-    sample: Arc<Mutex<Option<(Instant, Arc<Health>)>>>,
+    sample: Arc<Mutex<Option<Sample>>>,
 }
 
 impl Metrics {
