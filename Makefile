@@ -19,6 +19,7 @@ lint:
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
 
 test: lint build
+	scripts/test-tools.sh
 	cargo test $(CARGO_FLAGS) --no-fail-fast
 	target/release/ledgerline-promises
 

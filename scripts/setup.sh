@@ -53,6 +53,11 @@ set --
 has c++ || set -- "$@" build-essential
 has_libclang || set -- "$@" libclang-dev
 ! $testing || has go || set -- "$@" golang-go
+for program in curl jq; do
+    ! $testing || has $program || set -- "$@" $program
+done
+! $testing || has "${CHROMIUM:-chromium}" || set -- "$@" chromium fonts-liberation
+! $testing || python3 -c 'import ensurepip' 2>/dev/null || set -- "$@" python3-venv
 has rustc || has rustup || set -- "$@" rustup
 [ $# = 0 ] || install_packages ca-certificates "$@"
 

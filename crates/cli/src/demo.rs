@@ -4,16 +4,22 @@ mod cheats;
 mod exchange;
 mod proofs;
 
+use std::io::{self, IsTerminal};
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_gateway::Token;
 use ledgerline_harbor::Stage;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{ReplicaId, Seat};
+use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
 
-use exchange::{Exchange, dollars};
+use crate::playground::{self, Playground};
+pub use exchange::{Exchange, dollars};
 
 /// A tenth of the real exchange.
 const MEMBERS: u16 = 34;
@@ -27,31 +33,65 @@ pub struct Arguments {
     /// The folder in which to leave a proof, its parts and the charter.
     #[arg(long, value_name = "DIR", default_value = "demo")]
     out: PathBuf,
+
+    /// Keep the cluster and its console up afterwards, as it does on a terminal.
+    #[arg(long)]
+    stay: bool,
 }
 
-pub fn run(Arguments { shards, out }: Arguments) -> anyhow::Result<()> {
+/// In the order in which they must be dropped.
+struct Scene {
+    playground: Playground,
+    cluster: Cluster,
+    dir: TempDir,
+    verify_command: String,
+}
+
+pub fn run(Arguments { shards, out, stay }: Arguments) -> anyhow::Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let plan = Plan::new(shards.unwrap_or((cores / 2).clamp(2, 16) as u16), MEMBERS);
     std::fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
+    let stay = stay || (io::stdin().is_terminal() && io::stdout().is_terminal());
+    playground::runtime()?.block_on(async {
         // Catching Ctrl-C, before anything is made, is what gets the cluster's folder removed.
-        tokio::select! {
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut scene = tokio::select! {
             biased;
-            _ = tokio::signal::ctrl_c() => bail!("interrupted; nothing is left running"),
-            result = tour(&plan, &out) => result,
+            _ = interrupt.recv() => bail!("interrupted; nothing is left running"),
+            scene = tour(&plan, &out) => scene?,
+        };
+        if stay {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                result = hand_over(&mut scene) => result?,
+            }
+        } else {
+            println!(
+                "\nOn a terminal, or with --stay, the cluster and its console would now stay up."
+            );
         }
+        let Scene { playground, cluster, dir, verify_command } = scene;
+        drop((playground, cluster));
+        dir.close()?;
+        println!("\nThe cluster is stopped and its data deleted. The proof still holds. Try it:\n");
+        println!("    {verify_command}");
+        Ok(())
     })
 }
 
-async fn tour(plan: &Plan, out: &Path) -> anyhow::Result<()> {
+async fn tour(plan: &Plan, out: &Path) -> anyhow::Result<Scene> {
     println!("Ledgerline is one database for organizations that do not trust each other.");
     println!("Here, insurers and hospitals use it to settle claims. Nothing below is simulated.");
 
     heading("1. Starting the exchange");
     let dir = tempfile::Builder::new().prefix("ledgerline-demo-").tempdir()?;
     let mut cluster = start(dir.path(), plan)?;
-    let exchange = Exchange::open(&cluster).await?;
+    let exchange = Exchange::connect(&cluster).await?;
+    exchange.warm_up().await?;
+    exchange.sign_contract().await?;
+    let any_port = (Ipv4Addr::LOCALHOST, 0).into();
+    let playground = Playground::open(&cluster, &exchange, any_port, Token::random()).await?;
+    println!("The console is at {}", playground.address);
 
     heading("2. Settling a claim");
     let (paid_claim, payment) = exchange.settle_step_by_step().await?;
@@ -69,11 +109,33 @@ async fn tour(plan: &Plan, out: &Path) -> anyhow::Result<()> {
 
     heading("6. Closing the books");
     exchange.show_balances().await?;
+    Ok(Scene { playground, cluster, dir, verify_command })
+}
 
-    drop(cluster);
-    dir.close()?;
-    println!("\nThe cluster is stopped and its data deleted. The proof still holds. Try it:\n");
-    println!("    {verify_command}");
+/// Returns when Enter is pressed.
+async fn hand_over(Scene { playground, cluster, .. }: &mut Scene) -> anyhow::Result<()> {
+    heading("7. Your turn");
+    for replica in cluster.replicas() {
+        if cluster.pid(replica).is_none() {
+            cluster.restart(replica)?;
+        }
+    }
+    playground.start_traffic();
+    println!("The killed replicas are back, and claims keep coming. Open the console, choose a");
+    println!("replica, and kill it or make it lie:\n\n    {}\n", playground.address);
+    println!("Press Enter or Ctrl-C to stop.");
+
+    // A thread of its own, because the runtime would wait for one of its own to finish reading.
+    let (pressed, enter) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || {
+        if io::stdin().read_line(&mut String::new()).is_ok_and(|bytes| bytes > 0) {
+            let _ = pressed.send(());
+        }
+    });
+    tokio::select! {
+        Ok(()) = enter => {}
+        () = playground.obey(cluster) => {}
+    }
     Ok(())
 }
 
@@ -108,7 +170,7 @@ async fn lose_servers(cluster: &mut Cluster, exchange: &Exchange) -> anyhow::Res
     println!("replace, so the claims just keep coming:");
     for (number, region) in charter.regions().enumerate() {
         let began = Instant::now();
-        let paid = dollars(exchange.settle(region, &format!("patient-{number}")).await?);
+        let paid = dollars(exchange.settle(region, &format!("patient-{number}")).await?.value);
         let ms = began.elapsed().as_millis();
         println!(
             "  in region {region}: enrolled, submitted, adjudicated and paid {paid} in {ms} ms"

@@ -1,12 +1,17 @@
 //! `ledgerline dev`: a whole cluster on this machine.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use ledgerline_cluster::{Cluster, Plan, Topology};
+use ledgerline_gateway::Token;
 use ledgerline_protocol::MemberId;
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::demo::Exchange;
+use crate::playground::{self, Playground};
 
 /// One for each region.
 const DEFAULT_SHARDS: u16 = 4;
@@ -27,6 +32,10 @@ pub struct Arguments {
     /// The folder for the charter, keys, data and logs. A cluster already in it is started again.
     #[arg(long, default_value = "cluster")]
     dir: PathBuf,
+
+    /// Where to serve the console and the first member's gateway. Port 0 is any free one.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
 
     /// Start nothing: only make a charter, and everyone's keys, for the hosts that this file lists.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["shards", "members"])]
@@ -51,8 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     cluster.wait_ready()?;
 
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(watch_until_stopped(&cluster, began))?;
+    playground::runtime()?.block_on(watch_until_stopped(&mut cluster, arguments.listen, began))?;
     drop(cluster);
     println!("Stopped. The data is kept for the next start.");
     Ok(())
@@ -91,12 +99,20 @@ fn create_or_open(Arguments { shards, members, dir, .. }: &Arguments) -> anyhow:
 }
 
 /// A replica that dies is reported and left dead, since killing one is how people try Ledgerline.
-async fn watch_until_stopped(cluster: &Cluster, began: Instant) -> anyhow::Result<()> {
+async fn watch_until_stopped(
+    cluster: &mut Cluster,
+    listen: SocketAddr,
+    began: Instant,
+) -> anyhow::Result<()> {
+    let token = Token::read_or_create(&cluster.dir().join("gateway.token"))?;
+    let exchange = Exchange::connect(cluster).await?;
+    let mut playground = Playground::open(cluster, &exchange, listen, token).await?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     println!("The cluster is ready, after {:.1} s.", began.elapsed().as_secs_f64());
     println!("  charter       {}", cluster.charter_path().display());
     println!("  member keys   {} and so on", cluster.member_key_path(MemberId(0)).display());
+    println!("  console       {}", playground.address);
     println!("Press Ctrl-C to stop it.");
 
     let mut reported = Vec::new();
@@ -104,6 +120,7 @@ async fn watch_until_stopped(cluster: &Cluster, began: Instant) -> anyhow::Resul
         tokio::select! {
             _ = interrupt.recv() => return Ok(()),
             _ = terminate.recv() => return Ok(()),
+            () = playground.obey(cluster) => {}
             () = tokio::time::sleep(WATCH_EVERY) => {}
         }
         let dead = cluster.dead();

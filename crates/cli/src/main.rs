@@ -3,7 +3,9 @@
 mod bench;
 mod demo;
 mod dev;
+mod gateway;
 mod liar;
+mod playground;
 mod replica;
 mod verify;
 
@@ -47,6 +49,8 @@ enum Command {
     Dev(dev::Arguments),
     /// Check a commit proof offline, and show who signed it and what was written.
     Verify(verify::Arguments),
+    /// Serve a member's own HTTP API, and the console.
+    Gateway(gateway::Arguments),
     /// Run one replica.
     Replica(replica::Arguments),
     /// Measure a cluster under load, attack and faults, and audit what it did.
@@ -89,6 +93,7 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Demo(arguments) => demo::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
+        Command::Gateway(arguments) => gateway::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchMerge(arguments) => bench::merge(arguments),

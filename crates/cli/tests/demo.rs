@@ -25,6 +25,7 @@ fn the_demo_runs_to_its_end_and_the_command_that_it_prints_works() {
     let story = String::from_utf8(output.stdout).unwrap();
     assert!(output.status.success(), "{story}{}", String::from_utf8_lossy(&output.stderr));
 
+    assert!(story.contains("The console is at http://127.0.0.1:"), "{story}");
     assert_eq!(story.matches("  rejected: ").count(), 2, "{story}");
     assert_eq!(story.matches("  refused: ").count(), 5, "{story}");
     // $800 for each of three claims.

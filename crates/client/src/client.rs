@@ -8,8 +8,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Answer, Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Proof, Query, Refusal,
-    ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
+    Answer, Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Phase, Proof, Query,
+    Refusal, ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
 };
 
 use crate::admission::Admission;
@@ -118,10 +118,21 @@ impl Client {
 
     /// Dials every replica now, and returns once a quorum of every shard has answered.
     pub async fn warm_up(&self) -> Result<(), Error> {
+        self.hear_quorums(|_| true).await
+    }
+
+    /// Returns once a quorum of every shard has said that it is serving. Unlike
+    /// [`status`](Self::status), it never waits for a replica that it can do without.
+    pub async fn check_ready(&self) -> Result<(), Error> {
+        self.hear_quorums(|health| health.phase == Phase::Serving).await
+    }
+
+    async fn hear_quorums(&self, counts: fn(&Health) -> bool) -> Result<(), Error> {
         let greet = |shard: ShardId| async move {
             let greetings: FuturesUnordered<_> =
                 shard.replicas().map(|replica| self.health(replica)).collect();
-            let answers = greetings.filter(|health| std::future::ready(health.is_ok()));
+            let answers =
+                greetings.filter(|health| std::future::ready(health.as_ref().is_ok_and(counts)));
             let quorum = answers.take(RESPONSIVE).count().await == RESPONSIVE;
             quorum.then_some(()).ok_or(Outage::NoQuorum(shard))
         };

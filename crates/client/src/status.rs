@@ -121,3 +121,54 @@ fn vouched_epoch(replicas: &[ReplicaStatus]) -> Option<Epoch> {
     epochs.sort_unstable();
     epochs.into_iter().nth_back(VOUCH - 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Seat, Timestamp};
+    use ledgerline_samples::{contradiction, replica, verifier};
+
+    use super::*;
+
+    fn health(applied: u64, contradictions: Vec<Contradiction>) -> Health {
+        Health {
+            phase: Phase::Serving,
+            clock: Timestamp::default(),
+            closed: Epoch(applied),
+            applied: Epoch(applied),
+            transactions: 0,
+            undecided: 0,
+            verifications: 0,
+            events: Vec::new(),
+            contradictions,
+        }
+    }
+
+    #[test]
+    fn a_liar_can_neither_frame_a_replica_nor_hide_the_evidence_against_itself() {
+        let genuine = contradiction();
+        let mut framing = genuine.clone();
+        let innocent = Seat::wrapping(genuine.accused().seat.index() as u64 + 1);
+        (framing.first.signature.seat, framing.second.signature.seat) = (innocent, innocent);
+        let mut spoiled = genuine.clone();
+        spoiled.second = spoiled.first.clone();
+        let nowhere = Contradiction { shard: ShardId(u16::MAX), ..genuine.clone() };
+
+        let accusers = [framing, spoiled, nowhere, genuine.clone()].map(|it| health(0, vec![it]));
+        let convicted = convict(accusers.iter(), &mut verifier());
+        assert_eq!(convicted, [(genuine.accused(), genuine)].into());
+    }
+
+    #[test]
+    fn one_replica_cannot_make_the_seal_look_fresh() {
+        let claiming = |epochs: &[u64]| {
+            let status = |epoch: &u64| ReplicaStatus {
+                replica: replica(0, 0),
+                health: Some(health(*epoch, Vec::new())),
+                evidence: None,
+            };
+            vouched_epoch(&epochs.iter().map(status).collect::<Vec<_>>())
+        };
+        assert_eq!(claiming(&[6, u64::MAX, 7, 0, 6]), Some(Epoch(7)));
+        assert_eq!(claiming(&[u64::MAX]), None);
+    }
+}

@@ -1,5 +1,7 @@
 //! Everything that a replica ever signs.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Digest, Hasher, Report, Signature, Stamp, Timestamp};
@@ -54,6 +56,29 @@ impl Statement {
             | Statement::Outcome { stamp, decision } => Some((stamp, decision)),
             Statement::Report(_) | Statement::Position(_) => None,
         }
+    }
+}
+
+/// A sentence, for whoever has to judge a contradiction.
+impl fmt::Display for Statement {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let word = |decision| if decision == Decision::Commit { "commit" } else { "abort" };
+        formatter.write_str(&match *self {
+            Statement::Vote { stamp, decision } => {
+                format!("A vote to {} transaction {}.", word(decision), stamp.id)
+            }
+            Statement::Ack { stamp, view, decision } => {
+                format!("An ack, in view {view}, to {} transaction {}.", word(decision), stamp.id)
+            }
+            Statement::ViewChange { stamp, view, decision } => {
+                format!("A change to view {view}, to {} transaction {}.", word(decision), stamp.id)
+            }
+            Statement::Outcome { stamp, decision } => {
+                format!("The final outcome {} for transaction {}.", word(decision), stamp.id)
+            }
+            Statement::Report(report) => format!("A report on epoch {}.", report.epoch),
+            Statement::Position(position) => format!("Position {} of its log.", position.sequence),
+        })
     }
 }
 

@@ -9,7 +9,7 @@ use super::exchange::{Exchange, dollars, title, unhurried};
 const LOOT: u32 = 5_000_000;
 
 pub async fn show(exchange: &Exchange, paid: &ClaimId) -> anyhow::Result<()> {
-    let Exchange { hospital, insurer, other_insurer } = exchange;
+    let Exchange { hospital, insurer, other_insurer, .. } = exchange;
     println!("These members have switched off their client's own checks, so each attempt really");
     println!("reaches the replicas, and it is they who answer.\n");
 

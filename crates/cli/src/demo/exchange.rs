@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::{Client, MemberId, Options, Saved, ShardId, Transaction};
 use ledgerline_cluster::Cluster;
+use ledgerline_gateway::Meter;
 use ledgerline_harbor::{
     Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
     FeeSchedule, Operation, Pay, Procedure, Record, Ruling, Stage, Status, Submit, account_key,
@@ -22,28 +23,41 @@ pub fn unhurried() -> Options {
     Options { timeout: Duration::from_secs(60), ..Options::default() }
 }
 
+#[derive(Clone)]
 pub struct Exchange {
     pub hospital: Client,
     pub insurer: Client,
     pub other_insurer: Client,
+    /// Times each transaction of [`settle`](Self::settle).
+    pub meter: Meter,
 }
 
 impl Exchange {
-    /// Connects three members, each with its own key, and gives two of them a contract.
-    pub async fn open(cluster: &Cluster) -> anyhow::Result<Exchange> {
-        let connect = async |member| {
-            let key = cluster.member_key(MemberId(member));
-            let client = Client::connect(cluster.charter().clone(), key).await?;
+    /// Starts clients for three members, each with its own key.
+    pub async fn connect(cluster: &Cluster) -> anyhow::Result<Exchange> {
+        let charter = cluster.charter();
+        let connect =
+            |member| Client::connect(charter.clone(), cluster.member_key(MemberId(member)));
+        Ok(Exchange {
+            hospital: connect(charter.terms().members.len() as u16 - 1).await?,
+            insurer: connect(0).await?,
+            other_insurer: connect(1).await?,
+            meter: Meter::default(),
+        })
+    }
+
+    pub async fn warm_up(&self) -> anyhow::Result<()> {
+        for client in [&self.hospital, &self.insurer, &self.other_insurer] {
             client.warm_up().await?;
-            anyhow::Ok(client)
-        };
-        let (insurer, other_insurer) = (connect(0).await?, connect(1).await?);
-        let hospital = connect(super::MEMBERS - 1).await?;
-        let contract =
-            ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
+        }
+        Ok(())
+    }
+
+    pub async fn sign_contract(&self) -> anyhow::Result<()> {
+        let (payer, provider) = (self.insurer.name().into(), self.hospital.name().into());
+        let contract = ContractId { payer, provider };
         let fees = FeeSchedule { fees: [(KNEE_SCAN, FEE)].into() };
-        write(&insurer, |transaction| agree(transaction, &contract, &fees)).await?;
-        Ok(Exchange { hospital, insurer, other_insurer })
+        write(&self.insurer, |transaction| agree(transaction, &contract, &fees)).await
     }
 
     fn claim(&self, region: &str, patient: &str) -> ClaimId {
@@ -80,13 +94,13 @@ impl Exchange {
         Ok((claim, payment))
     }
 
-    /// Takes a new patient's claim all the way, and returns what was paid.
-    pub async fn settle(&self, region: &str, patient: &str) -> anyhow::Result<Cents> {
+    /// Takes a new patient's claim all the way, and returns its payment.
+    pub async fn settle(&self, region: &str, patient: &str) -> anyhow::Result<Saved<Cents>> {
         let claim = self.claim(region, patient);
-        cover(&self.insurer, &claim.coverage()).await?;
-        save(&self.hospital, submit(&claim)).await?;
-        save(&self.insurer, adjudicate(&claim)).await?;
-        Ok(save(&self.insurer, pay(&claim)).await?.value)
+        self.meter.time(cover(&self.insurer, &claim.coverage())).await?;
+        self.meter.time(save(&self.hospital, submit(&claim))).await?;
+        self.meter.time(save(&self.insurer, adjudicate(&claim))).await?;
+        self.meter.time(save(&self.insurer, pay(&claim))).await
     }
 
     pub async fn stage(&self, claim: &ClaimId) -> anyhow::Result<Stage> {

@@ -3,8 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_protocol::{
-    Certificate, Charter, Contradiction, Decision, Evidence, Item, Proof, ShardId, ShardProof,
-    Statement, Submission, Timestamp, Value, Verified, Version, Write,
+    Certificate, Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Submission,
+    Timestamp, Value, Verified, Version, Write,
 };
 
 const SHOWN_BYTES: usize = 64;
@@ -109,29 +109,9 @@ pub fn contradiction(charter: &Charter, contradiction: &Contradiction) -> Vec<St
         format!(
             "The contradiction is valid: replica {liar}, run by {operator}, signed both of these."
         ),
-        format!("  {}", statement(contradiction.first.statement)),
-        format!("  {}", statement(contradiction.second.statement)),
+        format!("  {}", contradiction.first.statement),
+        format!("  {}", contradiction.second.statement),
     ]
-}
-
-fn statement(statement: Statement) -> String {
-    let word = |decision| if decision == Decision::Commit { "commit" } else { "abort" };
-    match statement {
-        Statement::Vote { stamp, decision } => {
-            format!("A vote to {} transaction {}.", word(decision), stamp.id)
-        }
-        Statement::Ack { stamp, view, decision } => {
-            format!("An ack, in view {view}, to {} transaction {}.", word(decision), stamp.id)
-        }
-        Statement::ViewChange { stamp, view, decision } => {
-            format!("A change to view {view}, to {} transaction {}.", word(decision), stamp.id)
-        }
-        Statement::Outcome { stamp, decision } => {
-            format!("The final outcome {} for transaction {}.", word(decision), stamp.id)
-        }
-        Statement::Report(report) => format!("A report on epoch {}.", report.epoch),
-        Statement::Position(position) => format!("Position {} of its log.", position.sequence),
-    }
 }
 
 fn shard(charter: &Charter, id: ShardId) -> String {

@@ -1,0 +1,148 @@
+// The shards by region, their replicas' health, and the evidence against liars.
+
+import { byId, element, list, median, notice, plural, shortenIds } from "./page.js";
+
+/** Built once and then updated, so that the focus stays where it is. */
+const rows = new Map();
+const buttons = new Map();
+let latest, chosen, convicted;
+
+/** For panels: fires "change" after each update, and when another replica is chosen. */
+export const cluster = new EventTarget();
+export const chosenReplica = () => chosen;
+export const replicaButtons = () => buttons;
+
+const replicasOf = (status) => status.shards.flatMap((shard) => shard.replicas);
+
+export function showCluster(status) {
+  if (!latest) build(status);
+  for (const shard of status.shards) showShard(shard, latest?.shards[shard.shard]);
+  latest = status;
+  showSummary(status);
+  showLiars(replicasOf(status).filter((replica) => replica.evidence));
+  showChosen();
+}
+
+export function showNoAnswer() {
+  showBadge("bad", "The gateway is not answering");
+  document.querySelector("main").classList.add("stale");
+}
+
+function build(status) {
+  byId("member").textContent = `as ${status.role} ${status.member}`;
+  for (const [region, shards] of Map.groupBy(status.shards, (shard) => shard.region)) {
+    const heading = element("tr", {},
+      element("th", {}, `Region ${region}`),
+      element("th", { colspan: shards[0].replicas.length }),
+      element("th", { class: "figure", title: "Votes to commit, for all members" }, "votes/s"),
+      element("th", { class: "figure", title: "The age of the newest seal" }, "seal lag"),
+      element("th", { class: "figure margin" }, "can take"));
+    const body = element("tbody", {}, ...shards.map(buildRow));
+    byId("regions").append(element("div", {}, element("table", {}, element("thead", {}, heading), body)));
+  }
+}
+
+function buildRow(shard) {
+  const cell = ({ name, operator }) => {
+    const onclick = () => {
+      chosen = name;
+      showChosen();
+    };
+    buttons.set(name, element("button", { class: "replica", id: name, onclick }, operator));
+    return element("td", {}, buttons.get(name));
+  };
+  const [votes, lag, margin] = ["figure", "figure", "figure margin"].map((style) =>
+    element("td", { class: style }));
+  rows.set(shard.shard, { votes, lag, margin });
+  const name = element("th", { scope: "row" }, `Shard ${shard.shard}`);
+  return element("tr", {}, name, ...shard.replicas.map(cell), votes, lag, margin);
+}
+
+function showShard(shard, before) {
+  for (const replica of shard.replicas) {
+    const button = buttons.get(replica.name);
+    button.dataset.look = lookOf(replica);
+    button.title = button.ariaLabel = describe(replica);
+  }
+  const { votes, lag, margin } = rows.get(shard.shard);
+  // The gateway gives the same findings twice if it is asked again very soon.
+  if (JSON.stringify(before) === JSON.stringify(shard)) return;
+  votes.textContent = (before && votesPerSecond(before, shard)?.toFixed(0)) ?? "–";
+  lag.textContent = shard.seal_lag_ms === null ? "–" : `${(shard.seal_lag_ms / 1000).toFixed(1)} s`;
+  [margin.dataset.look, margin.textContent] = marginOf(shard);
+}
+
+function lookOf({ state, evidence }) {
+  if (evidence && state !== "down") return "liar";
+  return state === "serving" || state === "down" ? state : "recovering";
+}
+
+function describe({ name, operator, state, evidence }) {
+  const doing = state === "down" ? "not answering" : state.replace("-", " ");
+  return `Replica ${name}, run by ${operator}, is ${doing}${evidence ? " and has been caught lying" : ""}.`;
+}
+
+function marginOf({ has_quorum, spare_faults }) {
+  if (!has_quorum) return ["bad", "no quorum"];
+  if (spare_faults === null) return ["bad", "too many faults"];
+  return spare_faults ? ["good", plural(spare_faults, "more fault")] : ["wary", "no more faults"];
+}
+
+/** The median, since each replica counts for itself and one of them may be lying. */
+function votesPerSecond(before, now) {
+  const rates = now.replicas.map(({ commit_votes, clock_ms }, seat) => {
+    const earlier = before.replicas[seat];
+    if (commit_votes === null || earlier.commit_votes === null) return NaN;
+    return (1000 * (commit_votes - earlier.commit_votes)) / (clock_ms - earlier.clock_ms);
+  });
+  return median(rates.filter((rate) => Number.isFinite(rate) && rate >= 0));
+}
+
+function showSummary(status) {
+  const replicas = replicasOf(status);
+  const count = (test) => status.shards.filter(test).length;
+  const lost = count((shard) => !shard.has_quorum);
+  const beyond = count((shard) => shard.spare_faults === null);
+  const tight = count((shard) => shard.spare_faults === 0);
+  document.querySelector("main").classList.remove("stale");
+  byId("serving").textContent = replicas.filter((replica) => replica.state === "serving").length;
+  byId("replicas").textContent = `of ${replicas.length} serving`;
+  byId("margins").textContent =
+    `${status.shards.length - beyond - tight} of ${plural(status.shards.length, "shard")} can take another fault.\n` +
+    `${plural(replicas.filter((replica) => replica.evidence).length, "replica")} caught lying.`;
+  if (lost) showBadge("bad", `${plural(lost, "shard")} without a quorum`);
+  else if (beyond) showBadge("bad", `Too many faults in ${plural(beyond, "shard")}`);
+  else if (tight) showBadge("wary", `Serving, with a fault in ${plural(tight, "shard")}`);
+  else showBadge("good", "Every replica is serving");
+}
+
+function showBadge(look, text) {
+  Object.assign(byId("summary"), { hidden: false, textContent: text }).dataset.look = look;
+}
+
+function showLiars(liars) {
+  const names = liars.map((liar) => liar.name).join();
+  if (names === convicted) return;
+  convicted = names;
+  const none = element("p", { class: "muted" },
+    "No replica has been caught signing two things that cannot both be true. " +
+    "Most lies leave no such evidence, and are simply outvoted.");
+  byId("liars").replaceChildren(...(liars.length ? liars.map(accusation) : [none]));
+}
+
+function accusation({ name, operator, evidence }) {
+  const file = element("a", {
+    href: `data:application/octet-stream;base64,${evidence.contradiction}`,
+    download: `${name}.contradiction`,
+    title: "Anyone can check it with: ledgerline verify --contradiction",
+  }, "Download the evidence");
+  const statements = evidence.statements.map(shortenIds);
+  return notice("bad", `${name}, run by ${operator}, signed both:`, list([...statements, file]));
+}
+
+function showChosen() {
+  for (const [name, button] of buttons) button.ariaPressed = name === chosen;
+  const replica = replicasOf(latest).find((replica) => replica.name === chosen);
+  if (replica) Object.assign(byId("chosen-text"), { className: "", textContent: describe(replica) });
+  cluster.dispatchEvent(new Event("change"));
+}

@@ -1,0 +1,171 @@
+//! Committing writes, on condition that what the caller read is still so.
+
+use axum::Json;
+use axum::http::HeaderMap;
+use futures::future::try_join_all;
+use ledgerline_client::{Error, Key, Options, Transaction, limits};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::extract::{at_most, single};
+use crate::forms::{self, Base64, Contents, Scanned, Whole};
+use crate::proofs::Committed;
+use crate::reads::scanned;
+use crate::server::State;
+use crate::{Body, Problem, ProblemType};
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({
+    "writes": [
+        {"op": "put", "key": "rec/r0/ward-3/bed-1", "value": {"text": "occupied"}},
+        {"op": "add", "key": "acct/m0/main", "amount": -120},
+        {"op": "add", "key": "acct/m7/main", "amount": 120}
+    ]
+})))]
+pub struct Commit {
+    /// The keys that the writes rest on, with the versions that were read.
+    #[serde(default)]
+    #[schema(max_items = 1000)]
+    reads: Vec<Read>,
+    /// The ranges that they rest on: each is the `scanned` of a page.
+    #[serde(default)]
+    #[schema(max_items = 16)]
+    scans: Vec<Scanned>,
+    /// Applied in order.
+    #[serde(default)]
+    #[schema(max_items = 1000)]
+    writes: Vec<Write>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Read {
+    key: String,
+    version: String,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
+enum Write {
+    /// Write a record, whatever the key holds.
+    Put { key: String, value: Contents },
+    /// Write a record that must not exist yet. It is the only way to write a write-once table.
+    Create { key: String, value: Contents },
+    /// Remove a record, if there is one.
+    Delete { key: String },
+    /// Add to a counter without reading it. Adds never conflict with each other.
+    Add {
+        key: String,
+        #[schema(value_type = i64, minimum = -1e15, maximum = 1e15)]
+        amount: Whole<i64>,
+    },
+}
+
+/// The transaction is committed for good.
+#[derive(Serialize, ToSchema)]
+pub struct Saved {
+    /// Whether it was an earlier request with this `Idempotency-Key` that saved it. If so, this
+    /// request's body was ignored.
+    repeated: bool,
+    /// Missing only from a repeat whose proof the replicas no longer keep, or were slow to supply.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction: Option<Committed>,
+    /// Shows, beside the proof, what was written. No one else has it, and a repeat does not either.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parts: Option<Base64>,
+}
+
+enum Failure {
+    Ledger(Error),
+    /// The key, or the prefix of the scan.
+    Changed(Key),
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        Failure::Ledger(error)
+    }
+}
+
+/// Commit a transaction
+///
+/// It is saved only if every key in `reads` and every range in `scans` still has the version named.
+#[utoipa::path(post, path = "/v1/commit", tag = "Writing", request_body = Commit,
+    params(("Idempotency-Key" = Option<String>, Header, nullable = false, description =
+        "Of all of this member's commits with the same key, at most one is ever saved")),
+    responses((status = OK, description = "It is saved", body = Saved)))]
+pub async fn commit(
+    shared: State,
+    headers: HeaderMap,
+    Body(commit): Body<Commit>,
+) -> Result<Json<Saved>, Problem> {
+    at_most(limits::PART_KEYS, "reads", &commit.reads)?;
+    at_most(limits::PART_SCANS, "scans", &commit.scans)?;
+    at_most(limits::PART_KEYS, "writes", &commit.writes)?;
+    let options = Options { idempotency_key: idempotency_key(&headers)?, ..Options::default() };
+    let charter = shared.client.charter();
+    let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
+    match shared.meter.time(saving).await {
+        Ok(saved) => Ok(Json(Saved {
+            repeated: false,
+            transaction: Some(Committed::new(charter, &saved.proof)),
+            parts: Some(Base64::of(&saved.submission)),
+        })),
+        Err(Failure::Ledger(Error::AlreadySaved { proof })) => {
+            let transaction = proof.map(|proof| Committed::new(charter, &proof));
+            Ok(Json(Saved { repeated: true, transaction, parts: None }))
+        }
+        Err(Failure::Ledger(error)) => Err(error.into()),
+        Err(Failure::Changed(key)) => {
+            Err(Problem::new(ProblemType::Conflict, "it has changed since it was read").about(&key))
+        }
+    }
+}
+
+/// An empty key is what a script sends when its variable is unset. Taking it as a key would drop
+/// every commit but the first, and ignoring it would allow repeats.
+fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, Problem> {
+    // The IETF's draft quotes the key, and most callers do not.
+    let unquoted = |key: &[u8]| match key {
+        [b'"', inside @ .., b'"'] => inside.to_vec(),
+        _ => key.to_vec(),
+    };
+    match single(headers, "Idempotency-Key")?.map(unquoted) {
+        Some(key) if key.is_empty() => {
+            Err(Problem::new(ProblemType::Denied, "the Idempotency-Key is empty"))
+        }
+        key => Ok(key),
+    }
+}
+
+impl Commit {
+    /// Reading again makes this an ordinary transaction. So the client retries a lost race, tells a
+    /// repeat from a conflict, and has the replicas confirm a change before it is reported.
+    async fn run(&self, transaction: Transaction) -> Result<(), Failure> {
+        let reads = try_join_all(self.reads.iter().map(|read| check_read(&transaction, read)));
+        let scans = try_join_all(self.scans.iter().map(|scan| check_scan(&transaction, scan)));
+        tokio::try_join!(reads, scans)?;
+        for write in &self.writes {
+            match write {
+                Write::Put { key, value } => transaction.put(key.as_str(), value),
+                Write::Create { key, value } => transaction.create(key.as_str(), value),
+                Write::Delete { key } => transaction.delete(key.as_str()),
+                Write::Add { key, amount } => transaction.add(key.as_str(), amount.0),
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn check_read(transaction: &Transaction, read: &Read) -> Result<(), Failure> {
+    let key = Key::from(read.key.as_str());
+    let version = forms::version(transaction.entry(key.clone()).await?.version());
+    (version == read.version).then_some(()).ok_or(Failure::Changed(key))
+}
+
+async fn check_scan(transaction: &Transaction, scan: &Scanned) -> Result<(), Failure> {
+    let range = forms::range(&scan.prefix, &scan.after, &scan.through);
+    let stretch = transaction.stretch(range, limits::SCAN_ROWS).await?;
+    (scanned(&stretch) == *scan).then_some(()).ok_or(Failure::Changed(stretch.range.prefix))
+}

@@ -1,0 +1,156 @@
+//! The change feed, as server-sent events. An event's id is the feed's cursor just after it.
+
+use std::time::Duration;
+
+use axum::http::HeaderMap;
+use axum::response::sse::{Event, Sse};
+use futures::Stream;
+use ledgerline_client::{Change, Client, Error, Feed, Outage, Start};
+use ledgerline_protocol::Version;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::{IntoParams, ToSchema};
+
+use crate::extract::single;
+use crate::forms::{self, Contents};
+use crate::server::State;
+use crate::{Parameters, Problem};
+
+/// How often an idle feed says where it is. That keeps its cursor from expiring, and proxies awake.
+const HEARTBEAT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Subscription {
+    /// A table's name, or the leading segments of its keys.
+    #[param(example = "rec/r0/ward-3/")]
+    prefix: String,
+    /// Where to begin if there is no `Last-Event-ID`.
+    #[serde(default)]
+    #[param(inline)]
+    start: Beginning,
+    /// End the stream once it has caught up, in place of waiting for more.
+    #[serde(default)]
+    once: bool,
+}
+
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Beginning {
+    #[default]
+    Now,
+    Oldest,
+}
+
+/// The data of a `change` event: a key was put, deleted or added to, once or more, in an epoch.
+#[derive(Serialize, ToSchema)]
+pub struct Changed {
+    key: String,
+    epoch: u64,
+    /// The end of that epoch.
+    #[schema(format = DateTime)]
+    time: String,
+    /// Only in write-once tables. Elsewhere, read the key for what it holds now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<Contents>,
+}
+
+/// The data of a `position` event.
+#[derive(Serialize, ToSchema)]
+pub struct Position {
+    caught_up: bool,
+}
+
+/// Follow the changes under a prefix
+///
+/// The events are `change` (a `Changed`), `position` (a `Position`: at the start, on catching up,
+/// and every 10 idle seconds) and `problem` (a `Problem`, which ends the stream). Resuming from the
+/// id of the last event handled misses nothing and repeats nothing.
+#[utoipa::path(get, path = "/v1/feed", tag = "Feed",
+    params(Subscription, ("Last-Event-ID" = Option<String>, Header, nullable = false,
+        description = "Resume just after the event with this id")),
+    responses((status = OK, description = "Server-sent events", content_type = "text/event-stream")))]
+pub async fn feed(
+    shared: State,
+    headers: HeaderMap,
+    Parameters(subscription): Parameters<Subscription>,
+) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
+    let place = shared.feeds.clone().try_acquire_owned();
+    let _place = place.map_err(|_| Error::from(Outage::Overloaded))?;
+    let start = match (single(&headers, "Last-Event-ID")?, subscription.start) {
+        (Some(id), _) => Start::After(String::from_utf8_lossy(id).parse()?),
+        (None, Beginning::Now) => Start::Now,
+        (None, Beginning::Oldest) => Start::Oldest,
+    };
+    let follower = Follower {
+        feed: shared.client.feed(&subscription.prefix, start).await?,
+        client: shared.client.clone(),
+        once: subscription.once,
+        stage: Stage::Opening,
+        _place,
+    };
+    Ok(Sse::new(futures::stream::unfold(follower, |mut follower| async move {
+        follower.next_event().await.map(|event| (event, follower))
+    })))
+}
+
+/// It reads on only as fast as the caller does, so there is no queue.
+struct Follower {
+    feed: Feed,
+    client: Client,
+    once: bool,
+    stage: Stage,
+    _place: OwnedSemaphorePermit,
+}
+
+enum Stage {
+    Opening,
+    CatchingUp,
+    Waiting,
+    Ended,
+}
+
+impl Follower {
+    async fn next_event(&mut self) -> Option<Result<Event, axum::Error>> {
+        let next = match self.stage {
+            Stage::Ended => return None,
+            Stage::Opening => {
+                self.stage = Stage::CatchingUp;
+                return Some(self.event("position", Position { caught_up: false }));
+            }
+            Stage::CatchingUp => self.feed.try_next().await,
+            Stage::Waiting => match tokio::time::timeout(HEARTBEAT, self.feed.next()).await {
+                Ok(next) => next.map(Some),
+                Err(_) => self.feed.try_next().await,
+            },
+        };
+        Some(match next {
+            Ok(Some(change)) => self.event("change", self.changed(change)),
+            Ok(None) => {
+                self.stage = if self.once { Stage::Ended } else { Stage::Waiting };
+                self.event("position", Position { caught_up: true })
+            }
+            Err(error) => {
+                self.stage = Stage::Ended;
+                self.event("problem", Problem::from(error))
+            }
+        })
+    }
+
+    fn event(&self, name: &str, data: impl Serialize) -> Result<Event, axum::Error> {
+        Event::default().event(name).id(self.feed.cursor().to_string()).json_data(data)
+    }
+
+    fn changed(&self, Change { key, epoch, record }: Change) -> Changed {
+        Changed {
+            key: key.to_string(),
+            epoch: epoch.0,
+            time: forms::date(self.client.charter().end_of(epoch)),
+            version: record.as_ref().map(|(stamp, _)| forms::version(Version::Written(*stamp))),
+            value: record.as_ref().map(|(_, value)| value.into()),
+        }
+    }
+}

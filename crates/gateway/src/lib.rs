@@ -1,0 +1,29 @@
+//! A member's own HTTP front door, and the console. `docs/http.md` is the guide.
+//!
+//! It holds the member's key and calls the one [client](ledgerline_client), so it keeps the client's
+//! promises and adds none. It keeps nothing between requests but measurements: a read returns
+//! versions, and a commit names the versions that it rests on.
+
+mod commit;
+mod console;
+mod extract;
+mod feed;
+mod forms;
+mod guard;
+mod meter;
+mod metrics;
+mod openapi;
+mod problem;
+mod proofs;
+mod reads;
+mod server;
+mod status;
+mod survey;
+mod token;
+
+pub use console::Panel;
+pub use extract::{Body, Parameters};
+pub use meter::Meter;
+pub use problem::{Problem, ProblemType};
+pub use server::Gateway;
+pub use token::{Token, TokenError};

@@ -1,0 +1,130 @@
+//! Every error, in the form of RFC 9457.
+
+use axum::Json;
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use ledgerline_client::{Error, Key, Outage, Refusal};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::forms::Base64;
+
+pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
+
+macro_rules! problem_types {
+    ($($variant:ident $name:literal $status:ident $title:literal,)*) => {
+        /// Which kind of error it is. Programs should go by this, and not by the text.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum ProblemType {
+            $($variant,)*
+        }
+
+        impl ProblemType {
+            pub(crate) const ALL: &[ProblemType] = &[$(ProblemType::$variant,)*];
+
+            pub(crate) fn name(self) -> &'static str {
+                match self { $(ProblemType::$variant => $name,)* }
+            }
+
+            pub(crate) fn status(self) -> StatusCode {
+                match self { $(ProblemType::$variant => StatusCode::$status,)* }
+            }
+
+            pub(crate) fn title(self) -> &'static str {
+                match self { $(ProblemType::$variant => $title,)* }
+            }
+        }
+    };
+}
+
+problem_types! {
+    Conflict "conflict" CONFLICT "Not saved: read again, and then commit again",
+    AlreadyExists "already-exists" CONFLICT "Not saved: a record that it creates already exists",
+    Denied "denied" FORBIDDEN "It breaks a limit or a table's rules",
+    Unavailable "unavailable" SERVICE_UNAVAILABLE "Nothing was done: try again later",
+    Unknown "unknown" GATEWAY_TIMEOUT "It may have been saved: ask for its outcome",
+    NotKept "not-kept" NOT_FOUND "The replicas no longer keep that",
+    NotFound "not-found" NOT_FOUND "There is no such thing",
+    Unauthorized "unauthorized" UNAUTHORIZED "The token is missing or wrong",
+    Malformed "malformed" BAD_REQUEST "The request does not fit the OpenAPI document",
+    TooLarge "too-large" PAYLOAD_TOO_LARGE "The request is too large",
+    MethodNotAllowed "method-not-allowed" METHOD_NOT_ALLOWED "This route takes another method",
+}
+
+impl ProblemType {
+    pub(crate) fn uri(self) -> String {
+        format!("urn:ledgerline:{}", self.name())
+    }
+}
+
+/// Why a request failed. Unless its type is `urn:ledgerline:unknown`, it has had no effect.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct Problem {
+    #[serde(rename = "type", serialize_with = "as_uri")]
+    #[schema(value_type = String)]
+    kind: ProblemType,
+    title: &'static str,
+    status: u16,
+    detail: String,
+    /// The key that has changed or is taken, or the prefix of the scan that has changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
+    /// With an unknown outcome: what to send to `/v1/outcome`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    header: Option<Base64>,
+}
+
+fn as_uri<S: serde::Serializer>(kind: &ProblemType, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&kind.uri())
+}
+
+impl Problem {
+    pub fn new(kind: ProblemType, detail: impl Into<String>) -> Problem {
+        let (title, status) = (kind.title(), kind.status().as_u16());
+        Problem { kind, title, status, detail: detail.into(), key: None, header: None }
+    }
+
+    pub(crate) fn about(self, key: &Key) -> Problem {
+        Problem { key: Some(key.to_string()), ..self }
+    }
+}
+
+impl From<Error> for Problem {
+    fn from(error: Error) -> Problem {
+        let of_type = |kind| Problem::new(kind, error.to_string());
+        match &error {
+            Error::Conflict => of_type(ProblemType::Conflict),
+            Error::AlreadyExists { key } => of_type(ProblemType::AlreadyExists).about(key),
+            Error::AlreadySaved { .. } => of_type(ProblemType::AlreadyExists),
+            Error::Denied(_) | Error::Stranger => of_type(ProblemType::Denied),
+            Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
+                Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
+            }
+            Error::CursorExpired => of_type(ProblemType::NotKept),
+            Error::BadCursor => of_type(ProblemType::NotFound),
+            Error::Unavailable(_) | Error::Setup(_) => of_type(ProblemType::Unavailable),
+            Error::Unknown { header, .. } => {
+                Problem { header: Some(Base64::of(header)), ..of_type(ProblemType::Unknown) }
+            }
+        }
+    }
+}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let kind = self.kind;
+        let mut response =
+            (kind.status(), [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
+        let hint = match kind {
+            ProblemType::Unauthorized => {
+                Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
+            }
+            ProblemType::Unavailable => Some((RETRY_AFTER, HeaderValue::from(1))),
+            _ => None,
+        };
+        response.headers_mut().extend(hint);
+        response.extensions_mut().insert(kind);
+        response
+    }
+}

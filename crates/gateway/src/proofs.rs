@@ -1,0 +1,207 @@
+//! What became of a transaction, and checking the proof of it.
+
+use axum::Json;
+use ledgerline_client::{Charter, Entry, Header, Key, Proof, Submission, Verified};
+use ledgerline_protocol::{Evidence, ShardProof, Verifier, Write, decode};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::forms::{self, Base64, Contents};
+use crate::server::State;
+use crate::{Body, Parameters, Problem, ProblemType};
+
+/// What a verified proof says.
+#[derive(Serialize, ToSchema)]
+pub struct Committed {
+    /// It is also the version of every record that the transaction put.
+    id: String,
+    author: String,
+    #[schema(format = DateTime)]
+    time: String,
+    shards: Vec<Signers>,
+    /// What `/v1/outcome` and `/v1/receipt` take.
+    header: Base64,
+    /// What `/v1/verify` and `ledgerline verify` take. It holds no key, value or amount.
+    proof: Base64,
+}
+
+/// Who vouches for the transaction in one shard.
+#[derive(Serialize, ToSchema)]
+struct Signers {
+    shard: u16,
+    region: String,
+    /// The members whose replicas signed.
+    operators: Vec<String>,
+    /// In a receipt: the epoch whose seal holds the transaction.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sealed_in: Option<u64>,
+}
+
+impl Committed {
+    pub(crate) fn new(charter: &Charter, proof: &Verified<Proof>) -> Committed {
+        let header = &proof.header;
+        let shards = header.shards().zip(&proof.shards).map(|(shard, shard_proof)| {
+            let (certificate, sealed_in) = match (shard_proof, &proof.finality) {
+                (ShardProof::Votes(votes), _) => (votes, None),
+                (ShardProof::Receipt(receipt), _) => {
+                    (&receipt.seal.signatures, Some(receipt.seal.report.epoch.0))
+                }
+                (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => (acks, None),
+                (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),
+            };
+            let replicas = certificate.signatures().map(|signature| shard.replica(signature.seat));
+            let operators = replicas.map(|id| charter.replica(id).operator.clone()).collect();
+            let region = charter.shard(shard).region.clone();
+            Signers { shard: shard.0, region, operators, sealed_in }
+        });
+        Committed {
+            id: header.id().to_string(),
+            author: charter.member(header.author()).name.clone(),
+            time: forms::date(header.ts()),
+            shards: shards.collect(),
+            header: Base64::of(header),
+            proof: Base64::of(&**proof),
+        }
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Inquiry {
+    /// From a commit's answer, or from its `unknown` problem.
+    header: Base64,
+}
+
+impl Inquiry {
+    fn header(&self, charter: &Charter) -> Result<Header, Problem> {
+        let header = decode::<Header>(&self.header.0).ok().filter(|it| it.check(charter).is_ok());
+        let detail = "that is not the header of any transaction in this consortium";
+        header.ok_or_else(|| Problem::new(ProblemType::NotFound, detail))
+    }
+}
+
+/// What became of a transaction, for good.
+#[derive(Serialize, ToSchema)]
+pub struct Outcome {
+    /// If not, it is aborted and never will be.
+    committed: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction: Option<Committed>,
+}
+
+impl Outcome {
+    fn new(charter: &Charter, outcome: ledgerline_client::Outcome) -> Json<Outcome> {
+        let transaction = match outcome {
+            ledgerline_client::Outcome::Committed(proof) => Some(Committed::new(charter, &proof)),
+            ledgerline_client::Outcome::Aborted => None,
+        };
+        Json(Outcome { committed: transaction.is_some(), transaction })
+    }
+}
+
+/// Learn what became of a transaction
+///
+/// If it is still undecided, this finishes it.
+#[utoipa::path(post, path = "/v1/outcome", tag = "Proofs", request_body = Inquiry,
+    responses((status = OK, description = "Its final outcome", body = Outcome)))]
+pub async fn outcome(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
+    let charter = shared.client.charter();
+    Ok(Outcome::new(charter, shared.client.outcome(&asked.header(charter)?).await?))
+}
+
+/// Get a transaction's receipt
+///
+/// Like its outcome, but proved by the seal of every shard that it touched. For a new transaction
+/// that takes a few seconds.
+#[utoipa::path(post, path = "/v1/receipt", tag = "Proofs", request_body = Inquiry,
+    responses((status = OK, description = "Its final outcome", body = Outcome)))]
+pub async fn receipt(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
+    let charter = shared.client.charter();
+    Ok(Outcome::new(charter, shared.client.receipt(&asked.header(charter)?).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Record {
+    #[param(example = "rec/r0/ward-3/bed-1")]
+    key: String,
+}
+
+/// Find the transaction that last wrote a record
+#[utoipa::path(get, path = "/v1/provenance", tag = "Proofs", params(Record),
+    responses((status = OK, description = "The writer, with its proof", body = Committed)))]
+pub async fn provenance(
+    shared: State,
+    Parameters(record): Parameters<Record>,
+) -> Result<Json<Committed>, Problem> {
+    let (client, key) = (&shared.client, Key::from(record.key));
+    let Entry::Record { stamp, .. } = client.entry(&key).await? else {
+        return Err(Problem::new(ProblemType::NotFound, "the key holds no record").about(&key));
+    };
+    Ok(Json(Committed::new(client.charter(), &client.provenance(&key, stamp).await?)))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Exhibit {
+    proof: Base64,
+    /// The author's copy of the transaction, to check against the proof.
+    parts: Option<Base64>,
+}
+
+/// Nothing of an exhibit is shown unless all of it is valid.
+#[derive(Default, Serialize, ToSchema)]
+pub struct Verdict {
+    valid: bool,
+    /// Why not.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transaction: Option<Committed>,
+    /// What the parts prove that it wrote.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    writes: Option<Vec<Written>>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "op", rename_all = "lowercase")]
+enum Written {
+    Put { key: String, value: Contents },
+    Delete { key: String },
+    Add { key: String, amount: i64 },
+}
+
+/// Check a proof or a receipt
+///
+/// It uses only the gateway's copy of the charter, and asks no replica.
+#[utoipa::path(post, path = "/v1/verify", tag = "Proofs", request_body = Exhibit,
+    responses((status = OK, description = "Whether it is valid", body = Verdict)))]
+pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Json<Verdict> {
+    let mut verifier = Verifier::new(shared.client.charter().clone(), rand::random());
+    let invalid = |reason| Verdict { reason: Some(reason), ..Verdict::default() };
+    Json(exhibit.judge(&mut verifier).unwrap_or_else(invalid))
+}
+
+impl Exhibit {
+    fn judge(&self, verifier: &mut Verifier) -> Result<Verdict, String> {
+        let proof: Proof = decode(&self.proof.0).map_err(|_| "it is not a proof")?;
+        let proof = proof.verify(verifier).map_err(|invalid| invalid.to_string())?;
+        let writes = self.parts.as_ref().map(|parts| writes_in(parts, &proof)).transpose()?;
+        let transaction = Some(Committed::new(verifier.charter(), &proof));
+        Ok(Verdict { valid: true, reason: None, transaction, writes })
+    }
+}
+
+fn writes_in(parts: &Base64, proof: &Verified<Proof>) -> Result<Vec<Written>, &'static str> {
+    let submission = decode::<Submission>(&parts.0)
+        .ok()
+        .filter(|submission| submission.header == proof.header && submission.is_whole())
+        .ok_or("the parts are not the ones that were committed")?;
+    let written = |(key, write): (&Key, &Write)| match write {
+        Write::Put(value) => Written::Put { key: key.to_string(), value: value.into() },
+        Write::Delete => Written::Delete { key: key.to_string() },
+        Write::Add(amount) => Written::Add { key: key.to_string(), amount: *amount },
+    };
+    Ok(submission.parts.iter().flat_map(|(_, part)| part.writes()).map(written).collect())
+}

@@ -1,0 +1,189 @@
+//! Reading keys and ranges, as they are now or in a snapshot.
+
+use std::time::SystemTime;
+
+use axum::Json;
+use futures::future::try_join_all;
+use ledgerline_client::{Client, Entry, Epoch, Error, Key, Snapshot, Stretch, Transaction, limits};
+use ledgerline_protocol::scan_version;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::extract::{at_most, malformed};
+use crate::forms::{self, Contents, Scanned, Whole};
+use crate::server::State;
+use crate::{Body, Parameters, Problem, ProblemType};
+
+/// What one key holds.
+#[derive(Serialize, ToSchema)]
+pub struct Item {
+    key: String,
+    /// `absent` if it holds nothing. For a record, the id of the transaction that wrote it.
+    version: String,
+    /// For a record that exists.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    value: Option<Contents>,
+    /// For a counter. It is a decimal string because counters are 128 bits wide.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    total: Option<String>,
+}
+
+impl Item {
+    pub(crate) fn new(client: &Client, key: &Key, entry: &Entry) -> Item {
+        let is_counter = client.charter().locate(key).is_ok_and(|at| at.kind().is_counter());
+        let (value, total) = match entry {
+            Entry::Record { value, .. } => (Some(value.into()), None),
+            Entry::Counter { total, .. } => (None, Some(total.to_string())),
+            Entry::Absent => (None, is_counter.then(|| "0".into())),
+        };
+        Item { key: key.to_string(), version: forms::version(entry.version()), value, total }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Get {
+    #[param(example = "rec/r0/ward-3/bed-1")]
+    key: String,
+    /// Read the snapshot at this epoch, and not the present.
+    #[param(value_type = Option<u64>, nullable = false, maximum = 1e15)]
+    epoch: Option<Whole<u64>>,
+}
+
+/// Read one record or counter
+///
+/// It sees whatever was saved before it began. A key that holds nothing is not an error.
+#[utoipa::path(get, path = "/v1/get", tag = "Reading", params(Get),
+    responses((status = OK, description = "What the key holds", body = Item)))]
+pub async fn get(shared: State, Parameters(get): Parameters<Get>) -> Result<Json<Item>, Problem> {
+    let (client, key) = (&shared.client, Key::from(get.key));
+    let entry = match snapshot_at(client, get.epoch)? {
+        Some(snapshot) => snapshot.entry(&key).await?,
+        None => client.entry(&key).await?,
+    };
+    Ok(Json(Item::new(client, &key, &entry)))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"keys": ["rec/r0/ward-3/bed-1", "acct/m0/main"]})))]
+pub struct GetMany {
+    #[schema(max_items = 1000)]
+    keys: Vec<String>,
+    /// Read the snapshot at this epoch, and not the present.
+    #[schema(value_type = Option<u64>, maximum = 1e15)]
+    epoch: Option<Whole<u64>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Items {
+    /// In the order of the keys.
+    items: Vec<Item>,
+}
+
+/// Read several keys at one moment
+///
+/// Without an epoch this is a transaction of its own, so it may conflict on busy keys.
+#[utoipa::path(post, path = "/v1/get-many", tag = "Reading", request_body = GetMany,
+    responses((status = OK, description = "What the keys hold", body = Items)))]
+pub async fn get_many(shared: State, Body(get): Body<GetMany>) -> Result<Json<Items>, Problem> {
+    at_most(limits::PART_KEYS, "keys", &get.keys)?;
+    let client = &shared.client;
+    let keys: &[Key] = &get.keys.into_iter().map(Key::from).collect::<Vec<_>>();
+    let read = |transaction: Transaction| async move {
+        try_join_all(keys.iter().map(|key| transaction.entry(key.clone()))).await
+    };
+    let entries = match snapshot_at(client, get.epoch)? {
+        Some(snapshot) => try_join_all(keys.iter().map(|key| snapshot.entry(key))).await?,
+        None if keys.is_empty() => Vec::new(),
+        None => client.transact(read).await?.value,
+    };
+    let items = keys.iter().zip(&entries).map(|(key, entry)| Item::new(client, key, entry));
+    Ok(Json(Items { items: items.collect() }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"prefix": "rec/r0/ward-3/", "limit": 100})))]
+pub struct Scan {
+    /// Whole segments, with a `/` at the end. They must fix the placement group.
+    prefix: String,
+    after: Option<String>,
+    through: Option<String>,
+    /// The default is the most.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    limit: Option<Whole<usize>>,
+    /// Read the snapshot at this epoch, and not the present. This keeps several pages consistent.
+    #[schema(value_type = Option<u64>, maximum = 1e15)]
+    epoch: Option<Whole<u64>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Page {
+    /// In the order of their keys.
+    items: Vec<Item>,
+    /// The stretch of which these are all the records.
+    scanned: Scanned,
+    /// If so, scan again with `after` set to `scanned.through`.
+    more: bool,
+}
+
+/// Read a page of the records under a prefix
+#[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
+    responses((status = OK, description = "The first records in the range", body = Page)))]
+pub async fn scan(shared: State, Body(scan): Body<Scan>) -> Result<Json<Page>, Problem> {
+    let limit = scan.limit.map_or(limits::SCAN_ROWS, |limit| limit.0);
+    if !(1..=limits::SCAN_ROWS).contains(&limit) {
+        return Err(malformed(format!("\"limit\" must be from 1 to {}", limits::SCAN_ROWS)));
+    }
+    let (client, range) = (&shared.client, &forms::range(&scan.prefix, &scan.after, &scan.through));
+    let read =
+        |transaction: Transaction| async move { transaction.stretch(range.clone(), limit).await };
+    let stretch = match snapshot_at(client, scan.epoch)? {
+        Some(snapshot) => snapshot.stretch(range.clone(), limit).await?,
+        None => client.transact::<_, Error, _>(read).await?.value,
+    };
+    let (scanned, more) = (scanned(&stretch), stretch.more);
+    let items = stretch.rows.into_iter().map(|row| {
+        Item::new(client, &row.key, &Entry::Record { stamp: row.stamp, value: row.value })
+    });
+    Ok(Json(Page { items: items.collect(), scanned, more }))
+}
+
+pub(crate) fn scanned(Stretch { range, rows, .. }: &Stretch) -> Scanned {
+    Scanned {
+        prefix: range.prefix.to_string(),
+        after: range.after.as_ref().map(Key::to_string),
+        through: range.through.as_ref().map(Key::to_string),
+        version: scan_version(rows).to_string(),
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Moment {
+    /// Give this to a read.
+    epoch: u64,
+    /// The snapshot holds exactly the transactions from before this time.
+    #[schema(format = DateTime)]
+    as_of: String,
+}
+
+/// Find the newest snapshot of the whole database
+///
+/// It is a few seconds old, can be read for about a minute, and its reads never conflict.
+#[utoipa::path(get, path = "/v1/snapshot", tag = "Reading",
+    responses((status = OK, description = "The snapshot's epoch", body = Moment)))]
+pub async fn snapshot(shared: State) -> Result<Json<Moment>, Problem> {
+    let snapshot = shared.client.snapshot().await?;
+    Ok(Json(Moment { epoch: snapshot.epoch().0, as_of: forms::date(snapshot.as_of()) }))
+}
+
+fn snapshot_at(client: &Client, epoch: Option<Whole<u64>>) -> Result<Option<Snapshot>, Problem> {
+    let Some(epoch) = epoch.map(|epoch| Epoch(epoch.0)) else { return Ok(None) };
+    if epoch > client.charter().epoch_of(SystemTime::now().into()) {
+        let detail = "that epoch is in the future: /v1/snapshot names the newest";
+        return Err(Problem::new(ProblemType::NotFound, detail));
+    }
+    Ok(Some(client.snapshot_at(epoch)))
+}

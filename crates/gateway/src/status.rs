@@ -1,0 +1,155 @@
+//! How the cluster and the gateway are doing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus};
+use ledgerline_protocol::{Contradiction, Phase};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::Problem;
+use crate::forms::Base64;
+use crate::meter::Second;
+use crate::server::{Shared, State};
+
+const PATIENCE: Duration = Duration::from_millis(1_500);
+
+impl Shared {
+    pub async fn cluster_status(&self) -> Arc<ClusterStatus> {
+        let client = self.client.clone();
+        self.status.latest(async move { Arc::new(client.status(PATIENCE).await) }).await
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Status {
+    /// The member that this gateway acts as.
+    member: String,
+    role: String,
+    shards: Vec<Shard>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Shard {
+    shard: u16,
+    region: String,
+    has_quorum: bool,
+    /// How many more replicas may fail or lie. Null if it has more faults than it tolerates.
+    spare_faults: Option<usize>,
+    /// The age of the newest seal that 2 replicas vouch for.
+    seal_lag_ms: Option<u64>,
+    replicas: Vec<Replica>,
+}
+
+/// All but the name, the operator and the evidence is the replica's own word.
+#[derive(Serialize, ToSchema)]
+struct Replica {
+    name: String,
+    operator: String,
+    state: Condition,
+    /// Its votes to commit since it started.
+    commit_votes: Option<u64>,
+    /// Its clock when it answered, in milliseconds since 1970.
+    clock_ms: Option<u64>,
+    evidence: Option<Lie>,
+}
+
+#[derive(Serialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+enum Condition {
+    Serving,
+    Starting,
+    Rejoining,
+    CatchingUp,
+    Isolated,
+    /// It did not answer.
+    Down,
+}
+
+/// Two statements that no honest replica would both sign. The gateway has checked the signatures.
+#[derive(Serialize, ToSchema)]
+struct Lie {
+    statements: Vec<String>,
+    /// What `ledgerline verify --contradiction` takes.
+    contradiction: Base64,
+}
+
+/// See every replica's health, and any evidence of lying
+#[utoipa::path(get, path = "/v1/status", tag = "Operations",
+    responses((status = OK, description = "Every shard, in order", body = Status)))]
+pub async fn status(shared: State) -> Json<Status> {
+    let (client, charter) = (&shared.client, shared.client.charter());
+    let status = shared.cluster_status().await;
+    Json(Status {
+        member: client.name().to_owned(),
+        role: charter.member(client.member()).role.clone(),
+        shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
+    })
+}
+
+fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
+    Shard {
+        shard: status.shard.0,
+        region: charter.shard(status.shard).region.clone(),
+        has_quorum: status.has_quorum(),
+        spare_faults: status.spare_faults(),
+        seal_lag_ms: status.seal_lag.map(|lag| lag.as_millis() as u64),
+        replicas: status.replicas.iter().map(|status| replica(charter, status)).collect(),
+    }
+}
+
+fn replica(charter: &Charter, status: &ReplicaStatus) -> Replica {
+    let health = status.health.as_ref();
+    let mut events = health.iter().flat_map(|health| &health.events);
+    let lie = |contradiction: &Contradiction| Lie {
+        statements: [&contradiction.first, &contradiction.second]
+            .map(|signed| signed.statement.to_string())
+            .into(),
+        contradiction: Base64::of(contradiction),
+    };
+    Replica {
+        name: status.replica.to_string(),
+        operator: charter.replica(status.replica).operator.clone(),
+        state: health.map_or(Condition::Down, |health| match health.phase {
+            Phase::Serving => Condition::Serving,
+            Phase::Starting => Condition::Starting,
+            Phase::Rejoining => Condition::Rejoining,
+            Phase::CatchingUp => Condition::CatchingUp,
+            Phase::Isolated => Condition::Isolated,
+        }),
+        commit_votes: events.find(|(name, _)| name == "voted_commit").map(|(_, count)| *count),
+        clock_ms: health.map(|health| health.clock.0 / 1_000),
+        evidence: status.evidence.as_ref().map(lie),
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Activity {
+    /// The last 90 or fewer, oldest first.
+    seconds: Vec<Second>,
+}
+
+/// See the throughput and latency of this gateway's transactions
+#[utoipa::path(get, path = "/v1/activity", tag = "Operations",
+    responses((status = OK, description = "Second by second", body = Activity)))]
+pub async fn activity(shared: State) -> Json<Activity> {
+    Json(Activity { seconds: shared.meter.seconds() })
+}
+
+/// Check that the gateway is alive
+#[utoipa::path(get, path = "/healthz", tag = "Operations", security(()),
+    responses((status = OK, description = "It is", body = String)))]
+pub async fn healthz() -> &'static str {
+    "alive\n"
+}
+
+/// Check that the gateway reaches a quorum of every shard
+#[utoipa::path(get, path = "/readyz", tag = "Operations", security(()),
+    responses((status = OK, description = "It does", body = String)))]
+pub async fn readyz(shared: State) -> Result<&'static str, Problem> {
+    let client = shared.client.clone();
+    shared.readiness.latest(async move { client.check_ready().await }).await?;
+    Ok("ready\n")
+}
