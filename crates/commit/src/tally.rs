@@ -118,7 +118,7 @@ impl Tally {
             && self.offered.iter().all(|(other, _)| *other != seat);
         if wanted {
             for signature in receipt.seal.signatures.signatures() {
-                verifier.expect(sender, self.shard, signature);
+                verifier.expect(sender, self.shard, self.stamp.ts, signature);
             }
             self.offered.push((seat, receipt));
         }
@@ -184,7 +184,7 @@ impl Tally {
         if claims.len() > size {
             claims.sort_by_cached_key(|claim| {
                 let distrusted = verifier.distrusts(self.sender(claim.signature.seat));
-                (!verifier.knows(self.shard, &claim.signature), distrusted)
+                (!verifier.knows(self.shard, self.stamp.ts, &claim.signature), distrusted)
             });
         }
         claims.into_iter().take(size).map(|claim| &claim.signature).collect()
@@ -193,7 +193,7 @@ impl Tally {
     /// Queues for the verifier's next batch what [`certify`](Self::certify) will check.
     pub fn expect(&self, word: Word, size: usize, verifier: &mut Verifier) {
         for signature in self.pick(word, size, verifier) {
-            verifier.expect(self.sender(signature.seat), self.shard, signature);
+            verifier.expect(self.sender(signature.seat), self.shard, self.stamp.ts, signature);
         }
     }
 
@@ -207,7 +207,9 @@ impl Tally {
     ) -> Option<Certificate> {
         let digest = word.statement(self.stamp).digest();
         let picked = self.pick(word, size, verifier);
-        let bad = picked.iter().find(|picked| verifier.check(self.shard, digest, picked).is_err());
+        let bad = picked
+            .iter()
+            .find(|picked| verifier.check(self.shard, self.stamp.ts, digest, picked).is_err());
         let Some(seat) = bad.map(|signature| signature.seat) else {
             return (picked.len() == size).then(|| picked.into_iter().cloned().collect());
         };

@@ -8,7 +8,7 @@ use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use ledgerline_protocol::merkle::Tree;
 use ledgerline_protocol::{
     Charter, Ed25519, Hasher, Party, Position, ReplicaId, Scheme, SecretKey, ShardTerms, Signature,
-    SignedMessage, Signer, Statement, Verifier,
+    SignedMessage, Signer, Statement, Timestamp, Verifier,
 };
 use ledgerline_samples::{TS, charter, replica, terms};
 use rand_chacha_03::rand_core::SeedableRng;
@@ -135,12 +135,12 @@ fn bookkeeping(charter: &Arc<Charter>, signatures: &[(ReplicaId, Signature)]) {
         for batch in signatures.chunks(12) {
             for verifier in &mut verifiers {
                 for (signer, signature) in batch {
-                    verifier.expect(Party::Replica(*signer), signer.shard, signature);
+                    verifier.expect(Party::Replica(*signer), signer.shard, Timestamp(0), signature);
                 }
                 verifier.verify_expected();
                 for (signer, signature) in batch {
                     assert_eq!(
-                        verifier.check(signer.shard, signature.batch.root, signature),
+                        verifier.check(signer.shard, Timestamp(0), signature.batch.root, signature),
                         Ok(())
                     );
                 }

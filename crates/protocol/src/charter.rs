@@ -1,25 +1,35 @@
 //! The consortium's configuration: members, shards, tables and timing.
 
+mod chain;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::ed25519::KeyPoints;
 use crate::quorum::REPLICAS;
 use crate::table::{Location, Segments, Table};
 use crate::{
-    ConsortiumId, Epoch, Hasher, Key, KeyRange, MemberId, Party, PublicKey, ReplicaId, Scope,
-    ShardId, TableId, TableTerms, Timestamp, Violation, limits,
+    Amendment, ConsortiumId, Digest, Epoch, Hasher, Key, KeyRange, MemberId, Party, PublicKey,
+    ReplicaId, Scope, ShardId, TableId, TableTerms, Timestamp, Violation, limits,
 };
 
 /// A charter as it is written down.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     pub consortium: ConsortiumId,
     pub version: u32,
+    /// How many members must sign the next version.
+    pub threshold: u16,
+    /// Names of members whose keys no longer count. They stay listed, so that no one's number changes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expelled: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succeeds: Option<Succession>,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
@@ -28,7 +38,34 @@ pub struct Terms {
     pub members: Vec<MemberTerms>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Where any charter but the founding one stands in the chain.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Succession {
+    /// The [`digest`](Terms::digest) of the version before.
+    pub digest: Digest,
+    /// The first epoch that it governs.
+    pub from: Epoch,
+}
+
+impl Terms {
+    pub fn digest(&self) -> Digest {
+        Hasher::new("charter").with(self).finish()
+    }
+
+    /// The first timestamp that these terms would govern.
+    pub fn begins(&self) -> Timestamp {
+        self.succeeds.map(|succession| self.end_of(succession.from - 1)).unwrap_or_default()
+    }
+
+    fn end_of(&self, epoch: Epoch) -> Timestamp {
+        self.founded + Duration::from_millis(epoch.0.saturating_mul(self.timing.epoch_ms.into()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberTerms {
     pub name: String,
@@ -36,14 +73,14 @@ pub struct MemberTerms {
     pub key: PublicKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ShardTerms {
     pub region: String,
     pub replicas: [ReplicaTerms; REPLICAS],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaTerms {
     /// The name of the member that runs it.
@@ -53,7 +90,9 @@ pub struct ReplicaTerms {
     pub address: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(deny_unknown_fields)]
 pub struct Timing {
     pub epoch_ms: u32,
@@ -124,16 +163,40 @@ pub enum CharterError {
     Table(String, String),
     #[error("the charter's timing needs every entry above 0, and the grace below close_after_ms")]
     Timing,
+    #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
+    Threshold,
+    #[error("\"{0}\" is expelled, but is not listed as a member")]
+    UnknownExpelled(String),
+    #[error("these terms succeed another charter, and count only as a link of its chain")]
+    NotFounding,
+    #[error("it does not name the charter in force as its predecessor")]
+    Superseded,
+    #[error("a new charter must {0}")]
+    Succession(&'static str),
+    #[error("the signature under key {0} is bad, is repeated, or is not a member's")]
+    Endorsement(String),
+    #[error("{signed} members have signed, and it takes {needed}")]
+    TooFewSignatures { signed: usize, needed: usize },
+    #[error("its first epoch is past, too near, or too far off")]
+    Notice,
+    #[error("nothing proves that the change was committed")]
+    Uncommitted,
 }
 
-/// [`Terms`] that have been checked and indexed.
+/// [`Terms`] that have been checked and indexed, with the verified chain of those before them.
+///
+/// Members, tables and shards keep their numbers and keys their places from version to version, so
+/// the newest serves to locate anything. For who may do what, ask the one [`at`](Self::at) a time.
 #[derive(Debug)]
 pub struct Charter {
     terms: Terms,
+    begins: Timestamp,
+    origin: Option<Box<(Arc<Charter>, Amendment)>>,
     tables: Vec<Table>,
     shards: Vec<ShardId>,
     regions: Vec<(String, Vec<ShardId>)>,
     members: HashMap<String, MemberId>,
+    expelled: Vec<bool>,
     parties: HashMap<PublicKey, Party>,
     replica_points: OnceLock<Arc<KeyPoints>>,
 }
@@ -143,7 +206,16 @@ pub(crate) fn is_name(text: &str) -> bool {
 }
 
 impl Charter {
+    /// A founding charter. Later ones come only from [`amended`](Self::amended).
     pub fn new(terms: Terms) -> Result<Charter, CharterError> {
+        if terms.succeeds.is_some() {
+            Err(CharterError::NotFounding)
+        } else {
+            Charter::index(terms)
+        }
+    }
+
+    fn index(terms: Terms) -> Result<Charter, CharterError> {
         let counts = [("members", terms.members.len()), ("shards", terms.shards.len())];
         for (what, count) in counts.into_iter().chain([("tables", terms.tables.len() + 1)]) {
             if !(1..=usize::from(u16::MAX)).contains(&count) {
@@ -159,6 +231,9 @@ impl Charter {
         let (tables, shards, regions, members, parties, replica_points) = Default::default();
         let mut charter = Charter {
             terms: terms.clone(),
+            begins: terms.begins(),
+            origin: None,
+            expelled: vec![false; terms.members.len()],
             tables,
             shards,
             regions,
@@ -169,6 +244,10 @@ impl Charter {
         for (number, member) in terms.members.iter().enumerate() {
             charter.add_member(MemberId(number as u16), member)?;
         }
+        terms.expelled.iter().try_for_each(|name| charter.expel(name))?;
+        if !(1..=charter.parties.len()).contains(&terms.threshold.into()) {
+            return Err(CharterError::Threshold);
+        }
         for (number, shard) in terms.shards.iter().enumerate() {
             charter.add_shard(ShardId(number as u16), shard)?;
         }
@@ -176,14 +255,6 @@ impl Charter {
             charter.add_table(table)?;
         }
         Ok(charter)
-    }
-
-    pub fn from_toml(text: &str) -> Result<Charter, CharterError> {
-        Charter::new(toml::from_str(text).map_err(|error| CharterError::Syntax(error.to_string()))?)
-    }
-
-    pub fn to_toml(&self) -> String {
-        toml::to_string(&self.terms).expect("terms are plain data")
     }
 
     fn add_member(&mut self, id: MemberId, member: &MemberTerms) -> Result<(), CharterError> {
@@ -194,6 +265,13 @@ impl Charter {
             return Err(CharterError::RepeatedName(member.name.clone()));
         }
         self.add_key(member.key, Party::Member(id), &member.name)
+    }
+
+    fn expel(&mut self, name: &str) -> Result<(), CharterError> {
+        let member = self.member_named(name).ok_or(CharterError::UnknownExpelled(name.into()))?;
+        self.expelled[usize::from(member.0)] = true;
+        self.parties.remove(&self.terms.members[usize::from(member.0)].key);
+        Ok(())
     }
 
     fn add_key(&mut self, key: PublicKey, party: Party, name: &str) -> Result<(), CharterError> {
@@ -212,7 +290,11 @@ impl Charter {
         }
         let mut operators = HashSet::new();
         for (replica, ReplicaTerms { operator, key, .. }) in id.replicas().zip(&shard.replicas) {
-            if !self.members.contains_key(operator) {
+            if self
+                .member_named(operator)
+                .and_then(|member| self.in_good_standing(member))
+                .is_none()
+            {
                 return Err(CharterError::UnknownOperator(replica, operator.clone()));
             }
             if !operators.insert(operator) {
@@ -285,6 +367,11 @@ impl Charter {
         &self.terms.members[usize::from(member.0)]
     }
 
+    /// A member that this version lists, and has not expelled.
+    pub fn in_good_standing(&self, member: MemberId) -> Option<&MemberTerms> {
+        (!self.expelled.get(usize::from(member.0))?).then(|| self.member(member))
+    }
+
     pub fn member_named(&self, name: &str) -> Option<MemberId> {
         self.members.get(name).copied()
     }
@@ -308,7 +395,7 @@ impl Charter {
 
     /// The first timestamp after `epoch`.
     pub fn end_of(&self, epoch: Epoch) -> Timestamp {
-        self.terms.founded + Duration::from_micros(epoch.0.saturating_mul(self.epoch_us()))
+        self.terms.end_of(epoch)
     }
 
     fn epoch_us(&self) -> u64 {

@@ -32,7 +32,7 @@ impl Contradiction {
             return Err(Invalid::Mismatch);
         }
         for signed in [&self.first, &self.second] {
-            verifier.check(self.shard, signed.statement.digest(), &signed.signature)?;
+            verifier.check_signed(self.shard, signed)?;
         }
         Ok(self.accused())
     }

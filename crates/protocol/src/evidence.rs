@@ -29,8 +29,8 @@ impl Certificate {
         if self.0.len() < at_least || !self.0.is_sorted_by(|a, b| a.seat < b.seat) {
             return Err(Invalid::Quorum);
         }
-        let digest = statement.digest();
-        self.0.iter().try_for_each(|signature| verifier.check(shard, digest, signature))
+        let (time, digest) = (statement.time(verifier.charter()), statement.digest());
+        self.0.iter().try_for_each(|signature| verifier.check(shard, time, digest, signature))
     }
 
     /// No more than could be valid, so that a padded certificate cannot swell a batch.

@@ -3,6 +3,7 @@
 //! Nothing here touches a socket, a file, a thread or a clock. `docs/protocol.md` explains the
 //! rules; the names here are its names.
 
+mod amendment;
 mod charter;
 mod contradiction;
 mod draft;
@@ -30,7 +31,10 @@ mod time;
 mod transaction;
 mod verifier;
 
-pub use charter::{Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
+pub use amendment::{Amendment, Endorsement, Proposal};
+pub use charter::{
+    Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing,
+};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;

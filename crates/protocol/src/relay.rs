@@ -10,8 +10,8 @@ use siphasher::sip128::SipHasher24;
 
 use crate::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use crate::{
-    Charter, Decision, Digest, Final, Hasher, Header, Justified, ReplicaId, SecretKey, ShardId,
-    Statement,
+    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, SecretKey,
+    ShardId, Statement, Timestamp,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
@@ -35,25 +35,43 @@ fn mac(key: &MacKey, statement: &Digest) -> Mac {
 pub struct MacKeys {
     charter: Arc<Charter>,
     me: ReplicaId,
+    public: PublicKey,
     scalar: [u8; 32],
-    pairs: Vec<OnceLock<Pair>>,
+    /// For each version of the charter, newest first, and in it for each replica.
+    pairs: Vec<Vec<OnceLock<Pair>>>,
+}
+
+fn unmade_pairs(charter: &Charter) -> Vec<Vec<OnceLock<Pair>>> {
+    charter.chain().map(|version| version.replicas().map(|_| OnceLock::new()).collect()).collect()
 }
 
 impl MacKeys {
     pub fn new(charter: Arc<Charter>, me: ReplicaId, key: &SecretKey) -> MacKeys {
         // The secret scalar of RFC 8032, section 5.1.5, before it is clamped.
         let scalar = Sha512::digest(key.expose_seed()).as_chunks().0[0];
-        let pairs = charter.replicas().map(|_| OnceLock::new()).collect();
-        MacKeys { charter, me, scalar, pairs }
+        MacKeys { pairs: unmade_pairs(&charter), charter, me, public: key.public(), scalar }
+    }
+
+    /// The same replica's keys under a longer chain.
+    pub fn following(&self, charter: Arc<Charter>) -> MacKeys {
+        MacKeys { pairs: unmade_pairs(&charter), charter, ..*self }
+    }
+
+    /// The owner's own key.
+    pub fn public(&self) -> PublicKey {
+        self.public
     }
 
     pub fn owner(&self) -> ReplicaId {
         self.me
     }
 
-    fn pair(&self, other: ReplicaId) -> &Pair {
-        self.pairs[usize::from(other.shard.0) * REPLICAS + other.seat.index()].get_or_init(|| {
-            let theirs = CompressedEdwardsY(self.charter.replica(other).key.0).decompress();
+    /// The keys shared with whoever has the seat of `other` at the time that a statement is `about`.
+    fn pair(&self, other: ReplicaId, about: Timestamp) -> &Pair {
+        let charter = self.charter.at(about);
+        let pairs = &self.pairs[(self.charter.version() - charter.version()) as usize];
+        pairs[usize::from(other.shard.0) * REPLICAS + other.seat.index()].get_or_init(|| {
+            let theirs = CompressedEdwardsY(charter.replica(other).key.0).decompress();
             let shared = theirs.expect("a charter's keys are points").mul_clamped(self.scalar);
             let key = |from: ReplicaId, to: ReplicaId| {
                 let context = (self.charter.consortium(), from, to, shared.compress().0);
@@ -68,13 +86,17 @@ impl MacKeys {
     pub fn macs(&self, header: &Header, statement: &Statement) -> Vec<Mac> {
         let digest = statement.digest();
         let mut macs = Vec::with_capacity(header.shards().len() * REPLICAS);
-        macs.extend(header.replicas().map(|replica| mac(&self.pair(replica).outgoing, &digest)));
+        macs.extend(
+            header
+                .replicas()
+                .map(|replica| mac(&self.pair(replica, header.ts()).outgoing, &digest)),
+        );
         macs
     }
 
-    fn holds(&self, from: ReplicaId, statement: &Digest, claimed: Mac) -> bool {
+    fn holds(&self, from: ReplicaId, about: Timestamp, statement: &Digest, claimed: Mac) -> bool {
         // One comparison of whole numbers, whose time does not depend on where they differ.
-        let expected = mac(&self.pair(from).incoming, statement);
+        let expected = mac(&self.pair(from, about).incoming, statement);
         u128::from_le_bytes(expected.0) ^ u128::from_le_bytes(claimed.0) == 0
     }
 }
@@ -119,7 +141,10 @@ impl Relayed {
             return Err(Garbled::default());
         }
         let digest = self.statement.digest();
-        let bad = self.macs.iter().filter(|(signer, mac)| !keys.holds(*signer, &digest, *mac));
+        let bad = self
+            .macs
+            .iter()
+            .filter(|(signer, mac)| !keys.holds(*signer, header.ts(), &digest, *mac));
         let garbled = Garbled(bad.map(|(signer, _)| *signer).collect());
         Ok(Count { relayed: self, header, garbled })
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::amendment::check_change;
 use crate::table::Location;
 use crate::{
     Charter, Header, Item, Kind, MemberTerms, Nets, Part, ShardId, TableId, Version, Write, limits,
@@ -42,6 +43,16 @@ pub enum Violation {
     Amount,
     #[error("the amounts in a zero-sum table do not sum to 0")]
     Unbalanced,
+    #[error("the charter in force does not have this member, or has expelled it")]
+    NotAMember,
+    #[error("the new charter lacks the good signatures of enough members")]
+    TooFewSignatures,
+    #[error("the new charter does not succeed the one in force, or a rival has committed")]
+    Superseded,
+    #[error("the new charter's first epoch is past, too near, or too far off")]
+    Notice,
+    #[error("the new charter is not valid, or changes what must stay")]
+    BadCharter,
 }
 
 fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {
@@ -63,7 +74,11 @@ impl Part {
         require(!self.items.is_empty() || !self.scans.is_empty(), Violation::Malformed)?;
         require(self.items.is_sorted_by(|a, b| a.key < b.key), Violation::Malformed)?;
 
-        let author = charter.member(header.author());
+        let charter = charter.at(header.ts());
+        let author = charter.in_good_standing(header.author()).ok_or(Violation::NotAMember)?;
+        if let Some(record) = self.charter_record() {
+            return check_change(charter, header, record);
+        }
         let mut sums = BTreeMap::<TableId, i128>::new();
         for item in &self.items {
             let location = charter.locate(&item.key)?;

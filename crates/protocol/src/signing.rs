@@ -10,7 +10,18 @@ use serde::{Deserialize, Serialize};
 use crate::merkle::{Path, Tree};
 use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, Signed, Statement};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 
 impl PublicKey {
@@ -41,6 +52,10 @@ impl SecretKey {
 
     pub fn public(&self) -> PublicKey {
         PublicKey(self.pair().public_key().as_ref().try_into().expect("a key has 32 bytes"))
+    }
+
+    pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
+        self.pair().sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes")
     }
 
     fn pair(&self) -> Ed25519KeyPair {

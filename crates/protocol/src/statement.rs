@@ -4,7 +4,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Hasher, Report, Signature, Stamp, Timestamp};
+use crate::{Charter, Digest, Hasher, Report, Signature, Stamp, Timestamp};
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -45,6 +45,18 @@ pub enum Statement {
 impl Statement {
     pub fn digest(&self) -> Digest {
         Hasher::new("said").with(self).finish()
+    }
+
+    /// The earliest time that it is about. The charter that governs then says whose word it can be.
+    pub fn time(&self, charter: &Charter) -> Timestamp {
+        match self {
+            Statement::Vote { stamp, .. }
+            | Statement::Ack { stamp, .. }
+            | Statement::ViewChange { stamp, .. }
+            | Statement::Outcome { stamp, .. } => stamp.ts,
+            Statement::Report(report) => charter.end_of(report.epoch - 1),
+            Statement::Position(position) => position.started,
+        }
     }
 
     /// The transaction that this is about, and what it says of it.

@@ -11,7 +11,9 @@ pub const IDEMPOTENCY_TABLE: &str = "request";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct TableId(pub u16);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
     Record,
@@ -34,7 +36,7 @@ impl Kind {
 ///
 /// A grant is `anyone`, a role (`insurer`), the member that a segment names (`{payer}`), or that
 /// member provided it has a role (`insurer {payer}`).
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TableTerms {
     /// The name, then named segments: `claim/{region}/{patient}/{id}`.
@@ -85,6 +87,11 @@ impl TableTerms {
 
     pub fn created_as(self, prefix: &str) -> TableTerms {
         TableTerms { create_prefix: prefix.to_owned(), ..self }
+    }
+
+    /// The table without its grants: what no later charter may change.
+    pub(crate) fn layout(&self) -> TableTerms {
+        self.clone().read_by(&[]).written_by(&[]).created_by(&[]).created_as("")
     }
 
     pub(crate) fn idempotency() -> TableTerms {

@@ -74,6 +74,8 @@ impl Sub<Duration> for Timestamp {
     Hash,
     BorshSerialize,
     BorshDeserialize,
+    Serialize,
+    Deserialize,
 )]
 pub struct Epoch(pub u64);
 

@@ -7,6 +7,7 @@ use foldhash::{HashMap, HashSet};
 
 use crate::{
     Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
+    Timestamp,
 };
 
 /// Roots in each of the cache's two generations. A root is seldom seen again after a few ticks.
@@ -62,8 +63,9 @@ pub trait Scheme: Send {
 }
 
 /// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
-/// proof that then fails elsewhere.
-type Root = (ReplicaId, SignedRoot);
+/// proof that then fails elsewhere. And it holds when the governing charter began, or a root that
+/// was good under a retired key would pass for good under its successor.
+type Root = (ReplicaId, Timestamp, SignedRoot);
 
 /// One party's view of which signatures are good.
 ///
@@ -108,6 +110,11 @@ impl Verifier {
         &self.charter
     }
 
+    /// Goes by a longer chain from now on.
+    pub fn follow(&mut self, charter: Arc<Charter>) {
+        self.charter = charter;
+    }
+
     /// Ed25519 signatures verified so far, singly or in batches.
     pub fn verifications(&self) -> u64 {
         self.verifications
@@ -124,16 +131,28 @@ impl Verifier {
     }
 
     /// Whether checking this signature would cost no verification.
-    pub fn knows(&self, shard: ShardId, signature: &Signature) -> bool {
-        let root = (shard.replica(signature.seat), signature.batch);
+    pub fn knows(&self, shard: ShardId, about: Timestamp, signature: &Signature) -> bool {
+        let root = self.root(shard, about, signature);
         self.young.contains(&root) || self.old.contains(&root)
     }
 
+    fn root(&self, shard: ShardId, about: Timestamp, signature: &Signature) -> Root {
+        (shard.replica(signature.seat), self.charter.at(about).begins(), signature.batch)
+    }
+
     /// Queues a signature from `shard`, passed on by `sender`, for the next batch.
-    pub fn expect(&mut self, sender: Party, shard: ShardId, signature: &Signature) {
-        if self.charter.has_shard(shard) && !self.knows(shard, signature) && !self.distrusts(sender)
+    pub fn expect(
+        &mut self,
+        sender: Party,
+        shard: ShardId,
+        about: Timestamp,
+        signature: &Signature,
+    ) {
+        if self.charter.has_shard(shard)
+            && !self.knows(shard, about, signature)
+            && !self.distrusts(sender)
         {
-            self.expected.insert((shard.replica(signature.seat), signature.batch), sender);
+            self.expected.insert(self.root(shard, about, signature), sender);
         }
     }
 
@@ -155,19 +174,27 @@ impl Verifier {
         }
     }
 
-    /// Checks that a replica of `shard` signed the statement with this digest.
+    /// Checks that a replica of `shard` signed the statement with this digest, with the key that
+    /// its seat has at the [time](crate::Statement::time) that the statement is `about`.
     pub fn check(
         &mut self,
         shard: ShardId,
+        about: Timestamp,
         statement: Digest,
         signature: &Signature,
     ) -> Result<(), Invalid> {
-        let Signature { seat, batch, path } = signature;
+        let Signature { batch, path, .. } = signature;
         let valid = self.charter.has_shard(shard)
             && path.leads(statement, batch.root, batch.count)
-            && (self.knows(shard, signature)
-                || self.verify_roots([(shard.replica(*seat), *batch)].into_iter()));
+            && (self.knows(shard, about, signature)
+                || self.verify_roots([self.root(shard, about, signature)].into_iter()));
         valid.then_some(()).ok_or(Invalid::Signature)
+    }
+
+    /// Checks that a replica of `shard` signed this.
+    pub fn check_signed(&mut self, shard: ShardId, signed: &Signed) -> Result<(), Invalid> {
+        let Signed { statement, signature } = signed;
+        self.check(shard, statement.time(&self.charter), statement.digest(), signature)
     }
 
     /// Checks that `signer`, and no other, signed this.
@@ -179,13 +206,13 @@ impl Verifier {
         if signed.signature.seat != signer.seat {
             return Err(Invalid::Mismatch);
         }
-        self.check(signer.shard, signed.statement.digest(), &signed.signature)?;
+        self.check_signed(signer.shard, &signed)?;
         Ok(Verified(signed))
     }
 
     fn verify_roots(&mut self, roots: impl Iterator<Item = Root> + Clone) -> bool {
-        let message = |(signer, batch): Root| SignedMessage {
-            key: self.charter.replica(signer).key,
+        let message = |(signer, era, batch): Root| SignedMessage {
+            key: self.charter.at(era).replica(signer).key,
             message: batch.message(self.charter.consortium(), signer),
             signature: batch.ed25519,
         };

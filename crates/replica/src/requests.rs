@@ -63,21 +63,21 @@ impl<S: Store> Replica<S> {
     /// Queues the signatures that a request will need checked, so that one batch covers the tick.
     pub(crate) fn expect_signatures(&mut self, sender: Party, request: &Request) {
         let known = |header: &Header| self.transactions.get(&header.stamp());
-        let certificates = match request {
+        let (header, certificates) = match request {
             Request::Log { header, justification }
                 if self.may_speak_on(header)
                     && known(header).is_none_or(|it| it.stance.is_none()) =>
             {
-                justification.certificates(header)
+                (header, justification.certificates(header))
             }
             Request::Decide { header, evidence } if self.wants_outcome(header) => {
-                evidence.certificates(header)
+                (header, evidence.certificates(header))
             }
             _ => return,
         };
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
-                self.verifier.expect(sender, shard, signature);
+                self.verifier.expect(sender, shard, header.ts(), signature);
             }
         }
     }

@@ -216,6 +216,9 @@ mod tests {
         let charter = Charter::new(Terms {
             consortium: ConsortiumId([0; 16]),
             version: 1,
+            threshold: 4,
+            expelled: Vec::new(),
+            succeeds: None,
             founded: Timestamp(0),
             timing: Timing::default(),
             tables: Vec::new(),

@@ -308,9 +308,9 @@ fn forge_seals_alone_and_hands_over_a_writer_dated_next_year() {
 fn bad_signatures_spoils_a_batch_and_still_sends_good_votes() {
     let votes = signed_replies(&vote_on_many(&mut liar(LiarKind::BadSignatures), NOW, Commit));
     let mut verifier = verifier();
-    votes
-        .iter()
-        .for_each(|vote| verifier.expect(Party::Replica(me()), ShardId(0), &vote.signature));
+    votes.iter().for_each(|vote| {
+        verifier.expect(Party::Replica(me()), ShardId(0), Timestamp(0), &vote.signature)
+    });
     verifier.verify_expected();
     assert!(verifier.distrusts(Party::Replica(me())));
     let good = votes.into_iter().filter_map(|vote| verifier.verify(me(), vote).ok()).count();

@@ -89,6 +89,9 @@ impl Topology {
         Terms {
             consortium: ConsortiumId(rand::random()),
             version: 1,
+            threshold: (members.len() / 2 + 1) as u16,
+            expelled: Vec::new(),
+            succeeds: None,
             founded: SystemTime::now().into(),
             timing: self.timing,
             tables: [ledgerline_harbor::tables(), trace_tables()].concat(),

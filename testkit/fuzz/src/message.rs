@@ -78,5 +78,8 @@ fn check_part(header: &Header, part: &Part) {
 }
 
 fn check_signed(Signed { statement, signature }: &Signed) {
-    _ = with_verifier(|verifier| verifier.check(ShardId(0), statement.digest(), signature));
+    _ = with_verifier(|verifier| {
+        let about = statement.time(charter());
+        verifier.check(ShardId(0), about, statement.digest(), signature)
+    });
 }

@@ -44,6 +44,9 @@ pub fn terms() -> Terms {
     Terms {
         consortium: ConsortiumId([0xc0; 16]),
         version: 1,
+        threshold: 4,
+        expelled: Vec::new(),
+        succeeds: None,
         founded: FOUNDED,
         timing: Timing {
             epoch_ms: 1_000,

@@ -62,6 +62,9 @@ impl Setup {
         let terms = Terms {
             consortium: ConsortiumId(u128::from(self.seed).to_le_bytes()),
             version: 1,
+            threshold: self.members / 2 + 1,
+            expelled: Vec::new(),
+            succeeds: None,
             founded: FOUNDED,
             timing: self.timing,
             tables: tables.into_iter().chain(self.tables.iter().cloned()).collect(),

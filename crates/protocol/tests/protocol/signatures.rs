@@ -2,7 +2,7 @@
 
 use ledgerline_protocol::{
     Digest, Ed25519, Invalid, Party, Position, PublicKey, Scheme, ShardId, Signed, SignedMessage,
-    Statement,
+    Statement, Timestamp,
 };
 use ledgerline_samples::{TS, charter, replica, signer, verifier};
 
@@ -144,13 +144,15 @@ fn attack_29_a_bad_signature_spoils_one_batch_and_no_more() {
         let before = verifier.verifications();
         let honest: Vec<_> =
             (0..5).map(|seat| (party(seat), good(seat, round).signature)).collect();
-        honest.iter().for_each(|(sender, signature)| verifier.expect(*sender, SHARD, signature));
+        honest.iter().for_each(|(sender, signature)| {
+            verifier.expect(*sender, SHARD, Timestamp(0), signature)
+        });
         // The liar puts its garbage under an honest replica's name.
-        verifier.expect(party(5), SHARD, &bad(0, round).signature);
+        verifier.expect(party(5), SHARD, Timestamp(0), &bad(0, round).signature);
         verifier.verify_expected();
 
-        assert!(honest.iter().all(|(_, signature)| verifier.knows(SHARD, signature)));
-        assert!(!verifier.knows(SHARD, &bad(0, round).signature));
+        assert!(honest.iter().all(|(_, signature)| verifier.knows(SHARD, Timestamp(0), signature)));
+        assert!(!verifier.knows(SHARD, Timestamp(0), &bad(0, round).signature));
         assert!(verifier.distrusts(party(5)) && !verifier.distrusts(party(0)));
         assert_eq!(verifier.verifications() - before, if round == 0 { 12 } else { 5 });
     }
@@ -161,11 +163,16 @@ fn attack_29_a_bad_signature_spoils_one_batch_and_no_more() {
 fn attack_29_a_root_for_every_vote_cannot_swell_the_cache() {
     let (mut verifier, liar) = (verifier(), signer(replica(0, 5)));
     for sequence in 0..10_000 {
-        verifier.expect(party(5), SHARD, &liar.sign_one(position(sequence)).signature);
+        verifier.expect(
+            party(5),
+            SHARD,
+            Timestamp(0),
+            &liar.sign_one(position(sequence)).signature,
+        );
         if sequence % 100 == 99 {
             verifier.verify_expected();
         }
     }
-    assert!(verifier.knows(SHARD, &good(5, 9_999).signature));
-    assert!(!verifier.knows(SHARD, &good(5, 0).signature));
+    assert!(verifier.knows(SHARD, Timestamp(0), &good(5, 9_999).signature));
+    assert!(!verifier.knows(SHARD, Timestamp(0), &good(5, 0).signature));
 }

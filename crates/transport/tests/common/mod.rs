@@ -43,6 +43,9 @@ pub fn terms(address: &str) -> Terms {
     Terms {
         consortium: ConsortiumId([7; 16]),
         version: 1,
+        threshold: 4,
+        expelled: Vec::new(),
+        succeeds: None,
         founded: Timestamp(0),
         timing: Timing::default(),
         tables: Vec::new(),

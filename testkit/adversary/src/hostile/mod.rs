@@ -133,7 +133,8 @@ impl Hostile {
         self.now = now;
         // Its evidence must be good to do any harm, and liars send it bad signatures too.
         for (from, _, signed, _) in &self.replies {
-            verifier.expect(Party::Replica(*from), from.shard, &signed.signature);
+            let about = signed.statement.time(verifier.charter());
+            verifier.expect(Party::Replica(*from), from.shard, about, &signed.signature);
         }
         verifier.verify_expected();
         for (from, id, signed, macs) in self.replies.drain(..) {

@@ -47,6 +47,9 @@ pub fn charter() -> Arc<Charter> {
     let terms = Terms {
         consortium: CONSORTIUM,
         version: 1,
+        threshold: 4,
+        expelled: Vec::new(),
+        succeeds: None,
         founded: Timestamp(0),
         timing: Timing::default(),
         tables: vec![records.read_by(&["anyone"]).written_by(&["anyone"])],

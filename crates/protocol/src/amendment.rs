@@ -1,0 +1,163 @@
+//! A new charter on its way into force: proposed, signed by members, and committed on every shard.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Charter, CharterError, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Nets, Part, Party,
+    Proof, PublicKey, Scheme, SecretKey, ShardId, SignedMessage, Submission, Terms, Timestamp,
+    Value, Version, Violation, Write, decode, encode, limits,
+};
+
+/// Every shard keeps its own record of each change under this prefix, which no table can have.
+const RECORD_PREFIX: &str = "@charter/";
+
+/// A member's signature on a charter's terms.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsement {
+    pub key: PublicKey,
+    #[serde(with = "hex")]
+    pub signature: [u8; 64],
+}
+
+/// Terms, and the signatures that they have gathered. Until it has committed it changes nothing.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub terms: Terms,
+    #[serde(default)]
+    pub signatures: Vec<Endorsement>,
+}
+
+/// One link of the chain of charters: a proposal, and the proof that it committed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    pub proposal: Proposal,
+    pub proof: Proof,
+}
+
+impl Proposal {
+    pub fn new(terms: Terms) -> Proposal {
+        Proposal { terms, signatures: Vec::new() }
+    }
+
+    pub fn from_toml(text: &str) -> Result<Proposal, CharterError> {
+        toml::from_str(text).map_err(|error| CharterError::Syntax(error.to_string()))
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("terms are plain data")
+    }
+
+    fn message(&self) -> Digest {
+        Hasher::new("ledgerline endorsement").with(&self.terms.digest()).finish()
+    }
+
+    /// Adds the signature of `key`, in place of any that it made before.
+    pub fn sign(&mut self, key: &SecretKey) {
+        let endorsement = Endorsement { key: key.public(), signature: key.sign(self.message()) };
+        self.signatures.retain(|other| other.key != endorsement.key);
+        self.signatures.push(endorsement);
+    }
+
+    /// Who has signed. It fails at the first signature that is bad, repeated, or not a member's.
+    pub fn signers(&self, charter: &Charter) -> Result<Vec<MemberId>, CharterError> {
+        // Signatures are verified one at a time, which needs no secret.
+        let (message, mut scheme) = (self.message(), Ed25519::new([0; 32]));
+        let mut signers = Vec::new();
+        for &Endorsement { key, signature } in &self.signatures {
+            match charter.party(&key) {
+                Some(Party::Member(member))
+                    if !signers.contains(&member)
+                        && scheme.all_valid(&[SignedMessage { key, message, signature }]) =>
+                {
+                    signers.push(member);
+                }
+                _ => return Err(CharterError::Endorsement(hex::encode(key.0))),
+            }
+        }
+        Ok(signers)
+    }
+
+    /// Checks that it may succeed `charter`, and that enough of that charter's members say so.
+    pub fn check(&self, charter: &Charter) -> Result<(), CharterError> {
+        self.endorsed_successor_of(charter).map(drop)
+    }
+
+    /// The dearest check comes last, where only the threshold of members can cause it.
+    pub(crate) fn endorsed_successor_of(&self, charter: &Charter) -> Result<Charter, CharterError> {
+        charter.require_named_by(&self.terms)?;
+        let (signed, needed) = (self.signers(charter)?.len(), charter.terms().threshold.into());
+        if signed < needed {
+            return Err(CharterError::TooFewSignatures { signed, needed });
+        }
+        charter.checked_successor(&self.terms)
+    }
+
+    /// The transaction that commits it: the creation of one record in every shard. It has no salt,
+    /// so each shard can see that all the others were sent the same.
+    pub fn submission(&self, author: MemberId, ts: Timestamp) -> Submission {
+        let write = Some(Write::Put(encode(&(author, self)).into()));
+        let item =
+            Item { key: Proposal::key(self.terms.version), read: Some(Version::Absent), write };
+        let nets = Nets { salt: [0; 16], entries: Vec::new() };
+        let part = Arc::new(Part { salt: [0; 16], items: vec![item], scans: Vec::new(), nets });
+        let shards = (0..=u16::MAX).take(self.terms.shards.len()).map(ShardId);
+        let digest = part.digest();
+        let digests = shards.clone().map(|shard| (shard, digest)).collect();
+        let header = Header::new(self.terms.consortium, author, ts, digests, part.nets.digest());
+        Submission { header, parts: shards.map(|shard| (shard, part.clone())).collect() }
+    }
+
+    /// The record that the change to `version` creates. Rival proposals conflict on it.
+    pub fn key(version: u32) -> Key {
+        format!("{RECORD_PREFIX}{version}").into()
+    }
+
+    /// Reads such a record: who submitted the proposal, and the proposal.
+    pub fn from_record(record: &Value) -> Option<(MemberId, Proposal)> {
+        decode(record).ok()
+    }
+}
+
+impl Part {
+    /// The record that it would create, if it claims to change the charter.
+    pub fn charter_record(&self) -> Option<&Value> {
+        match &self.items[..] {
+            [Item { key, write: Some(Write::Put(record)), .. }]
+                if key.as_str().starts_with(RECORD_PREFIX) =>
+            {
+                Some(record)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// Voting rule 1 for a change to `charter`, which governs the header's `ts`.
+pub(crate) fn check_change(
+    charter: &Charter,
+    header: &Header,
+    record: &Value,
+) -> Result<(), Violation> {
+    if record.len() > limits::VALUE_BYTES {
+        return Err(Violation::TooLarge);
+    }
+    let (_, proposal) = Proposal::from_record(record).ok_or(Violation::Malformed)?;
+    if proposal.submission(header.author(), header.ts()).header != *header {
+        return Err(Violation::Malformed);
+    }
+    let checked =
+        charter.require_notice(&proposal.terms, header.ts()).and_then(|()| proposal.check(charter));
+    checked.map_err(|error| match error {
+        CharterError::Superseded => Violation::Superseded,
+        CharterError::Notice => Violation::Notice,
+        CharterError::Endorsement(_) | CharterError::TooFewSignatures { .. } => {
+            Violation::TooFewSignatures
+        }
+        _ => Violation::BadCharter,
+    })
+}

@@ -1,0 +1,205 @@
+//! The chain of charters: which one governs when, what may follow what, and the file that holds it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Charter, CharterError, Succession, Terms};
+use crate::{
+    Amendment, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp, Verifier,
+    decode, encode, limits,
+};
+
+/// What a file holds after the founding terms.
+#[derive(Serialize, Deserialize)]
+struct Sequel {
+    amendments: Vec<Written>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    #[serde(with = "hex")]
+    proof: Vec<u8>,
+    proposal: Proposal,
+}
+
+fn syntax(error: impl ToString) -> CharterError {
+    CharterError::Syntax(error.to_string())
+}
+
+fn require(holds: bool, rule: &'static str) -> Result<(), CharterError> {
+    holds.then_some(()).ok_or(CharterError::Succession(rule))
+}
+
+impl Charter {
+    /// Reads the founding terms and any amendments after them, and verifies every link.
+    pub fn from_toml(text: &str) -> Result<Charter, CharterError> {
+        let mut file: toml::Table = toml::from_str(text).map_err(syntax)?;
+        let Some(amendments) = file.remove("amendments") else {
+            // From the text, so that an error can name its line.
+            return Charter::new(toml::from_str(text).map_err(syntax)?);
+        };
+        let mut charter = Charter::new(file.try_into().map_err(syntax)?)?;
+        for Written { proof, proposal } in amendments.try_into::<Vec<Written>>().map_err(syntax)? {
+            let amendment = Amendment { proposal, proof: decode(&proof).map_err(syntax)? };
+            charter = Arc::new(charter).amended(amendment)?;
+        }
+        Ok(charter)
+    }
+
+    /// The whole chain. Each version's text begins with the text of the one before.
+    pub fn to_toml(&self) -> String {
+        let Some((earlier, Amendment { proposal, proof })) = self.origin.as_deref() else {
+            return toml::to_string(&self.terms).expect("terms are plain data");
+        };
+        let amendments = vec![Written { proof: encode(proof), proposal: proposal.clone() }];
+        let sequel = toml::to_string(&Sequel { amendments }).expect("terms are plain data");
+        format!("{}\n{sequel}", earlier.to_toml())
+    }
+
+    /// The chain with one more link. Members' signatures alone are not enough: they may have signed
+    /// rivals, or a proposal that was never submitted, and only the proof says which one committed.
+    pub fn amended(self: &Arc<Self>, amendment: Amendment) -> Result<Charter, CharterError> {
+        let Amendment { proposal, proof } = &amendment;
+        let header = &proof.header;
+        self.require_notice(&proposal.terms, header.ts())?;
+        // A verifier's seed only matters to batches, and none is made here.
+        let mut verifier = Verifier::new(self.clone(), [0; 32]);
+        let committed = proposal.submission(header.author(), header.ts()).header == *header
+            && header.ts() >= self.begins
+            && proof.clone().verify(&mut verifier).is_ok();
+        if !committed {
+            return Err(CharterError::Uncommitted);
+        }
+        let next = proposal.endorsed_successor_of(self)?;
+        Ok(Charter { origin: Some(Box::new((self.clone(), amendment))), ..next })
+    }
+
+    pub fn version(&self) -> u32 {
+        self.terms.version
+    }
+
+    /// The first timestamp that it governs. The founding charter has always governed.
+    pub fn begins(&self) -> Timestamp {
+        self.begins
+    }
+
+    pub fn earlier(&self) -> Option<&Arc<Charter>> {
+        self.origin.as_deref().map(|(earlier, _)| earlier)
+    }
+
+    /// What made this version, unless it is the founding one.
+    pub fn amendment(&self) -> Option<&Amendment> {
+        self.origin.as_deref().map(|(_, amendment)| amendment)
+    }
+
+    /// This version and all before it, newest first.
+    pub fn chain(&self) -> impl Iterator<Item = &Charter> {
+        std::iter::successors(Some(self), |charter| charter.earlier().map(Arc::as_ref))
+    }
+
+    /// Whether `other` is this chain, or a beginning of it.
+    pub fn extends(&self, other: &Charter) -> bool {
+        self.chain().any(|charter| charter.terms == other.terms)
+    }
+
+    /// The version that governs `ts`.
+    #[inline]
+    pub fn at(&self, ts: Timestamp) -> &Charter {
+        self.chain().find(|charter| charter.begins <= ts).expect("the first has always governed")
+    }
+
+    /// Like [`at`](Self::at), for a caller that wants to keep it.
+    pub fn shared_at(self: &Arc<Self>, ts: Timestamp) -> &Arc<Charter> {
+        let mut chain = std::iter::successors(Some(self), |charter| charter.earlier());
+        chain.find(|charter| charter.begins <= ts).expect("the first has always governed")
+    }
+
+    /// Whose key this is in any version. No key is ever two parties'.
+    pub fn holder(&self, key: &PublicKey) -> Option<Party> {
+        self.chain().find_map(|charter| charter.party(key))
+    }
+
+    /// The key that speaks for `party` in this version, if any does.
+    pub fn key_of(&self, party: Party) -> Option<PublicKey> {
+        let key = match party {
+            Party::Member(member) => self.terms.members.get(usize::from(member.0))?.key,
+            Party::Replica(ReplicaId { shard, seat }) => {
+                self.terms.shards.get(usize::from(shard.0))?.replicas[seat.index()].key
+            }
+        };
+        self.parties.contains_key(&key).then_some(key)
+    }
+
+    /// The first timestamp for which `key` counts, if it ever does.
+    pub fn admitted(&self, key: &PublicKey) -> Option<Timestamp> {
+        self.chain().filter(|charter| charter.party(key).is_some()).map(Charter::begins).last()
+    }
+
+    /// The fewest epochs from that of a change's `ts` to the first that it governs. A replica has
+    /// closed the one before it votes in the other, so it cannot be surprised afterwards.
+    pub fn notice_epochs(&self) -> u64 {
+        u64::from(self.timing().close_after_ms.div_ceil(self.timing().epoch_ms)) + 2
+    }
+
+    /// These terms as the next version, governing `from` that epoch: the start of a proposal.
+    pub fn successor(&self, from: Epoch) -> Terms {
+        let succeeds = Some(Succession { digest: self.terms.digest(), from });
+        Terms { version: self.version().saturating_add(1), succeeds, ..self.terms.clone() }
+    }
+
+    /// Checks that `terms` may be the next version, whoever signs them and whenever.
+    pub fn admits(&self, terms: &Terms) -> Result<(), CharterError> {
+        self.require_named_by(terms)?;
+        self.checked_successor(terms).map(drop)
+    }
+
+    pub(crate) fn require_named_by(&self, terms: &Terms) -> Result<(), CharterError> {
+        let named = terms.succeeds.is_some_and(|it| it.digest == self.terms.digest())
+            && self.version().checked_add(1) == Some(terms.version);
+        named.then_some(()).ok_or(CharterError::Superseded)
+    }
+
+    pub(crate) fn require_notice(&self, terms: &Terms, ts: Timestamp) -> Result<(), CharterError> {
+        let from = terms.succeeds.ok_or(CharterError::Superseded)?.from;
+        let in_time = self.epoch_of(ts) + self.notice_epochs() <= from
+            && terms.begins() <= ts + Duration::from_secs(limits::CHARTER_NOTICE_DAYS * 24 * 3_600);
+        in_time.then_some(()).ok_or(CharterError::Notice)
+    }
+
+    pub(crate) fn checked_successor(&self, terms: &Terms) -> Result<Charter, CharterError> {
+        let (old, new) = (&self.terms, terms);
+        require(
+            (old.consortium, old.founded, old.timing) == (new.consortium, new.founded, new.timing),
+            "keep the consortium, its founding time and its timing",
+        )?;
+        let names = |terms: &Terms| Vec::from_iter(terms.members.iter().map(|it| it.name.clone()));
+        require(names(new).starts_with(&names(old)), "list every earlier member, in order")?;
+        let layouts = |terms: &Terms| Vec::from_iter(terms.tables.iter().map(TableTerms::layout));
+        require(
+            layouts(new).starts_with(&layouts(old)),
+            "list every earlier table, in order, with its pattern, kind and placement",
+        )?;
+        require(
+            old.shards.iter().map(|it| &it.region).eq(new.shards.iter().map(|it| &it.region)),
+            "keep the shards and their regions",
+        )?;
+        for (old, new) in old.shards.iter().zip(&new.shards) {
+            let mut seats = old.replicas.iter().zip(&new.replicas);
+            let changed = seats.clone().filter(|(old, new)| old != new).count();
+            require(changed <= 1, "change at most one seat of each shard")?;
+            require(
+                seats.all(|(old, new)| old.operator == new.operator || old.key != new.key),
+                "give a seat a new key when it gives it a new operator",
+            )?;
+        }
+        let next = Charter::index(terms.clone())?;
+        let is_kept_or_new = |(key, party): (&PublicKey, &Party)| {
+            self.party(key) == Some(*party) || self.holder(key).is_none()
+        };
+        require(next.parties.iter().all(is_kept_or_new), "use no key that was retired or moved")?;
+        Ok(next)
+    }
+}
