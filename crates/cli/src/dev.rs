@@ -1,5 +1,6 @@
 //! `ledgerline dev`: a whole cluster on this machine.
 
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -68,13 +69,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn prepare_hosts(dir: &Path, topology: &Topology) -> anyhow::Result<()> {
     let cluster = Cluster::create_across(dir, topology)?;
-    println!("Made {}. It is for trials only: one machine has seen every key.", dir.display());
-    println!("Copy it to the hosts, and on each run:");
+    let mut output = io::stdout();
+    writeln!(output, "Made {}. It is for trials only: it holds every key.", dir.display())?;
+    writeln!(output, "Copy it to the hosts, and on each run:")?;
     for replica in cluster.replicas() {
         let address = &cluster.charter().replica(replica).address;
         let flags =
             format!("--charter charter.toml --key keys/{replica}.key --data data/{replica}");
-        println!("  {address}  ledgerline replica {flags}");
+        writeln!(output, "  {address}  ledgerline replica {flags}")?;
     }
     Ok(())
 }
