@@ -20,6 +20,9 @@ it, which made the next stall longer.
 hold of 185 ms, 9.7 s in. That is the design: a debt decays by 1% of the time that passes, so a persistent attacker keeps about that share
 of a key's time. The scripts now bound the share, and each still fails with its defence removed (`planted/voting.toml`).
 
+A share of a tenth would have let one write take 550 ms, against a promise of 250. A second reader tightened the scripts to a twentieth,
+and no write over 250 ms. [Overload and desertion](overload.md) has what came next.
+
 **What is left open**, by reasoning and not by test. None of it touches safety.
 
 - If most of the members active in a shard within one second are hostile, they decide what is usual, up to 250 ms.

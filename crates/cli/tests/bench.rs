@@ -244,3 +244,11 @@ fn ctrl_c_leaves_no_process_and_no_folder() {
     eventually("they have all gone", || processes() == 0);
     assert_eq!(files_in(dir.path()), [] as [&Path; 0]);
 }
+
+#[test]
+fn a_shape_of_traffic_reports_its_hot_record_apart() {
+    let flags = "--shards 1 --members 6 --rate 50 --seconds 3 --surge 2 --traffic hot-read";
+    let report = clean_run(&tempdir().unwrap(), flags);
+    let updates = number(&report["hot_record"], "offered");
+    assert!(0.0 < updates && updates < number(&report, "offered") / 5.0, "{report}");
+}

@@ -5,9 +5,15 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
-use ledgerline_protocol::Key;
+use ledgerline_protocol::{Key, Timestamp};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
+
+/// After a lost race a queue rests for a random time, up to a bound that doubles from the first to
+/// the last. Otherwise each transaction in it would lose a race of its own before its time was up.
+const REST_FIRST: Duration = Duration::from_millis(2);
+const REST_LAST: Duration = Duration::from_secs(2);
 
 /// A key has a queue only while someone is in it.
 #[derive(Default)]
@@ -16,14 +22,21 @@ pub(crate) struct Queues(Mutex<HashMap<Key, Queue>>);
 #[derive(Default)]
 struct Queue {
     places: usize,
-    turn: Arc<Turn<()>>,
+    turn: Arc<Turn<Luck>>,
+}
+
+/// How the queue has fared against other clients since it last won.
+#[derive(Default)]
+struct Luck {
+    longest_rest: Duration,
+    rests_until: Timestamp,
 }
 
 /// A place in one key's queue, which is given up by dropping it.
 pub(crate) struct Place<'a> {
     queues: &'a Queues,
     key: Key,
-    turn: Option<OwnedMutexGuard<()>>,
+    turn: Option<OwnedMutexGuard<Luck>>,
 }
 
 impl Queues {
@@ -54,7 +67,7 @@ impl Queues {
         places
     }
 
-    fn join(&self, key: &Key) -> Arc<Turn<()>> {
+    fn join(&self, key: &Key) -> Arc<Turn<Luck>> {
         let mut queues = self.lock();
         let queue = queues.entry(key.clone()).or_default();
         queue.places += 1;
@@ -63,6 +76,25 @@ impl Queues {
 }
 
 impl Place<'_> {
+    pub fn won(&mut self) {
+        if let Some(luck) = &mut self.turn {
+            **luck = Luck::default();
+        }
+    }
+
+    pub fn lost(&mut self, now: Timestamp) {
+        if self.has_followers()
+            && let Some(luck) = &mut self.turn
+        {
+            luck.longest_rest = (2 * luck.longest_rest).clamp(REST_FIRST, REST_LAST);
+            luck.rests_until = now + luck.longest_rest.mul_f64(rand::random());
+        }
+    }
+
+    pub fn rests_until(&self) -> Timestamp {
+        self.turn.as_ref().map(|luck| luck.rests_until).unwrap_or_default()
+    }
+
     pub fn has_followers(&self) -> bool {
         self.queues.lock()[&self.key].places > 1
     }

@@ -314,6 +314,7 @@ impl<'a> Run<'a> {
             return Err(lost());
         }
         let saved = self.vote(footprint.draft()).await?;
+        self.places.iter_mut().for_each(Place::won);
         footprint.recalled.iter().for_each(|key| memory.confirm(key, &footprint.seen[key]));
         for (key, write) in &footprint.writes {
             match write {
@@ -375,6 +376,7 @@ impl<'a> Run<'a> {
             }
             Error::Conflict => {
                 (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
+                self.places.iter_mut().for_each(|place| place.lost(now()));
                 self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
                 if aborted && reason != Some(Reason::Overtaken) {
                     self.check_assumptions(footprint).await?;
@@ -414,6 +416,14 @@ impl<'a> Run<'a> {
             let front = self.client.queues().reach_front(footprint.updates().cloned().collect());
             let places = tokio::time::timeout(self.deadline.since(now()), front).await;
             self.places = places.map_err(|_| Error::Conflict)?;
+        }
+        let rests_until = self.places.iter().map(Place::rests_until).max().unwrap_or_default();
+        if rests_until >= self.deadline {
+            return Err(Error::Conflict);
+        }
+        if rests_until > now() {
+            self.reads_widely = true;
+            tokio::time::sleep(rests_until.since(now())).await;
         }
         Ok(())
     }

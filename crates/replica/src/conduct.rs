@@ -34,6 +34,10 @@ const SUSPENSION_REMEMBERED: Duration = Duration::from_secs(60);
 /// abort, as an honest client does, has no more than this left to serve.
 const SUSPENSION_ON_APPEAL: Duration = Duration::from_secs(8);
 
+/// A member on probation gets one transaction in so long, until it announces an outcome. That costs
+/// a restarted client one round trip, so it need not wait for the evidence that a suspension does.
+const TRIALS_APART: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Offence {
     /// We learned the outcome, and not from the author, who may yet announce it.
@@ -53,16 +57,26 @@ struct Strike {
 struct Record {
     strikes: VecDeque<Strike>,
     announcements: u32,
+    announced_at: Timestamp,
     /// The latest suspension's length, or zero, and its start and end.
     suspension: Duration,
     suspended_at: Timestamp,
     suspended_until: Timestamp,
+    /// While it is on probation, when it may send its next transaction.
+    next_trial: Option<Timestamp>,
 }
 
 impl Record {
+    fn counting(&self, now: Timestamp) -> impl Iterator<Item = Timestamp> + Clone {
+        self.strikes.iter().filter(move |it| it.counts_from <= now).map(|it| it.prepared_at)
+    }
+
+    fn has_fallen_silent(&self, now: Timestamp) -> bool {
+        self.counting(now).filter(|prepared_at| *prepared_at > self.announced_at).count() >= STRIKES
+    }
+
     fn deserves_suspension(&self, now: Timestamp) -> bool {
-        let counting = self.strikes.iter().filter(|strike| strike.counts_from <= now);
-        let times = counting.map(|strike| strike.prepared_at);
+        let times = self.counting(now);
         let (Some(first), Some(last)) = (times.clone().min(), times.clone().max()) else {
             return false;
         };
@@ -107,28 +121,48 @@ impl Conduct {
         let Some(record) = self.0.get_mut(&member) else { return };
         if stamp.ts > record.suspended_at {
             record.suspended_until = record.suspended_until.min(now + SUSPENSION_ON_APPEAL);
+            record.next_trial = None;
         }
         record.strikes.retain(|it| (it.stamp, it.offence) != (stamp, Offence::Deserted));
+        record.announced_at = now;
         record.announcements = (record.announcements + 1) % ANNOUNCEMENTS_PER_STRIKE;
         if record.announcements == 0 {
             record.strikes.pop_front();
         }
     }
 
-    /// Suspends a member if its strikes now call for that, and says whether they did.
+    /// Puts a member on probation or suspends it, as its strikes call for. Says if it did the latter.
     pub fn review(&mut self, member: MemberId, now: Timestamp) -> bool {
-        let Some(record) = self.0.get_mut(&member).filter(|it| it.deserves_suspension(now)) else {
+        let Some(record) = self.0.get_mut(&member) else { return false };
+        if record.has_fallen_silent(now) {
+            record.next_trial.get_or_insert(now);
+        }
+        if !record.deserves_suspension(now) {
             return false;
-        };
+        }
         record.suspension =
             (record.suspension * SUSPENSION_GROWTH).clamp(FIRST_SUSPENSION, LONGEST_SUSPENSION);
         (record.suspended_at, record.suspended_until) = (now, now + record.suspension);
+        record.next_trial = Some(record.suspended_until);
         record.strikes.clear();
         true
     }
 
-    pub fn is_suspended(&self, member: MemberId, now: Timestamp) -> bool {
-        self.0.get(&member).is_some_and(|record| now < record.suspended_until)
+    pub fn refuses(&self, member: MemberId, now: Timestamp) -> bool {
+        self.0
+            .get(&member)
+            .is_some_and(|record| now < record.next_trial.unwrap_or(record.suspended_until))
+    }
+
+    /// Whether a member may send a transaction now, which if it is on probation is its trial.
+    pub fn admit(&mut self, member: MemberId, now: Timestamp) -> bool {
+        if self.refuses(member, now) {
+            return false;
+        }
+        if let Some(next_trial) = self.0.get_mut(&member).and_then(|it| it.next_trial.as_mut()) {
+            *next_trial = now + TRIALS_APART;
+        }
+        true
     }
 
     pub fn forget_the_past(&mut self, now: Timestamp) {

@@ -61,7 +61,7 @@ impl<S: Store> Replica<S> {
                 if self.conduct.review(header.author(), self.now) {
                     self.events.note(Event::MemberSuspended);
                 }
-                if self.conduct.is_suspended(header.author(), self.now)
+                if !self.conduct.admit(header.author(), self.now)
                     || !self.budgets.charge(header, self.me.shard, &part)
                 {
                     return Err(Refusal::Throttled);
@@ -77,7 +77,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn on_inquire(&mut self, from: Address, header: &Header) -> Result<(), Refusal> {
         let grace_is_over = self.is_past_grace(header);
-        let is_suspended = self.conduct.is_suspended(header.author(), self.now);
+        let is_suspended = self.conduct.refuses(header.author(), self.now);
         let known = self.find(header.stamp());
         let ack = known.as_ref().and_then(|known| known.stance?.ack(header.stamp()));
         let abandoned = grace_is_over

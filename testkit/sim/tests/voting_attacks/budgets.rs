@@ -20,6 +20,9 @@ const FAR: &str = "rec/r1/g/far";
 /// Several times what a transaction takes when nothing is in its way.
 const PROMPTLY: Duration = ms(50);
 
+/// The bound on the slowest 1% under attack.
+const PROMISED: Duration = ms(250);
+
 fn two_shards() -> World {
     World::new(Setup { shards: 2, ..Setup::default() })
 }
@@ -118,7 +121,7 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
 
 /// For ten seconds, `attack` is called every 10 ms while two honest members keep writing the hot
 /// key. Every write must commit. A debt decays, so the attacker gets its way now and then: but
-/// in the last five seconds, for under a tenth of the time.
+/// in the last five seconds, for under a twentieth of the time, and no write takes [`PROMISED`].
 #[track_caller]
 fn assert_the_hot_key_stays_usable(world: &mut World, mut attack: impl FnMut(&mut World, u32)) {
     let (mut held_up, mut writing) = (Duration::ZERO, [None; 2]);
@@ -133,6 +136,7 @@ fn assert_the_hot_key_stays_usable(world: &mut World, mut attack: impl FnMut(&mu
             world.run_for(ms(5));
             if tick >= 500 && world.now().since(since) > PROMPTLY {
                 held_up += ms(5);
+                assert!(world.now().since(since) < PROMISED, "a write is held up at tick {tick}");
             }
             if let Some(done) = world.done(ticket) {
                 assert!(matches!(done, Done::Committed { .. }), "{done:?}");
@@ -141,7 +145,7 @@ fn assert_the_hot_key_stays_usable(world: &mut World, mut attack: impl FnMut(&mu
         }
     }
     println!("held up for {held_up:?} of the last 5 s");
-    assert!(held_up < ms(500));
+    assert!(held_up < ms(250));
 }
 
 /// Takes what `holding` names in shard 0, and keeps anyone from finishing by giving shard 1 its

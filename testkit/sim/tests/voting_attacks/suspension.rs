@@ -50,7 +50,7 @@ fn a_member_that_goes_on_deserting_gets_in_ever_more_seldom() {
         world.run_for(ms(20));
     }
     let admitted = world.count(all[0], Event::VotedCommit);
-    assert!(admitted < 300, "{admitted} of 1,500");
+    assert!(admitted < 150, "{admitted} of 1,500");
 
     // It has most of a minute left to serve, unless it now behaves.
     let appeal = fresh(&mut world, ATTACKER, 1_500);
