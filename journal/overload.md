@@ -47,7 +47,8 @@ kinds together, at 19% and 17% more CPU than with no attack. Those who finish in
 that a debt can last. Hence the appeal. The client library also goes on with a transaction for a while after its caller has given up.
 
 **What it costs.** Random runs now hardly ever get a member into debt: 65 throttled votes in 5,000 seeds before, and 0 or 1 in 3,000 after.
-The scripts for attack 28 still do.
+The scripts for attack 28 still do. And three planted bugs went uncaught, since blame no longer got as far as throttling and the accomplices in
+the script were now put on probation. So the scripts for attack 27 now demand that no blame be laid at all, and a new one has accomplices who announce.
 
 ## A contested record
 

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Address, Header, Party, ReplicaId, Stamp, TransactionI
 
 use crate::conduct::Offence;
 use crate::transaction::Pending;
-use crate::{Replica, Store};
+use crate::{Event, Replica, Store};
 
 /// In multiples of the usual time, when an author is blamed for keeping others waiting.
 const BLAME_AFTER: u32 = 4;
@@ -88,6 +88,7 @@ impl<S: Store> Replica<S> {
         if took <= usual * BLAME_AFTER {
             self.budgets.repay(author, self.now);
         } else if let Some(since) = pending.blocking_since.filter(|_| has_asked && !excused) {
+            self.events.note(Event::Blamed);
             self.budgets.blame(author, part, since, lacking >= VOUCH, self.now);
         }
     }

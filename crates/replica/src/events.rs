@@ -30,6 +30,8 @@ events! {
     Abandoned "abandoned",
     /// Voted abort on a member that is in debt, or whose parts have been too dear to check.
     Throttled "throttled",
+    /// Added to the debt of a member whose slow transaction kept others waiting.
+    Blamed "blamed",
     /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.
     MemberSuspended "member_suspended",
     ReadParked "read_parked",

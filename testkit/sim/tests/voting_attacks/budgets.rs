@@ -44,6 +44,11 @@ fn plant(world: &mut World, author: MemberId, draft: &Draft, shard: u16) -> Subm
     submission
 }
 
+#[track_caller]
+fn assert_no_one_is_blamed_in_shard_0(world: &World) {
+    assert_eq!(seats(0).map(|replica| world.count(replica, Event::Blamed)), [0; 6]);
+}
+
 #[test]
 fn attack_27_forged_headers_are_charged_to_their_supposed_author() {
     let (mut world, all) = one_shard();
@@ -78,6 +83,7 @@ fn attack_27_waiters_are_planted_behind_a_prompt_member() {
         assert!(matches!(done, Done::Committed { .. }), "{done:?}");
         world.run_for(ms(5));
     }
+    assert_no_one_is_blamed_in_shard_0(&world);
     world.settle();
 }
 
@@ -98,6 +104,29 @@ fn attack_27_a_member_is_held_up_in_one_shard_with_a_waiter_planted_in_another()
         assert!(matches!(done, Done::Committed { .. }), "{done:?}");
         world.run_for(ms(200));
     }
+    world.settle();
+}
+
+#[test]
+fn attack_27_a_member_is_held_up_by_accomplices_who_announce_late_to_escape_suspension() {
+    let mut world = two_shards();
+    for _ in 0..200 {
+        let stall = |by| plant(&mut world, MemberId(by), &draft([], [(FAR, put("in the way"))]), 1);
+        let stalls = Vec::from_iter((2..8).cycle().take(18).map(stall));
+        world.run_for(ms(1));
+        let genuine = world.build(HONEST, &draft([], [(X, put("genuine")), (FAR, put("genuine"))]));
+        let ticket = world.start_commit(&genuine);
+        world.run_for(ms(1));
+        let waiter = world.put(ATTACKER, X, "waiting");
+        world.start_commit(&waiter);
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+        for stall in &stalls {
+            world.start_commit(stall);
+        }
+        world.run_for(ms(200));
+    }
+    assert_no_one_is_blamed_in_shard_0(&world);
     world.settle();
 }
 
