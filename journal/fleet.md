@@ -15,7 +15,8 @@ could be checked by one host alone, and digests would have needed a second, weak
 ## What 12 VMs showed
 
 These had 4 cores each, and a network in software that took up to half a core of those. The hypervisor stole much, and unevenly: on the worst
-VM more time than its programs and kernel used together. Each figure is from one run, on 2 shards, with 2 generator VMs of 8 cores.
+VM more time than its programs and kernel used together. Each figure is from one run, on 2 shards, with 2 generator VMs of 8 cores. All but the first
+row, and the one-shard figures, had the change to spilling that is described below.
 
 | offered | saved | p50, p99 | |
 |---|---|---|---|
@@ -27,9 +28,12 @@ VM more time than its programs and kernel used together. Each figure is from one
 So the disk is not the limit, and neither is the VM as a whole. A replica's one ticking thread took 60% of a core on one VM and 85% on another, where it
 was in the log's write for a fifth of the samples. Mere overload also made replicas catch up over 100 times a run, and suspend an honest member 3 and 8 times.
 
+On one shard, `--backlog 300000` made 1.04 million records in 28 s. An emptied replica then copied their 634 MB in 11 s (58 MB/s) under 1,500 transactions
+a second, whose p99 by the second went from 39-65 ms to 58-94 ms meanwhile.
+
 ## Slow recovery after power cuts
 
-The first run of [the power test](../docs/testing.md#cutting-the-power) lost nothing, but no seal was applied for a minute after the first cut. It counted 277,000
+The first run of [the power test](../docs/testing.md#cutting-the-power) lost nothing, but one replica, whose log we read, applied no seal for a minute. It counted 277,000
 finishers and 2.3 million restores of spilled transactions, and replicas kept losing their leases. Shedding in the clients, and fewer finishers under load,
 which were written meanwhile, ended the stall and raised what was saved from 43% to 64%.
 

@@ -31,8 +31,8 @@ const COUNTDOWN: Duration = Duration::from_millis(200);
 /// long as the liar stays silent. If the seals are held up this long, the lying is ended too.
 const REFORM_LIARS_AFTER: Duration = Duration::from_secs(15);
 
-/// By this long after the last arrival, the generators on other hosts have ended too: it is retried
-/// for 5 s, and its last attempt gets 2 s more. The merge checks that they had.
+/// By this long after the last arrival, the generators on other hosts have ended too, even if they
+/// are well behind. The merge checks that they had.
 const OTHER_HOSTS_END_WITHIN: Duration = Duration::from_secs(15);
 
 pub(crate) struct Trial<'a> {
