@@ -1,5 +1,7 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
+mod audit;
+mod backup;
 mod bench;
 mod demo;
 mod dev;
@@ -11,17 +13,25 @@ mod verify;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
+use ledgerline_protocol::WIRE_VERSION;
+use ledgerline_replica::DISK_FORMAT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire version {WIRE_VERSION}, disk format {DISK_FORMAT})")
+});
+
 /// A sharded transactional database for organizations that do not trust each other.
 #[derive(Parser)]
-#[command(name = "ledgerline", version)]
+#[command(name = "ledgerline", version = VERSION.as_str())]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -53,6 +63,11 @@ enum Command {
     Gateway(gateway::Arguments),
     /// Run one replica.
     Replica(replica::Arguments),
+    /// Back up a running replica, check a backup, or restore one.
+    #[command(subcommand)]
+    Backup(backup::Arguments),
+    /// Check the chain of seals, compare the replicas' data, and name any that was altered.
+    Audit(audit::Arguments),
     /// Measure a cluster under load, attack and faults, and audit what it did.
     Bench(bench::Arguments),
     /// Merge and audit the results of a benchmark that several hosts ran with --slice.
@@ -95,6 +110,8 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::Verify(arguments) => verify::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),
+        Command::Backup(arguments) => backup::run(arguments),
+        Command::Audit(arguments) => audit::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchMerge(arguments) => bench::merge(arguments),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),

@@ -3,15 +3,13 @@
 mod common;
 
 use std::fs;
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use common::load::Load;
+use common::tampering::{change_the_value, find_value};
 use common::{TestCluster, eventually, files_in, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Epoch, Phase, ReplicaId};
-use ledgerline_replica::{Change, Store};
-use ledgerline_storage::RocksStore;
+use ledgerline_protocol::{Phase, ReplicaId};
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -67,12 +65,6 @@ fn flip_a_bit_in_each(files: Vec<PathBuf>, offset: impl Fn(&[u8]) -> usize) {
     }
 }
 
-/// Where one of the load's first values begins. They repeat their keys.
-fn find_value(bytes: &[u8]) -> Option<usize> {
-    const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";
-    bytes.windows(VALUE.len()).position(|window| window == VALUE)
-}
-
 /// The load's values are large enough to go in blob files.
 fn wait_until_the_value_is_flushed(cluster: &TestCluster, load: &Load, victim: ReplicaId) {
     eventually("the value is flushed", || {
@@ -80,25 +72,6 @@ fn wait_until_the_value_is_flushed(cluster: &TestCluster, load: &Load, victim: R
         blobs.iter().any(|blob| find_value(&fs::read(blob).unwrap_or_default()).is_some())
     });
     advance(cluster, load, &[victim]);
-}
-
-/// Changes the value through the store itself, as bad memory would, so that every checksum holds.
-fn change_the_value(dir: &Path) {
-    let mut store = RocksStore::open(dir).unwrap();
-    let mut changes = Vec::new();
-    store.scan(None, &[], &[u8::MAX], &mut |key, row| {
-        if let Some(start) = find_value(row) {
-            let (key, mut value) = (key.to_vec(), row.to_vec());
-            value[start] ^= 1;
-            changes.push(Change::Put { key, value });
-        }
-        ControlFlow::Continue(())
-    });
-    assert!(!changes.is_empty());
-    store.write(changes);
-    store.pin(Epoch(1));
-    store.flush();
-    eventually("the change is on disk", || store.durable().is_some());
 }
 
 #[tokio::test(flavor = "multi_thread")]

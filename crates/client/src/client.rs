@@ -9,7 +9,8 @@ use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
     Answer, Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Phase, Proof, Query,
-    Refusal, ReplicaId, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified, Violation,
+    Refusal, ReplicaId, Report, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified,
+    Violation,
 };
 
 use crate::admission::Admission;
@@ -185,8 +186,12 @@ impl Client {
 
     /// The newest epoch at which `shard` can serve a snapshot.
     pub async fn newest_epoch(&self, shard: ShardId) -> Result<Epoch, Error> {
+        Ok(self.newest_report(shard).await?.map(|report| report.epoch).unwrap_or_default())
+    }
+
+    pub(crate) async fn newest_report(&self, shard: ShardId) -> Result<Option<Report>, Error> {
         match self.driver().ask(move |session| session.newest_seal(shard, now() + TIMEOUT)).await? {
-            Done::Seal(seal) => Ok(seal?.map(|seal| seal.report.epoch).unwrap_or_default()),
+            Done::Seal(seal) => Ok(seal?.map(|seal| seal.report)),
             _ => unreachable!("a search for a seal ends with one"),
         }
     }

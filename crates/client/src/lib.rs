@@ -26,6 +26,7 @@
 //! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
 
 mod admission;
+mod audit;
 mod client;
 mod cursor;
 mod driver;
@@ -39,6 +40,7 @@ mod transact;
 mod transaction;
 mod window;
 
+pub use audit::{ShardAudit, Verdict};
 pub use client::{Client, Outcome};
 pub use cursor::Cursor;
 pub use error::{Error, Outage};

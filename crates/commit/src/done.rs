@@ -1,6 +1,8 @@
 //! How a task ends.
 
-use ledgerline_protocol::{Answer, Header, Health, Proof, Reason, Refusal, Seal, Verified};
+use ledgerline_protocol::{
+    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, Verified,
+};
 
 /// The result of one task of a [`Session`](crate::Session).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub enum Done {
     Header(Result<Header, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),
+    /// One replica's word, unchecked.
+    Audit(Result<Box<AuditAnswer>, ReadError>),
     Health(Result<Box<Health>, ReadError>),
 }
 

@@ -1,10 +1,11 @@
-//! Questions that are not about data: a transaction's header, a shard's seal, a replica's health.
+//! Questions that are not about data: a transaction's header, a shard's seal, a replica's health,
+//! and an auditor's.
 
 use std::cmp::Reverse;
 
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId, Stamp, Tag, Timestamp,
+    AuditQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId, Stamp, Tag, Timestamp,
 };
 
 use crate::turn::{Turn, vouched};
@@ -15,6 +16,7 @@ pub(crate) enum Question {
     Header(Stamp),
     NewestSeal,
     Health(Seat),
+    Audit(Seat, AuditQuery),
 }
 
 impl Question {
@@ -22,6 +24,7 @@ impl Question {
         match self {
             Question::Header(_) => Done::Header(Err(error)),
             Question::NewestSeal => Done::Seal(Err(error)),
+            Question::Audit(..) => Done::Audit(Err(error)),
             Question::Health(_) => Done::Health(Err(error)),
         }
     }
@@ -59,6 +62,9 @@ impl Lookup {
             }
             (Question::Health(seat), Reply::Health { health, .. }) if seat == from.seat => {
                 self.found = Some(Done::Health(Ok(health)));
+            }
+            (Question::Audit(seat, _), Reply::Audit { answer, .. }) if seat == from.seat => {
+                self.found = Some(Done::Audit(Ok(answer)));
             }
             (Question::NewestSeal, Reply::NewestSeal { seal, .. })
                 if seal.as_ref().is_none_or(|seal| seal.report.shard == self.shard) =>
@@ -99,7 +105,10 @@ impl Lookup {
                 Question::Health(seat) if seat == replica.seat => {
                     turn.send(replica, Request::Health { tag });
                 }
-                Question::Health(_) => {}
+                Question::Audit(seat, query) if seat == replica.seat => {
+                    turn.send(replica, Request::Audit { tag, query });
+                }
+                Question::Health(_) | Question::Audit(..) => {}
             }
         }
         self.ask_at = turn.now + turn.roster.retry_after(self.shard, self.rounds);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp, Subject,
-    Submission, Tag, Timestamp, TransactionId, Verifier,
+    AuditQuery, Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp,
+    Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
 use crate::announcements::Announcements;
@@ -181,6 +181,11 @@ impl Session {
     /// Asks for one replica's word on itself. Ends in [`Done::Health`].
     pub fn health(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
         self.look_up(replica.shard, Question::Health(replica.seat), deadline)
+    }
+
+    /// Puts an auditor's question to one replica. Ends in [`Done::Audit`].
+    pub fn audit(&mut self, replica: ReplicaId, query: AuditQuery, deadline: Timestamp) -> Tag {
+        self.look_up(replica.shard, Question::Audit(replica.seat, query), deadline)
     }
 
     fn look_up(&mut self, shard: ShardId, question: Question, deadline: Timestamp) -> Tag {

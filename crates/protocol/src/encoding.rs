@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits;
 
+/// Changes whenever frames, messages or proofs change incompatibly. Two ends talk only if theirs match.
+pub const WIRE_VERSION: u32 = 1;
+
 #[derive(Debug, thiserror::Error)]
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(#[from] io::Error);

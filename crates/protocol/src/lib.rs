@@ -4,6 +4,7 @@
 //! rules; the names here are its names.
 
 mod amendment;
+mod audit;
 mod charter;
 mod contradiction;
 mod draft;
@@ -32,13 +33,14 @@ mod transaction;
 mod verifier;
 
 pub use amendment::{Amendment, Endorsement, Proposal};
+pub use audit::{AuditAnswer, AuditQuery, Comparison, Tallies, Walk};
 pub use charter::{
     Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing,
 };
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
-pub use encoding::{DecodeError, decode, encode};
+pub use encoding::{DecodeError, WIRE_VERSION, decode, encode};
 pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use hash::{Digest, Hasher};

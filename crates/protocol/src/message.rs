@@ -5,8 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Answer, Contradiction, Digest, Epoch, Evidence, Garbled, Header, Justification, Mac, Part,
-    Peer, Query, Receipt, Relayed, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
+    Answer, AuditAnswer, AuditQuery, Contradiction, Digest, Epoch, Evidence, Garbled, Header,
+    Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal, Signed, Stamp, Timestamp,
+    TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -93,6 +94,10 @@ pub enum Request {
         header: Header,
         evidence: Relayed,
     },
+    Audit {
+        tag: Tag,
+        query: AuditQuery,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -143,6 +148,10 @@ pub enum Reply {
         id: TransactionId,
         signers: Garbled,
     },
+    Audit {
+        tag: Tag,
+        answer: Box<AuditAnswer>,
+    },
 }
 
 /// What a reply is about.
@@ -173,6 +182,7 @@ impl Reply {
     pub fn subject(&self) -> Option<Subject> {
         match self {
             Reply::Answer { tag, .. }
+            | Reply::Audit { tag, .. }
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }
             | Reply::Health { tag, .. } => Some(Subject::Tag(*tag)),

@@ -10,8 +10,8 @@ use siphasher::sip128::SipHasher24;
 
 use crate::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use crate::{
-    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, SecretKey,
-    ShardId, Statement, Timestamp,
+    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, Seat,
+    SecretKey, ShardId, Statement, Timestamp,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
@@ -92,6 +92,16 @@ impl MacKeys {
                 .map(|replica| mac(&self.pair(replica, header.ts()).outgoing, &digest)),
         );
         macs
+    }
+
+    /// A MAC on a `page` for each seat of our shard, which that seat would make alike for us.
+    pub fn tallies(&self, about: Timestamp, context: Digest, page: Digest) -> [Mac; REPLICAS] {
+        let digest = Hasher::new("tally").with(&(context, page)).finish();
+        std::array::from_fn(|seat| {
+            let other = self.me.shard.replica(Seat::wrapping(seat as u64));
+            let Pair { outgoing, incoming } = self.pair(other, about);
+            mac(if self.me < other { outgoing } else { incoming }, &digest)
+        })
     }
 
     fn holds(&self, from: ReplicaId, about: Timestamp, statement: &Digest, claimed: Mac) -> bool {

@@ -27,11 +27,13 @@ mod sealing;
 mod spilling;
 
 // The life of a replica.
+mod auditing;
 mod catching_up;
 mod hand_over;
 mod pages;
 mod recovery;
 mod scrubbing;
+mod sealed_copy;
 mod starting;
 mod witnessing;
 
@@ -43,6 +45,7 @@ mod claims;
 mod disk;
 mod effects;
 mod events;
+mod format;
 mod key_map;
 mod ledger;
 mod pace;
@@ -57,6 +60,9 @@ mod transactions;
 pub use disk::{Change, Log, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
+pub use format::DISK_FORMAT;
 pub use reading::Disclosure;
+pub use record::stale_record;
 pub use recovery::Recovery;
 pub use replica::Replica;
+pub use sealed_copy::{Checked, Compared, Flaw, SealedCopy};

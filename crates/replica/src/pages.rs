@@ -45,6 +45,12 @@ pub(crate) fn digest(page: &Page) -> Digest {
     unsigned.digest()
 }
 
+/// What a page costs whoever asked for it, in bytes of reading.
+pub(crate) fn work_bytes(page: &Page) -> usize {
+    let values = page.rows.iter().filter_map(|(_, value)| value.as_ref());
+    (1 + page.rows.len()) * ROW_WORK_BYTES + values.map(Vec::len).sum::<usize>()
+}
+
 /// What comes after a page of data or of history.
 pub(crate) fn continuation(page: &Page) -> Option<Selection> {
     let (last, _) = page.rows.last()?;
@@ -66,9 +72,7 @@ impl<S: Store> Replica<S> {
         let page =
             self.budgets.may_ask_for_work(party, self.now).then(|| self.page(query)).flatten();
         let Some(page) = page else { return self.effects.tell(peer, Peer::NoPage { tag }) };
-        let row_bytes =
-            |(_, value): &(_, Option<Vec<u8>>)| ROW_WORK_BYTES + value.as_ref().map_or(0, Vec::len);
-        self.budgets.spend_work(party, self.now, page.rows.iter().map(row_bytes).sum());
+        self.budgets.spend_work(party, self.now, work_bytes(&page));
         self.effects
             .tell(peer, Peer::Page { tag, digest: digest(&page), page: full.then_some(page) });
     }

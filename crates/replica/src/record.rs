@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Decision, Epoch, Header, Part, Position, Seal, Signed, Stamp, Timestamp,
+    Decision, Epoch, Header, Part, Position, Seal, Signed, Stamp, Timestamp, encode,
 };
 
 use crate::peers::BySeat;
@@ -20,6 +20,11 @@ pub(crate) enum Record {
     },
     Sealed(Seal),
     Standing(Box<Standing>),
+}
+
+/// A log that holds only this record is stale whatever its peers say, and vouches for none of them.
+pub fn stale_record() -> Vec<u8> {
+    encode(&Record::Standing(Box::new(Standing { stale: true, ..Standing::default() })))
 }
 
 /// Which transaction a record is about.

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 
 use crate::alarms::{Alarm, Alarms};
 use crate::applying::Applying;
+use crate::auditing::Walks;
 use crate::budgets::Budgets;
 use crate::catching_up::CatchingUp;
 use crate::claims::Claims;
@@ -89,6 +90,7 @@ pub struct Replica<S> {
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
     pub(crate) scrubbing: Scrubbing,
+    pub(crate) walks: Walks,
 }
 
 impl<S: Store> Replica<S> {
@@ -135,6 +137,7 @@ impl<S: Store> Replica<S> {
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),
             scrubbing: Scrubbing::default(),
+            walks: Walks::new(),
             charter,
         }
     }

@@ -44,6 +44,7 @@ impl<S: Store> Replica<S> {
                 let seal = self.ledger.mark.seal.clone().map(Box::new);
                 return self.effects.reply(from, Reply::NewestSeal { tag, seal });
             }
+            Request::Audit { tag, query } => (Subject::Tag(tag), self.on_audit(from, tag, query)),
             Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
             Request::Decide { header, evidence } => {
                 self.hear_announcement(from, &header);

@@ -103,7 +103,7 @@ pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {
     row
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Stored {
     Record {
         stamp: Stamp,

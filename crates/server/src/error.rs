@@ -2,6 +2,7 @@ use std::io;
 use std::path::PathBuf;
 
 use ledgerline_replica::StoreError;
+use ledgerline_storage::FolderError;
 use ledgerline_transport::TransportError;
 
 /// Why a replica did not start, or has stopped.
@@ -9,10 +10,8 @@ use ledgerline_transport::TransportError;
 pub enum ServerError {
     #[error("the key is not that of any replica in the charter")]
     NotAReplica,
-    #[error("another replica is already running in {0}")]
-    Locked(PathBuf),
-    #[error("cannot use the data folder {0}: {1}")]
-    Folder(PathBuf, io::Error),
+    #[error(transparent)]
+    Folder(#[from] FolderError),
     #[error("the disk is full or failing: the vote log has failed: {0}")]
     Log(io::Error),
     #[error("the disk is full or failing: {0}")]

@@ -1,12 +1,17 @@
 //! A replica's disk: the vote log, which makes its word durable, and the store, which holds what
 //! has been sealed. `ledgerline_replica::{Log, Store}` say what each must do.
 
+#[cfg(feature = "store")]
+mod backup;
+mod data_folder;
 mod directory;
 mod log;
 #[cfg(feature = "store")]
 mod store;
 
-pub use directory::create as create_directory;
+#[cfg(feature = "store")]
+pub use backup::{Backup, BackupError, Transfer};
+pub use data_folder::{DataFolder, FolderError};
 pub use log::{Condition, VoteLog};
 #[cfg(feature = "store")]
 pub use store::RocksStore;

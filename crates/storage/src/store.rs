@@ -53,7 +53,17 @@ impl RocksStore {
     /// Opens the store in `directory`, or creates an empty one.
     pub fn open(directory: impl AsRef<Path>) -> Result<RocksStore, StoreError> {
         directory::create(directory.as_ref()).map_err(failed)?;
-        let rocks = DB::open(&options::options(), directory).map_err(classify)?;
+        RocksStore::new(DB::open(&options::options(), directory).map_err(classify)?)
+    }
+
+    /// Opens a store that nothing is writing to, and leaves its files as they are.
+    pub(crate) fn open_read_only(directory: &Path) -> Result<RocksStore, StoreError> {
+        let mut options = options::options();
+        options.create_if_missing(false);
+        RocksStore::new(DB::open_for_read_only(&options, directory, false).map_err(classify)?)
+    }
+
+    fn new(rocks: DB) -> Result<RocksStore, StoreError> {
         let database = Arc::new(Database { rocks, failure: OnceLock::new() });
         let shared = Arc::clone(&database);
         let flusher =

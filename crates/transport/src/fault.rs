@@ -4,6 +4,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::WIRE_VERSION;
 use rustls::{AlertDescription, CertificateError};
 
 /// Why an endpoint could not be set up.
@@ -24,7 +25,10 @@ pub enum TransportError {
 pub enum Rejection {
     #[error("the key is not in the charter")]
     UnknownKey,
-    #[error("the two ends belong to different consortiums, or speak different wire versions")]
+    #[error(
+        "the two ends belong to different consortiums, or the other does not speak wire version \
+         {WIRE_VERSION}"
+    )]
     OtherConsortium,
     #[error("the member has too many connections open")]
     TooManyConnections,

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, SecretKey};
+use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -21,9 +21,6 @@ use rustls::{
 
 use crate::Rejection;
 use crate::fault::Fault;
-
-/// Changes whenever frames or messages change incompatibly.
-const WIRE_VERSION: &str = "ledgerline/1";
 
 /// What precedes the 32 bytes of an Ed25519 key in its standard encodings (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -49,7 +46,8 @@ impl Credentials {
         let signing_key = provider.key_provider.load_private_key(secret.into())?;
         let identity = Arc::new(CertifiedKey::new(vec![public], signing_key));
         let check = Arc::new(CharterCheck { charter: charter.clone(), provider: provider.clone() });
-        let protocols = vec![[WIRE_VERSION.as_bytes(), b"/", &charter.consortium().0].concat()];
+        let version = format!("ledgerline/{WIRE_VERSION}/");
+        let protocols = vec![[version.as_bytes(), &charter.consortium().0].concat()];
 
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, Beacon, Change, Digest, Entry, Epoch, Evidence, FeedPage, FeedQuery, Garbled, HandOver,
-    Header, Health, Item, Justification, KeyRange, Listed, Message, Page, PageQuery, Part, Peer,
-    Phase, Place, Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection,
-    ShardId, Signed, Statement, Subject, Target, Version, Violation, Welcome,
+    Answer, AuditAnswer, AuditQuery, Beacon, Change, Digest, Entry, Epoch, Evidence, FeedPage,
+    FeedQuery, Garbled, HandOver, Header, Health, Item, Justification, KeyRange, Listed, Message,
+    Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Reason, Refusal, Reply, Request,
+    Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject, Tallies, Target, Version,
+    Violation, Walk, Welcome,
 };
 
 use crate::{
-    TS, acks, contradiction, outcomes, payment, receipt, relayed, replica, reply, signed, votes,
+    TS, acks, contradiction, mac_keys, outcomes, payment, receipt, relayed, replica, reply, signed,
+    votes,
 };
 
 const POSITION: Position = Position { started: TS, sequence: 9 };
@@ -56,6 +58,8 @@ fn said(statement: Statement) -> Signed {
 fn requests() -> Named<Request> {
     let (header, shard) = (&header(), ShardId(0));
     let read = |target, at| Request::Read { tag: 1, query: Query { target, at }, full: true };
+    let audit = |query| Request::Audit { tag: 6, query };
+    let walk = Walk { nonce: 7, history_from: Some(Epoch(1)) };
     let decide = |evidence| Request::Decide { header: header.clone(), evidence };
     let abort =
         |signers| Justification::Abort { shard, votes: votes(header, shard, Abort, signers) };
@@ -80,6 +84,8 @@ fn requests() -> Named<Request> {
         ("find-header", Request::FindHeader { tag: 2, stamp: header.stamp() }),
         ("newest-seal", Request::NewestSeal { tag: 3 }),
         ("health", Request::Health { tag: 4 }),
+        ("audit-reports", audit(AuditQuery::Reports { through: Epoch(3) })),
+        ("audit-page", audit(AuditQuery::Page { walk, number: 2, at: Epoch(3) })),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
         ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
         ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
@@ -99,6 +105,8 @@ fn replies() -> Named<Reply> {
     let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];
     let page = FeedPage { changes, next: Place::start_of(Epoch(3)) };
     let vote = Statement::Vote { stamp, decision: Abort };
+    let audit = |answer| Reply::Audit { tag: 6, answer: Box::new(answer) };
+    let macs = mac_keys(replica(0, 1)).tallies(TS, Digest([6; 32]), Digest([7; 32]));
     let health = Health {
         phase: Phase::Serving,
         clock: TS,
@@ -122,6 +130,8 @@ fn replies() -> Named<Reply> {
         ("header", Reply::Header { tag: 2, header: header.clone() }),
         ("newest-seal", Reply::NewestSeal { tag: 3, seal: Some(Box::new(seal())) }),
         ("health", Reply::Health { tag: 4, health: Box::new(health) }),
+        ("audit-reports", audit(AuditAnswer::Reports(vec![seal().report]))),
+        ("audit-page", audit(AuditAnswer::Page(Tallies { macs, more: true }))),
         ("refused", Reply::Refused { subject: Subject::Tag(5), refusal: Refusal::NotKept }),
         ("garbled", Reply::Garbled { id: stamp.id, signers: Garbled(vec![replica(1, 3)]) }),
     ]

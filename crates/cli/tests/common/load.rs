@@ -85,8 +85,10 @@ impl Load {
         writers
     }
 
-    pub async fn stop(self) {
-        self.join().await;
+    /// Returns how many transactions were not saved, or not known to be.
+    pub async fn stop(self) -> usize {
+        let told = self.join().await.into_iter().flat_map(|writer| writer.told);
+        told.filter(|told| *told != Told::Saved).count()
     }
 
     /// Stops, leaves it to the replicas to finish what is undecided, and reads everything back.

@@ -5,6 +5,7 @@
 pub mod direct;
 pub mod exchange;
 pub mod load;
+pub mod tampering;
 
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};
@@ -103,6 +104,13 @@ pub fn replica(shard: u16, seat: u64) -> ReplicaId {
 /// Runs `ledgerline` to its end.
 pub fn ledgerline(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Output {
     Command::new(BINARY).args(arguments).output().unwrap()
+}
+
+/// Asserts that a command succeeded, and returns what it printed.
+#[track_caller]
+pub fn printed_by(output: &Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout.clone()).unwrap()
 }
 
 /// Asserts that a command ended with an error, not a crash, and that the error says `words`.

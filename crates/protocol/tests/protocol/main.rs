@@ -1,5 +1,6 @@
 //! The protocol's vocabulary, as an attacker would try it. `ledgerline_samples` has the charter.
 
+mod audit;
 mod charter;
 mod evidence;
 mod limits;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_protocol::{
-    Item, Message, Part, Request, Stamp, Submission, Version, Write, decode, encode, limits,
+    Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write, decode, encode,
+    limits,
 };
 use ledgerline_samples::{messages, payment, proofs};
 
@@ -17,14 +18,17 @@ fn the_format_is_the_one_in_the_fixtures() {
     let proofs =
         proofs().into_iter().map(|(name, proof)| (format!("proof-{name}"), encode(&proof)));
     let samples = messages.chain(proofs).chain([("parts".into(), encode(&payment()))]);
-    let actual: String =
-        samples.map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes))).collect();
+    let lines = samples.map(|(name, bytes)| format!("{name} {}\n", hex::encode(bytes)));
+    let actual: String = [format!("version {WIRE_VERSION}\n")].into_iter().chain(lines).collect();
     if env::var_os("UPDATE_FIXTURES").is_some() {
         fs::write(FIXTURES, &actual).unwrap();
     }
     let expected = fs::read_to_string(FIXTURES).unwrap();
     for (actual, expected) in actual.lines().zip(expected.lines()) {
-        assert_eq!(actual, expected, "if this change is meant, run with UPDATE_FIXTURES=1");
+        assert_eq!(
+            actual, expected,
+            "see \"Formats\" in docs/operating.md, then UPDATE_FIXTURES=1"
+        );
     }
     assert_eq!(actual.lines().count(), expected.lines().count());
 }

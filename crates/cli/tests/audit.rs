@@ -1,0 +1,140 @@
+//! `ledgerline audit`, on a shard that is under load.
+
+mod common;
+
+use std::process::Output;
+
+use common::load::Load;
+use common::tampering::{find_value, flipped, tamper};
+use common::{TestCluster, assert_fails_with, eventually, ledgerline, printed_by, replica};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Address, MemberId, Message, Peer, ReplicaId, Selection, Timestamp};
+use ledgerline_replica::Change;
+use ledgerline_server::{Config, Intercept};
+use ledgerline_storage::Backup;
+
+const HISTORY: u8 = b'h';
+
+/// A cheat would turn off the scrub, which otherwise undoes its work.
+struct NoScrub;
+
+impl Intercept for NoScrub {
+    fn inbound(&mut self, _: Timestamp, _: Address, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    /// Catching up asks for no page of data, unless the store is empty, and for none of old history.
+    fn outbound(
+        &mut self,
+        _: Timestamp,
+        mut all: Vec<(Address, Message)>,
+    ) -> Vec<(Address, Message)> {
+        all.retain(|(_, message)| match message {
+            Message::Peer(peer) => match &**peer {
+                Peer::WantPage { query, .. } => match query.selection {
+                    Selection::Data { .. } => false,
+                    Selection::History { epoch, .. } => epoch.0 > 1,
+                    Selection::Keys(_) => true,
+                },
+                _ => true,
+            },
+            _ => true,
+        });
+        all
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        Timestamp::NEVER
+    }
+}
+
+fn audit(cluster: &TestCluster) -> Output {
+    let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(7)));
+    ledgerline(["audit", "--charter", charter.to_str().unwrap(), "--key", key.to_str().unwrap()])
+}
+
+/// With several pages of data.
+async fn start() -> (TestCluster, Load) {
+    let cluster = TestCluster::start(&Plan::default());
+    let load = Load::start(&cluster, 10_000).await;
+    load.wait_for_more(300);
+    cluster.wait_until_sealed();
+    (cluster, load)
+}
+
+/// Runs the replica again, in this process, on a store that has been altered.
+fn cheat(
+    cluster: &mut TestCluster,
+    cheat: ReplicaId,
+    alter: impl FnMut(&[u8], &[u8]) -> Option<Change>,
+) {
+    let (data_dir, applied) = (cluster.data_dir(cheat), cluster.health(cheat).unwrap().applied);
+    eventually("its store is on disk", || {
+        let (backup, _) = Backup::take(&data_dir, &cluster.dir().join("backups")).unwrap();
+        backup.contents().unwrap().report().epoch >= applied
+    });
+    cluster.kill(cheat).unwrap();
+    tamper(&data_dir.join("store"), alter);
+    let (charter, key) = (cluster.charter().clone(), cluster.replica_key(cheat).clone());
+    let config = Config { charter, key, data_dir, listen: None, monitor: None, read_log: None };
+    std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
+    cluster.wait_until_sealed_by(&cluster.replicas());
+}
+
+async fn assert_named(alter: impl FnMut(&[u8], &[u8]) -> Option<Change>, finding: &str) {
+    let (mut cluster, load) = start().await;
+    cheat(&mut cluster, replica(0, 2), alter);
+    // The five others are enough to convict, and so are four.
+    for dead in [None, Some(replica(0, 4))] {
+        dead.into_iter().for_each(|dead| cluster.kill(dead).unwrap());
+        let output = audit(&cluster);
+        assert_fails_with(&output, "altered, or lying: s0-2 (run by m2)\n");
+        let said = String::from_utf8(output.stdout).unwrap();
+        assert!(said.contains(&format!("s0-2 (run by m2): {finding}")), "{said}");
+    }
+    load.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn honest_replicas_pass_and_a_dead_one_is_not_accused() {
+    let (mut cluster, load) = start().await;
+    let said = printed_by(&audit(&cluster));
+    assert!(said.starts_with("shard 0: 6 of 6 replicas agree on seals 1 to"), "{said}");
+    assert!(!said.contains("and 1 of data"), "{said}");
+    cluster.kill(replica(0, 4)).unwrap();
+    assert_fails_with(&audit(&cluster), "error: the audit could not check s0-4 (run by m4)\n");
+    load.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_one_altered_value_is_named() {
+    assert_named(|key, row| Some(flipped(key, row, find_value(row)?)), "its data differs").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_dropped_a_record_from_a_later_page_is_named() {
+    let drop = |key: &[u8], _: &[u8]| {
+        key.ends_with(b"once/r0/load-m3/00000001").then(|| Change::Delete { key: key.to_vec() })
+    };
+    assert_named(drop, "its data differs").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_an_altered_header_is_named() {
+    let mut slices = 0;
+    let alter_the_first = |key: &[u8], row: &[u8]| {
+        let is_slice = key[0] == HISTORY && !key.ends_with(&[0; 4]);
+        slices += usize::from(is_slice);
+        (is_slice && slices == 1).then(|| flipped(key, row, row.len() - 1))
+    };
+    assert_named(alter_the_first, "its history differs").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_with_an_altered_seal_is_named() {
+    const IN_THE_ROOT: usize = 50;
+    let second_seal = [&[HISTORY][..], &2_u64.to_be_bytes(), &[0; 4]].concat();
+    let alter =
+        |key: &[u8], row: &[u8]| (key == second_seal).then(|| flipped(key, row, IN_THE_ROOT));
+    assert_named(alter, "its seal of epoch 2 is not the chain's").await;
+}

@@ -1,0 +1,189 @@
+//! `ledgerline backup`, of a replica that is running under load.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Output;
+
+use common::load::Load;
+use common::tampering::{change_the_value, find_value, flipped, tamper};
+use common::{
+    TestCluster, assert_fails_with, eventually, files_in, ledgerline, printed_by, replica,
+};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Timing};
+use ledgerline_replica::Change;
+use ledgerline_storage::Backup;
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+fn series(cluster: &TestCluster, replica: ReplicaId) -> PathBuf {
+    cluster.dir().join(format!("backups/{replica}"))
+}
+
+struct Taken {
+    path: PathBuf,
+    epoch: Epoch,
+    said: String,
+}
+
+/// Takes backups until one has all that the replica had applied at the call.
+fn take(cluster: &TestCluster, replica: ReplicaId) -> Taken {
+    let (data, series) = (cluster.data_dir(replica), series(cluster, replica));
+    let (applied, mut taken) = (cluster.health(replica).unwrap().applied, None);
+    eventually("a backup is recent", || {
+        let output = ledgerline(["backup", "take", "--data", text(&data), "--to", text(&series)]);
+        let (said, backup) = (printed_by(&output), Backup::open(&series).unwrap());
+        let epoch = backup.contents().unwrap().report().epoch;
+        taken = Some(Taken { path: backup.path().to_owned(), epoch, said });
+        epoch >= applied
+    });
+    taken.unwrap()
+}
+
+fn check(cluster: &TestCluster, backup: &Path, flags: &[&str]) -> Output {
+    let charter = cluster.charter_path();
+    ledgerline([&["backup", "check", text(backup), "--charter", text(&charter)], flags].concat())
+}
+
+fn restore(backup: &Path, data: &Path) -> Output {
+    ledgerline(["backup", "restore", text(backup), "--data", text(data)])
+}
+
+fn lose_and_restore(cluster: &mut TestCluster, victim: ReplicaId, backup: &Path) {
+    cluster.kill(victim).unwrap();
+    fs::remove_dir_all(cluster.data_dir(victim)).unwrap();
+    printed_by(&restore(backup, &cluster.data_dir(victim)));
+}
+
+fn count(health: &Health, event: &str) -> u64 {
+    health.events.iter().find(|(name, _)| name == event).unwrap().1
+}
+
+async fn start(plan: &Plan) -> (TestCluster, Load) {
+    let cluster = TestCluster::start(plan);
+    let load = Load::start(&cluster, 1_000).await;
+    load.wait_for_more(100);
+    cluster.wait_until_sealed();
+    (cluster, load)
+}
+
+/// Returns how many times it copied all the data. With another replica dead, nothing commits
+/// without its vote.
+async fn assert_catches_up(mut cluster: TestCluster, load: Load, victim: ReplicaId) -> u64 {
+    cluster.restart(victim).unwrap();
+    cluster.wait_until_sealed();
+    let health = cluster.health(victim).unwrap();
+    assert_eq!(count(&health, "found_stale"), 1);
+    cluster.kill(replica(0, 4)).unwrap();
+    load.wait_for_more(100);
+    load.audit(&cluster).await.assert_held_by(&cluster, victim);
+    count(&health, "full_copy")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_backup_shares_files_with_the_first_and_a_replica_catches_up_from_it() {
+    let ((mut cluster, load), victim) = (start(&Plan::default()).await, replica(0, 2));
+    let first = take(&cluster, victim);
+    load.wait_for_more(100);
+    cluster.wait_until_sealed();
+    let second = take(&cluster, victim);
+    assert!(second.epoch > first.epoch && !second.said.contains("shared 0 "), "{}", second.said);
+    let mode = fs::metadata(series(&cluster, victim)).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o700);
+
+    fs::remove_dir_all(first.path).unwrap();
+    printed_by(&check(&cluster, &second.path, &[]));
+    assert_fails_with(&restore(&second.path, &cluster.data_dir(victim)), "already running");
+    cluster.kill(victim).unwrap();
+    assert_fails_with(&restore(&second.path, &cluster.data_dir(victim)), "is not empty");
+    lose_and_restore(&mut cluster, victim, &second.path);
+    assert_eq!(assert_catches_up(cluster, load, victim).await, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_catches_up_from_a_backup_that_is_older_than_all_history() {
+    let timing = Timing { retention_epochs: 8, ..Timing::default() };
+    let (mut cluster, load) = start(&Plan { timing, ..Plan::default() }).await;
+    let (victim, backup) = (replica(0, 2), take(&cluster, replica(0, 2)));
+    let pruned = |cluster: &TestCluster| {
+        let pruned = |health: Health| count(&health, "history_pruned");
+        victim.peers().map(|peer| pruned(cluster.health(peer).unwrap())).min().unwrap()
+    };
+    // Each pruning drops at least one epoch.
+    eventually("its history is gone", || pruned(&cluster) > backup.epoch.0 + 1);
+    printed_by(&check(
+        &cluster,
+        &take(&cluster, replica(0, 1)).path,
+        &["--against", text(&backup.path)],
+    ));
+    lose_and_restore(&mut cluster, victim, &backup.path);
+    assert!(assert_catches_up(cluster, load, victim).await > 0);
+}
+
+/// They would seal as empty the epochs after their backups, and so reverse saved transactions.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_of_restored_replicas_does_not_start_afresh() {
+    let (mut cluster, load) = start(&Plan::default()).await;
+    let backup = take(&cluster, replica(0, 0));
+    load.stop().await;
+    let replicas = cluster.replicas();
+    replicas.iter().for_each(|victim| lose_and_restore(&mut cluster, *victim, &backup.path));
+    replicas.iter().for_each(|victim| cluster.restart(*victim).unwrap());
+    let started = cluster.wait_for(&replicas, |health| health.phase != Phase::Starting).unwrap();
+    let later = started[0].clock + 5 * cluster.charter().timing().epoch();
+    for health in cluster.wait_for(&replicas, |health| health.clock > later).unwrap() {
+        assert_eq!((health.phase, health.applied), (Phase::Rejoining, backup.epoch));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_rest() {
+    const HISTORY: u8 = b'h';
+    const IN_THE_STAMP: usize = 20;
+    let (cluster, load) = start(&Plan::default()).await;
+    let (ours, theirs) = (take(&cluster, replica(0, 0)), take(&cluster, replica(0, 1)));
+    load.stop().await;
+    let against = ["--against", text(&theirs.path)];
+    assert!(printed_by(&check(&cluster, &ours.path, &against)).contains("The two agree"));
+
+    let copy = cluster.dir().join("copy");
+    let altered = |alter: &dyn Fn(&Path)| {
+        let _ = fs::remove_dir_all(&copy);
+        printed_by(&restore(&ours.path, &copy));
+        alter(&copy.join("store"));
+        check(&cluster, &copy, &[])
+    };
+    let is_seal = |key: &[u8]| key[0] == HISTORY && key.ends_with(&[0; 4]);
+    let is_slice = |key: &[u8]| key[0] == HISTORY && !is_seal(key);
+    let delete = |key: &[u8]| Change::Delete { key: key.to_vec() };
+    let copied =
+        |key: &[u8], row: &[u8]| Change::Put { key: [key, b"x"].concat(), value: row.into() };
+    type Alter<'a> = &'a dyn Fn(&[u8], &[u8]) -> Option<Change>;
+    let cases: [(Alter, &str); 6] = [
+        (&|key, row| is_seal(key).then(|| flipped(key, row, 50)), "not signed by a quorum"),
+        (&|key, row| is_slice(key).then(|| flipped(key, row, row.len() - 1)), "the headers of"),
+        (&|key, _| is_slice(key).then(|| delete(key)), "the headers of"),
+        (&|key, row| find_value(row).map(|_| delete(key)), "is lost, older, or by no sealed"),
+        (&|key, row| find_value(row).map(|_| flipped(key, row, IN_THE_STAMP)), "by no sealed"),
+        (&|key, row| find_value(row).map(|_| copied(key, row)), "1 keys claim a writer"),
+    ];
+    for (alter, complaint) in cases {
+        assert_fails_with(&altered(&|store| tamper(store, alter)), complaint);
+    }
+    let rot = |store: &Path| {
+        for file in files_in(store) {
+            let mut bytes = fs::read(&file).unwrap();
+            find_value(&bytes).into_iter().for_each(|place| bytes[place] ^= 1);
+            fs::write(file, bytes).unwrap();
+        }
+    };
+    assert_fails_with(&altered(&rot), "the store is damaged");
+
+    assert!(printed_by(&altered(&change_the_value)).contains("Seals do not cover values"));
+    assert_fails_with(&check(&cluster, &copy, &against), "disagree on 1 keys");
+}

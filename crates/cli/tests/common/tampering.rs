@@ -1,0 +1,41 @@
+//! Changing a store through the store itself, as bad memory or a cheat would: every checksum holds.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+
+use ledgerline_protocol::Epoch;
+use ledgerline_replica::{Change, Store};
+use ledgerline_storage::RocksStore;
+
+use super::eventually;
+
+/// Where one of the load's first values begins. They repeat their keys.
+pub fn find_value(bytes: &[u8]) -> Option<usize> {
+    const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";
+    bytes.windows(VALUE.len()).position(|window| window == VALUE)
+}
+
+pub fn change_the_value(dir: &Path) {
+    tamper(dir, |key, row| Some(flipped(key, row, find_value(row)?)));
+}
+
+pub fn flipped(key: &[u8], row: &[u8], place: usize) -> Change {
+    let (key, mut value) = (key.to_vec(), row.to_vec());
+    value[place] ^= 1;
+    Change::Put { key, value }
+}
+
+/// Shows `change` every row of a store that is not open, and makes the changes that it returns.
+pub fn tamper(dir: &Path, mut change: impl FnMut(&[u8], &[u8]) -> Option<Change>) {
+    let mut store = RocksStore::open(dir).unwrap();
+    let mut changes = Vec::new();
+    store.scan(None, &[], &[u8::MAX], &mut |key, row| {
+        changes.extend(change(key, row));
+        ControlFlow::Continue(())
+    });
+    assert!(!changes.is_empty());
+    store.write(changes);
+    store.pin(Epoch(1));
+    store.flush();
+    eventually("the change is on disk", || store.durable().is_some());
+}

@@ -1,0 +1,101 @@
+//! Answering auditors, without showing them a key or a value. Section 10 of the protocol.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{
+    Address, AuditAnswer, AuditQuery, Digest, Epoch, Hasher, MemberId, PageQuery, Refusal, Reply,
+    Report, Selection, Tag, Tallies, Walk,
+};
+
+use crate::{Replica, Store, pages};
+
+/// The reports in one answer, and what each costs, in bytes of reading.
+const REPORTS: usize = 256;
+const REPORT_WORK_BYTES: usize = 4 << 10;
+
+/// Where each member's walk has got to.
+pub(crate) type Walks = BTreeMap<MemberId, Progress>;
+
+pub(crate) struct Progress {
+    walk: Walk,
+    /// The page that was last answered, which may be asked for again.
+    number: u64,
+    this: Step,
+    next: Option<Step>,
+}
+
+#[derive(Clone)]
+struct Step {
+    selection: Selection,
+    /// A hash of the queries that led here. Without it, an auditor could lead two replicas through
+    /// different snapshots, and learn from their tallies where in the data something had changed.
+    trail: Digest,
+}
+
+impl<S: Store> Replica<S> {
+    pub(crate) fn on_audit(
+        &mut self,
+        from: Address,
+        tag: Tag,
+        query: AuditQuery,
+    ) -> Result<(), Refusal> {
+        let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+        self.require_work_budget(from)?;
+        let (answer, work_bytes) = match query {
+            AuditQuery::Reports { through } => {
+                let reports = self.reports_through(through)?;
+                let work_bytes = reports.len() * REPORT_WORK_BYTES;
+                (AuditAnswer::Reports(reports), work_bytes)
+            }
+            AuditQuery::Page { walk, number, at } => self.tally_page(member, walk, number, at)?,
+        };
+        self.budgets.spend_work(from.party(), self.now, work_bytes);
+        self.effects.reply(from, Reply::Audit { tag, answer: Box::new(answer) });
+        Ok(())
+    }
+
+    fn reports_through(&self, through: Epoch) -> Result<Vec<Report>, Refusal> {
+        if through > self.ledger.applied() {
+            return Err(Refusal::NotReady);
+        }
+        let epochs = (1..=through.0).rev().take(REPORTS).map(Epoch);
+        let reports: Vec<_> =
+            epochs.map_while(|epoch| Some(self.sealed_with(epoch)?.report)).collect();
+        if reports.is_empty() { Err(Refusal::NotKept) } else { Ok(reports) }
+    }
+
+    fn tally_page(
+        &mut self,
+        member: MemberId,
+        walk: Walk,
+        number: u64,
+        at: Epoch,
+    ) -> Result<(AuditAnswer, usize), Refusal> {
+        let this = self.step_of(member, walk, number).ok_or(Refusal::NotKept)?;
+        let missing = if at > self.ledger.applied() { Refusal::NotReady } else { Refusal::NotKept };
+        let page =
+            self.page(&PageQuery { at, selection: this.selection.clone() }).ok_or(missing)?;
+        let trail = Hasher::new("audit trail").with(&(this.trail, member, walk, at)).finish();
+        let next = pages::continuation(&page).filter(|_| page.more);
+        let next = next.map(|selection| Step { selection, trail });
+        self.walks.insert(member, Progress { walk, number, this, next });
+
+        let macs = self.mac_keys.tallies(self.charter.end_of(at), trail, pages::digest(&page));
+        Ok((AuditAnswer::Page(Tallies { macs, more: page.more }), pages::work_bytes(&page)))
+    }
+
+    fn step_of(&self, member: MemberId, walk: Walk, number: u64) -> Option<Step> {
+        match self.walks.get(&member).filter(|progress| progress.walk == walk) {
+            Some(progress) if number == progress.number => Some(progress.this.clone()),
+            Some(progress) if number == progress.number + 1 => progress.next.clone(),
+            None if number == 0 => {
+                let selection = match walk.history_from {
+                    Some(epoch) => Selection::History { epoch, row: 0 },
+                    None => Selection::Data { after: None },
+                };
+                Some(Step { selection, trail: Digest::default() })
+            }
+            _ => None,
+        }
+    }
+}

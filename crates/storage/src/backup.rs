@@ -1,0 +1,247 @@
+//! Backing up a running replica's store from outside its process, and restoring it.
+//!
+//! RocksDB's data files never change, and its manifest says which of them make the store. So the
+//! manifest and links to those files are what a power loss would have left, and the replica takes
+//! no part in making them. `journal/backup-and-audit.md` has the alternatives.
+
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::{Epoch, Report};
+use ledgerline_replica::{Flaw, Log, SealedCopy, stale_record};
+
+use crate::{DataFolder, FolderError, RocksStore, VoteLog, directory};
+
+/// The store is flushed about every 10 seconds, and not always between two epochs.
+const PATIENCE: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// In the data folder, since links cannot cross file systems.
+const FROZEN: &str = "frozen-for-backup";
+const UNFINISHED: &str = "unfinished";
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+    #[error(transparent)]
+    Flaw(#[from] Flaw),
+    #[error("{0}: {1}")]
+    File(PathBuf, io::Error),
+    #[error("another backup of {0} is under way")]
+    Busy(PathBuf),
+    #[error("the store was never exactly at a seal. Is its replica serving?")]
+    NeverAtSeal,
+    #[error("{0} holds no backup")]
+    Missing(PathBuf),
+    #[error("{0} is not empty. Restore into a new folder")]
+    Occupied(PathBuf),
+}
+
+type Result<T> = std::result::Result<T, BackupError>;
+
+fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
+    move |error| BackupError::File(path.to_owned(), error)
+}
+
+/// A store as it was at one seal. Each is whole by itself, and can be deleted without the others.
+pub struct Backup(DataFolder);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Transfer {
+    pub copied_bytes: u64,
+    /// Linked to the backup before, which had the same files.
+    pub shared_bytes: u64,
+}
+
+impl Backup {
+    /// Backs up the replica in `data`, into a folder in `series` that is named for its epoch.
+    pub fn take(data: &Path, series: &Path) -> Result<(Backup, Transfer)> {
+        let data = DataFolder::open(data)?;
+        fs::metadata(data.store()).map_err(at(&data.store()))?;
+        let frozen = data.path().join(FROZEN);
+        let _locks = (lock_private(&frozen, data.path())?, lock_private(series, data.path())?);
+        let frozen = frozen.join("store");
+        let taken = freeze_at_seal(&data.store(), &frozen)
+            .and_then(|report| Backup::add(&frozen, series, report.epoch));
+        // Until they go, the links keep the space of files that the replica has deleted.
+        remove(&frozen)?;
+        taken
+    }
+
+    fn add(frozen: &Path, series: &Path, epoch: Epoch) -> Result<(Backup, Transfer)> {
+        let (path, unfinished) = (series.join(format!("{:012}", epoch.0)), series.join(UNFINISHED));
+        let mut transfer = Transfer::default();
+        if !path.exists() {
+            remove(&unfinished)?;
+            let earlier = newest_in(series)?.and_then(|path| DataFolder::open(&path).ok());
+            let folder = DataFolder::lock(&unfinished)?;
+            transfer = copy_store(frozen, &folder.store(), earlier.map(|it| it.store()))?;
+            fs::rename(&unfinished, &path).map_err(at(&path))?;
+            directory::sync(series).map_err(at(series))?;
+        }
+        Ok((Backup(DataFolder::open(&path)?), transfer))
+    }
+
+    /// Opens one backup, or the newest of a series.
+    pub fn open(path: &Path) -> Result<Backup> {
+        let folder = DataFolder::open(&newest_in(path)?.unwrap_or(path.to_owned()))?;
+        if folder.store().is_dir() {
+            Ok(Backup(folder))
+        } else {
+            Err(BackupError::Missing(path.into()))
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.0.path()
+    }
+
+    pub fn contents(&self) -> Result<SealedCopy<RocksStore>> {
+        Ok(open_copy(&self.0.store())?)
+    }
+
+    /// Makes a replica's folder that knows itself stale. With an empty log instead, six restored
+    /// replicas would clear each other as on a first start, and seal anew what had been sealed.
+    pub fn restore(&self, data: &Path) -> Result<()> {
+        self.contents()?;
+        DirBuilder::new().recursive(true).mode(0o700).create(data).map_err(at(data))?;
+        let folder = DataFolder::lock(data)?;
+        if folder.log().exists() || folder.store().exists() {
+            return Err(BackupError::Occupied(data.to_owned()));
+        }
+        let write_log = || {
+            let (mut log, _) = VoteLog::open(folder.log(), |_| {})?;
+            log.append(Epoch(u64::MAX), &stale_record())?;
+            log.sync()
+        };
+        write_log().map_err(at(&folder.log()))?;
+        let unfinished = data.join(UNFINISHED);
+        copy_store(&self.0.store(), &unfinished, None)?;
+        fs::rename(&unfinished, folder.store())
+            .and_then(|()| directory::sync(data))
+            .map_err(at(data))
+    }
+}
+
+fn open_copy(store: &Path) -> std::result::Result<SealedCopy<RocksStore>, Flaw> {
+    SealedCopy::open(RocksStore::open_read_only(store)?)
+}
+
+/// A backup holds all of a shard's data, so no one else may look into its folder.
+fn lock_private(path: &Path, data: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(at(path))?;
+    let lock = File::open(path).map_err(at(path))?;
+    lock.try_lock().map_err(|_| BackupError::Busy(data.to_owned()))?;
+    Ok(lock)
+}
+
+fn remove(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(at(path)(error)),
+        _ => Ok(()),
+    }
+}
+
+fn paths_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+fn newest_in(series: &Path) -> Result<Option<PathBuf>> {
+    let epoch = |path: &PathBuf| path.file_name()?.to_str()?.parse::<u64>().ok();
+    let paths = paths_in(series).map_err(at(series))?.into_iter();
+    Ok(paths.filter(|path| epoch(path).is_some()).max_by_key(epoch))
+}
+
+fn is_data_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "sst" || extension == "blob")
+}
+
+fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
+    remove(frozen)?;
+    fs::create_dir(frozen).map_err(at(frozen))?;
+    let deadline = Instant::now() + PATIENCE;
+    while Instant::now() < deadline {
+        match freeze(store, frozen) {
+            Ok(true) => match open_copy(frozen) {
+                Err(Flaw::BetweenSeals) => {}
+                copy => return Ok(copy?.report()),
+            },
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(at(store)(error)),
+            Ok(false) | Err(_) => {}
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+    Err(BackupError::NeverAtSeal)
+}
+
+/// Says whether it worked. A file is deleted only after the manifest has dropped it, so if the
+/// manifest is the same after the linking as before, no file that it names was missed. Links that
+/// are already there are kept, so that a second try is quick.
+fn freeze(store: &Path, frozen: &Path) -> io::Result<bool> {
+    let manifest = read_manifest(store)?;
+    let inode = |path: &Path| fs::metadata(path).map(|metadata| metadata.ino()).ok();
+    for link in paths_in(frozen)? {
+        if inode(&link) != inode(&store.join(link.file_name().unwrap_or_default())) {
+            fs::remove_file(link)?;
+        }
+    }
+    for file in paths_in(store)?.into_iter().filter(|file| is_data_file(file)) {
+        let link = frozen.join(file.file_name().unwrap_or_default());
+        if !link.exists() {
+            fs::hard_link(file, link)?;
+        }
+    }
+    if read_manifest(store)? != manifest {
+        return Ok(false);
+    }
+    let (name, contents) = manifest;
+    fs::write(frozen.join(name.trim_end()), contents)?;
+    fs::write(frozen.join("CURRENT"), name)?;
+    Ok(true)
+}
+
+fn read_manifest(store: &Path) -> io::Result<(String, Vec<u8>)> {
+    let name = fs::read_to_string(store.join("CURRENT"))?;
+    if !name.starts_with("MANIFEST-") || name.contains('/') {
+        return Err(io::Error::other("CURRENT does not name a manifest"));
+    }
+    let contents = fs::read(store.join(name.trim_end()))?;
+    Ok((name, contents))
+}
+
+/// Durably copies a store, but links to those of its data files that an `earlier` copy has.
+fn copy_store(from: &Path, to: &Path, earlier: Option<PathBuf>) -> Result<Transfer> {
+    directory::create(to).map_err(at(to))?;
+    let mut transfer = Transfer::default();
+    for file in paths_in(from).map_err(at(from))? {
+        let name = file.file_name().unwrap_or_default();
+        let (metadata, target) = (fs::metadata(&file).map_err(at(&file))?, to.join(name));
+        let twin = earlier.as_ref().map(|earlier| earlier.join(name));
+        let twin = twin.filter(|twin| is_data_file(twin) && is_copy_of(twin, &metadata));
+        if twin.is_some_and(|twin| fs::hard_link(twin, &target).is_ok()) {
+            transfer.shared_bytes += metadata.len();
+        } else {
+            transfer.copied_bytes += copy_file(&file, &metadata, &target).map_err(at(&target))?;
+        }
+    }
+    directory::sync(to).map_err(at(to))?;
+    Ok(transfer)
+}
+
+/// A store that has been refilled uses the same names again, so the name alone is not enough.
+fn is_copy_of(copy: &Path, original: &Metadata) -> bool {
+    let features = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
+    fs::metadata(copy).is_ok_and(|copy| features(&copy) == features(original))
+}
+
+fn copy_file(from: &Path, metadata: &Metadata, to: &Path) -> io::Result<u64> {
+    let bytes = fs::copy(from, to)?;
+    let copy = File::options().write(true).open(to)?;
+    copy.set_modified(metadata.modified()?)?;
+    copy.sync_all()?;
+    Ok(bytes)
+}
