@@ -6,16 +6,18 @@ mod bench;
 mod demo;
 mod dev;
 mod gateway;
+mod help;
 mod liar;
 mod playground;
 mod replica;
+mod shell;
 mod verify;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use ledgerline_protocol::WIRE_VERSION;
 use ledgerline_replica::DISK_FORMAT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -38,6 +40,7 @@ struct Arguments {
 
     /// How to write the log, which goes to standard error.
     #[arg(long, global = true, value_name = "FORMAT", default_value = "text")]
+    #[arg(display_order = 100)]
     log_format: LogFormat,
 
     /// The id of the parent process, which this one must not outlive.
@@ -57,6 +60,8 @@ enum Command {
     Demo(demo::Arguments),
     /// Run a whole cluster on this machine, until Ctrl-C.
     Dev(dev::Arguments),
+    #[command(flatten)]
+    Shell(shell::Command),
     /// Check a commit proof offline, and show who signed it and what was written.
     Verify(verify::Arguments),
     /// Serve a member's own HTTP API, and the console.
@@ -72,6 +77,8 @@ enum Command {
     Bench(bench::Arguments),
     /// Merge and audit the results of a benchmark that several hosts ran with --slice.
     BenchMerge(bench::MergeArguments),
+    /// Print a script that completes these commands in a shell.
+    Completions(help::Arguments),
     #[command(hide = true)]
     BenchGenerator(bench::GeneratorArguments),
     #[command(hide = true)]
@@ -82,10 +89,11 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let matches = help::grouped(Arguments::command()).get_matches();
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let log_format = arguments.log_format;
     match run(arguments) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) if log_format == LogFormat::Json => {
             tracing::error!("{error:#}");
             ExitCode::FAILURE
@@ -98,13 +106,15 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(arguments: Arguments) -> anyhow::Result<()> {
+fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     start_logging(arguments.log_format);
     if let Some(parent) = arguments.die_with {
         ledgerline_cluster::die_with(parent)?;
     }
     use_allowed_descriptors();
-    match arguments.command {
+    let result = match arguments.command {
+        Command::Shell(command) => return Ok(shell::run(command)),
+        Command::Completions(arguments) => help::completions(arguments, Arguments::command()),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
@@ -117,7 +127,8 @@ fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),
         Command::BenchReplica(arguments) => bench::run_replica(arguments),
         Command::Liar(arguments) => liar::run(arguments),
-    }
+    };
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 /// Logs to standard error. `LEDGERLINE_LOG=debug` shows more.

@@ -1,21 +1,27 @@
 //! `ledgerline verify`: checks a proof, or evidence of lying, with nothing but the charter.
 
-mod words;
+pub mod words;
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
+use ledgerline_gateway::json::{Lie, Verdict};
 use ledgerline_protocol::{Charter, Contradiction, Proof, Submission, Verifier, decode, limits};
 use ledgerline_transport::read_charter;
+use serde_json::json;
+
+use crate::shell::DEVELOPMENT_CHARTER;
+use crate::shell::output::{ascii_json, say, say_json};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The consortium's charter. A proof means only as much as this copy of it can be trusted.
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
+    #[arg(default_value = DEVELOPMENT_CHARTER)]
     charter: PathBuf,
 
     /// The commit proof.
@@ -33,33 +39,68 @@ pub struct Arguments {
     /// Instead of a proof, check evidence that a replica signed two things that cannot both be true.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["proof", "parts"])]
     contradiction: Option<PathBuf>,
+
+    /// Print the verdict as JSON.
+    #[arg(long)]
+    json: bool,
 }
 
-/// Prints nothing unless everything checks out, so that no part of a forgery is ever called valid.
+/// Prints nothing of what it checks unless everything checks out, so that no part of a forgery is
+/// ever called valid.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let charter = Arc::new(read_charter(&arguments.charter)?);
-    let mut verifier = Verifier::new(Arc::clone(&charter), rand::random());
-    let mut lines = Vec::new();
-    if let Some(path) = &arguments.contradiction {
-        let contradiction: Contradiction = read(path, "contradiction", &charter)?;
-        contradiction.verify(&mut verifier).context("the contradiction is not valid")?;
-        lines.extend(words::contradiction(&charter, &contradiction));
+    let mut verifier = Verifier::new(charter, rand::random());
+    let verdict = match (&arguments.contradiction, &arguments.proof) {
+        (Some(path), _) => check_contradiction(path, &arguments, &mut verifier),
+        (None, Some(path)) => check_proof(path, &arguments, &mut verifier),
+        (None, None) => unreachable!("the command line has one or the other"),
+    };
+    if let (Err(error), true) = (&verdict, arguments.json) {
+        say_json(&Verdict::invalid(format!("{error:#}")))?;
     }
-    if let Some(path) = &arguments.proof {
-        let proof: Proof = read(path, "proof", &charter)?;
-        let proof = proof.verify(&mut verifier).context("the proof is not valid")?;
-        lines.extend(words::proof(&charter, &proof));
-        if let Some(path) = &arguments.parts {
-            let submission: Submission = read(path, "set of parts", &charter)?;
-            ensure!(submission.header == proof.header, "the parts are of another transaction");
-            ensure!(submission.is_whole(), "the parts are not the ones that were committed");
-            lines.extend(words::parts(&charter, &submission, arguments.full));
-        }
-    }
-    Ok(writeln!(io::stdout(), "{}", lines.join("\n"))?)
+    Ok(say(verdict?)?)
 }
 
-fn read<T: BorshDeserialize>(path: &Path, what: &str, charter: &Charter) -> anyhow::Result<T> {
+fn check_contradiction(
+    path: &Path,
+    arguments: &Arguments,
+    verifier: &mut Verifier,
+) -> anyhow::Result<String> {
+    let contradiction: Contradiction = read(path, "contradiction", verifier.charter())?;
+    let liar = contradiction.verify(verifier).context("the contradiction is not valid")?;
+    let charter = verifier.charter();
+    if !arguments.json {
+        return Ok(words::contradiction(charter, &contradiction).join("\n"));
+    }
+    let (operator, evidence) = (&charter.replica(liar).operator, Lie::new(&contradiction));
+    Ok(ascii_json(&json!({
+        "valid": true, "replica": liar.to_string(), "operator": operator, "evidence": evidence,
+    })))
+}
+
+fn check_proof(
+    path: &Path,
+    arguments: &Arguments,
+    verifier: &mut Verifier,
+) -> anyhow::Result<String> {
+    let proof: Proof = read(path, "proof", verifier.charter())?;
+    let proof = proof.verify(verifier).context("the proof is not valid")?;
+    let charter = verifier.charter();
+    let parts = arguments.parts.as_ref().map(|path| read(path, "set of parts", charter));
+    let parts: Option<Submission> = parts.transpose()?;
+    if let Some(parts) = &parts {
+        ensure!(parts.header == proof.header, "the parts are of another transaction");
+        ensure!(parts.is_whole(), "the parts are not the ones that were committed");
+    }
+    if arguments.json {
+        return Ok(ascii_json(&Verdict::valid(charter, &proof, parts.as_ref())));
+    }
+    let mut lines = words::proof(charter, &proof);
+    lines.extend(parts.iter().flat_map(|parts| words::parts(charter, parts, arguments.full)));
+    Ok(lines.join("\n"))
+}
+
+pub fn read<T: BorshDeserialize>(path: &Path, what: &str, charter: &Charter) -> anyhow::Result<T> {
     let longest = (limits::FRAME_BYTES * charter.shards().len()) as u64;
     let mut bytes = Vec::new();
     File::open(path)

@@ -3,7 +3,9 @@
 use axum::Json;
 use axum::http::HeaderMap;
 use futures::future::try_join_all;
-use ledgerline_client::{Error, Key, Options, Transaction, limits};
+use ledgerline_client::{
+    Charter, Error, Key, Options, Proof, Submission, Transaction, Verified, limits,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -47,7 +49,7 @@ struct Read {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(tag = "op", rename_all = "lowercase", deny_unknown_fields)]
-enum Write {
+pub enum Write {
     /// Write a record, whatever the key holds.
     Put { key: String, value: Contents },
     /// Write a record that must not exist yet. It is the only way to write a write-once table.
@@ -62,6 +64,25 @@ enum Write {
     },
 }
 
+impl Write {
+    pub fn key(&self) -> &str {
+        let (Write::Put { key, .. }
+        | Write::Create { key, .. }
+        | Write::Delete { key }
+        | Write::Add { key, .. }) = self;
+        key
+    }
+
+    pub fn apply(&self, transaction: &Transaction) {
+        match self {
+            Write::Put { key, value } => transaction.put(key.as_str(), value),
+            Write::Create { key, value } => transaction.create(key.as_str(), value),
+            Write::Delete { key } => transaction.delete(key.as_str()),
+            Write::Add { key, amount } => transaction.add(key.as_str(), amount.0),
+        }
+    }
+}
+
 /// The transaction is committed for good.
 #[derive(Serialize, ToSchema)]
 pub struct Saved {
@@ -74,6 +95,18 @@ pub struct Saved {
     /// Shows, beside the proof, what was written. No one else has it, and a repeat does not either.
     #[serde(skip_serializing_if = "Option::is_none")]
     parts: Option<Base64>,
+}
+
+impl Saved {
+    /// Without `parts`, it is a repeat.
+    pub fn new(
+        charter: &Charter,
+        proof: Option<&Verified<Proof>>,
+        parts: Option<&Submission>,
+    ) -> Saved {
+        let transaction = proof.map(|proof| Committed::new(charter, proof));
+        Saved { repeated: parts.is_none(), transaction, parts: parts.map(Base64::of) }
+    }
 }
 
 enum Failure {
@@ -107,14 +140,9 @@ pub async fn commit(
     let charter = shared.client.charter();
     let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
     match shared.meter.time(saving).await {
-        Ok(saved) => Ok(Json(Saved {
-            repeated: false,
-            transaction: Some(Committed::new(charter, &saved.proof)),
-            parts: Some(Base64::of(&saved.submission)),
-        })),
+        Ok(saved) => Ok(Json(Saved::new(charter, Some(&saved.proof), Some(&saved.submission)))),
         Err(Failure::Ledger(Error::AlreadySaved { proof })) => {
-            let transaction = proof.map(|proof| Committed::new(charter, &proof));
-            Ok(Json(Saved { repeated: true, transaction, parts: None }))
+            Ok(Json(Saved::new(charter, proof.as_deref(), None)))
         }
         Err(Failure::Ledger(error)) => Err(error.into()),
         Err(Failure::Changed(key)) => {
@@ -146,14 +174,7 @@ impl Commit {
         let reads = try_join_all(self.reads.iter().map(|read| check_read(&transaction, read)));
         let scans = try_join_all(self.scans.iter().map(|scan| check_scan(&transaction, scan)));
         tokio::try_join!(reads, scans)?;
-        for write in &self.writes {
-            match write {
-                Write::Put { key, value } => transaction.put(key.as_str(), value),
-                Write::Create { key, value } => transaction.create(key.as_str(), value),
-                Write::Delete { key } => transaction.delete(key.as_str()),
-                Write::Add { key, amount } => transaction.add(key.as_str(), amount.0),
-            }
-        }
+        self.writes.iter().for_each(|write| write.apply(&transaction));
         Ok(())
     }
 }

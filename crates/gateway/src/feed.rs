@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
 use futures::Stream;
-use ledgerline_client::{Change, Client, Error, Feed, Outage, Start};
+use ledgerline_client::{Change, Charter, Client, Error, Feed, Outage, Start};
 use ledgerline_protocol::Version;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
@@ -56,6 +56,18 @@ pub struct Changed {
     version: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<Contents>,
+}
+
+impl Changed {
+    pub fn new(charter: &Charter, Change { key, epoch, record }: Change) -> Changed {
+        Changed {
+            key: key.to_string(),
+            epoch: epoch.0,
+            time: forms::date(charter.end_of(epoch)),
+            version: record.as_ref().map(|(stamp, _)| forms::version(Version::Written(*stamp))),
+            value: record.as_ref().map(|(_, value)| value.into()),
+        }
+    }
 }
 
 /// The data of a `position` event.
@@ -128,7 +140,7 @@ impl Follower {
             },
         };
         Some(match next {
-            Ok(Some(change)) => self.event("change", self.changed(change)),
+            Ok(Some(change)) => self.event("change", Changed::new(self.client.charter(), change)),
             Ok(None) => {
                 self.stage = if self.once { Stage::Ended } else { Stage::Waiting };
                 self.event("position", Position { caught_up: true })
@@ -142,15 +154,5 @@ impl Follower {
 
     fn event(&self, name: &str, data: impl Serialize) -> Result<Event, axum::Error> {
         Event::default().event(name).id(self.feed.cursor().to_string()).json_data(data)
-    }
-
-    fn changed(&self, Change { key, epoch, record }: Change) -> Changed {
-        Changed {
-            key: key.to_string(),
-            epoch: epoch.0,
-            time: forms::date(self.client.charter().end_of(epoch)),
-            version: record.as_ref().map(|(stamp, _)| forms::version(Version::Written(*stamp))),
-            value: record.as_ref().map(|(_, value)| value.into()),
-        }
     }
 }

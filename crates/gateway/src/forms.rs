@@ -1,5 +1,7 @@
 //! How bytes, values, versions and times are written in JSON.
 
+use std::fmt;
+use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
@@ -27,16 +29,30 @@ impl Base64 {
     }
 }
 
+impl fmt::Display for Base64 {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&BASE64.encode(&self.0))
+    }
+}
+
+impl FromStr for Base64 {
+    type Err = base64::DecodeError;
+
+    fn from_str(text: &str) -> Result<Base64, Self::Err> {
+        BASE64.decode(text).map(Base64)
+    }
+}
+
 impl Serialize for Base64 {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_str(&BASE64.encode(&self.0))
+        serializer.collect_str(self)
     }
 }
 
 impl<'a> Deserialize<'a> for Base64 {
     fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = BASE64.decode(String::deserialize(deserializer)?);
-        bytes.map(Base64).map_err(|error| serde::de::Error::custom(format!("not base64: {error}")))
+        let bytes = String::deserialize(deserializer)?.parse();
+        bytes.map_err(|error| serde::de::Error::custom(format!("not base64: {error}")))
     }
 }
 

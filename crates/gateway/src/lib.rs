@@ -27,3 +27,13 @@ pub use meter::Meter;
 pub use problem::{Problem, ProblemType};
 pub use server::Gateway;
 pub use token::{Token, TokenError};
+
+/// The forms of its JSON, which the shell's commands share.
+pub mod json {
+    pub use crate::commit::{Saved, Write};
+    pub use crate::feed::Changed;
+    pub use crate::forms::{Base64, Contents, date, version};
+    pub use crate::proofs::{Outcome, Verdict};
+    pub use crate::reads::Item;
+    pub use crate::status::{Lie, Status};
+}

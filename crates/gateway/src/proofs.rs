@@ -90,12 +90,12 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    fn new(charter: &Charter, outcome: ledgerline_client::Outcome) -> Json<Outcome> {
+    pub fn new(charter: &Charter, outcome: ledgerline_client::Outcome) -> Outcome {
         let transaction = match outcome {
             ledgerline_client::Outcome::Committed(proof) => Some(Committed::new(charter, &proof)),
             ledgerline_client::Outcome::Aborted => None,
         };
-        Json(Outcome { committed: transaction.is_some(), transaction })
+        Outcome { committed: transaction.is_some(), transaction }
     }
 }
 
@@ -106,7 +106,7 @@ impl Outcome {
     responses((status = OK, description = "Its final outcome", body = Outcome)))]
 pub async fn outcome(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
     let charter = shared.client.charter();
-    Ok(Outcome::new(charter, shared.client.outcome(&asked.header(charter)?).await?))
+    Ok(Json(Outcome::new(charter, shared.client.outcome(&asked.header(charter)?).await?)))
 }
 
 /// Get a transaction's receipt
@@ -117,7 +117,7 @@ pub async fn outcome(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<O
     responses((status = OK, description = "Its final outcome", body = Outcome)))]
 pub async fn receipt(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
     let charter = shared.client.charter();
-    Ok(Outcome::new(charter, shared.client.receipt(&asked.header(charter)?).await?))
+    Ok(Json(Outcome::new(charter, shared.client.receipt(&asked.header(charter)?).await?)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -179,29 +179,44 @@ enum Written {
     responses((status = OK, description = "Whether it is valid", body = Verdict)))]
 pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Json<Verdict> {
     let mut verifier = Verifier::new(shared.client.charter().clone(), rand::random());
-    let invalid = |reason| Verdict { reason: Some(reason), ..Verdict::default() };
-    Json(exhibit.judge(&mut verifier).unwrap_or_else(invalid))
+    Json(exhibit.judge(&mut verifier).unwrap_or_else(Verdict::invalid))
 }
 
 impl Exhibit {
     fn judge(&self, verifier: &mut Verifier) -> Result<Verdict, String> {
         let proof: Proof = decode(&self.proof.0).map_err(|_| "it is not a proof")?;
         let proof = proof.verify(verifier).map_err(|invalid| invalid.to_string())?;
-        let writes = self.parts.as_ref().map(|parts| writes_in(parts, &proof)).transpose()?;
-        let transaction = Some(Committed::new(verifier.charter(), &proof));
-        Ok(Verdict { valid: true, reason: None, transaction, writes })
+        let parts = self.parts.as_ref().map(|parts| {
+            decode::<Submission>(&parts.0)
+                .ok()
+                .filter(|submission| submission.header == proof.header && submission.is_whole())
+                .ok_or("the parts are not the ones that were committed")
+        });
+        Ok(Verdict::valid(verifier.charter(), &proof, parts.transpose()?.as_ref()))
     }
 }
 
-fn writes_in(parts: &Base64, proof: &Verified<Proof>) -> Result<Vec<Written>, &'static str> {
-    let submission = decode::<Submission>(&parts.0)
-        .ok()
-        .filter(|submission| submission.header == proof.header && submission.is_whole())
-        .ok_or("the parts are not the ones that were committed")?;
+impl Verdict {
+    /// The `parts` must have been checked against the proof.
+    pub fn valid(
+        charter: &Charter,
+        proof: &Verified<Proof>,
+        parts: Option<&Submission>,
+    ) -> Verdict {
+        let transaction = Some(Committed::new(charter, proof));
+        Verdict { valid: true, reason: None, transaction, writes: parts.map(writes_in) }
+    }
+
+    pub fn invalid(reason: String) -> Verdict {
+        Verdict { reason: Some(reason), ..Verdict::default() }
+    }
+}
+
+fn writes_in(submission: &Submission) -> Vec<Written> {
     let written = |(key, write): (&Key, &Write)| match write {
         Write::Put(value) => Written::Put { key: key.to_string(), value: value.into() },
         Write::Delete => Written::Delete { key: key.to_string() },
         Write::Add(amount) => Written::Add { key: key.to_string(), amount: *amount },
     };
-    Ok(submission.parts.iter().flat_map(|(_, part)| part.writes()).map(written).collect())
+    submission.parts.iter().flat_map(|(_, part)| part.writes()).map(written).collect()
 }

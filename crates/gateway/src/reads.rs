@@ -29,7 +29,7 @@ pub struct Item {
 }
 
 impl Item {
-    pub(crate) fn new(client: &Client, key: &Key, entry: &Entry) -> Item {
+    pub fn new(client: &Client, key: &Key, entry: &Entry) -> Item {
         let is_counter = client.charter().locate(key).is_ok_and(|at| at.kind().is_counter());
         let (value, total) = match entry {
             Entry::Record { value, .. } => (Some(value.into()), None),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus};
+use ledgerline_client::{Charter, Client, ClusterStatus, ReplicaStatus, ShardStatus};
 use ledgerline_protocol::{Contradiction, Phase};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -70,7 +70,7 @@ enum Condition {
 
 /// Two statements that no honest replica would both sign. The gateway has checked the signatures.
 #[derive(Serialize, ToSchema)]
-struct Lie {
+pub struct Lie {
     statements: Vec<String>,
     /// What `ledgerline verify --contradiction` takes.
     contradiction: Base64,
@@ -80,13 +80,26 @@ struct Lie {
 #[utoipa::path(get, path = "/v1/status", tag = "Operations",
     responses((status = OK, description = "Every shard, in order", body = Status)))]
 pub async fn status(shared: State) -> Json<Status> {
-    let (client, charter) = (&shared.client, shared.client.charter());
-    let status = shared.cluster_status().await;
-    Json(Status {
-        member: client.name().to_owned(),
-        role: charter.member(client.member()).role.clone(),
-        shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
-    })
+    Json(Status::new(&shared.client, &*shared.cluster_status().await))
+}
+
+impl Status {
+    pub fn new(client: &Client, status: &ClusterStatus) -> Status {
+        let charter = client.charter();
+        Status {
+            member: client.name().to_owned(),
+            role: charter.member(client.member()).role.clone(),
+            shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
+        }
+    }
+}
+
+impl Lie {
+    pub fn new(contradiction: &Contradiction) -> Lie {
+        let signed = [&contradiction.first, &contradiction.second];
+        let statements = signed.map(|signed| signed.statement.to_string()).into();
+        Lie { statements, contradiction: Base64::of(contradiction) }
+    }
 }
 
 fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
@@ -103,12 +116,6 @@ fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
 fn replica(charter: &Charter, status: &ReplicaStatus) -> Replica {
     let health = status.health.as_ref();
     let mut events = health.iter().flat_map(|health| &health.events);
-    let lie = |contradiction: &Contradiction| Lie {
-        statements: [&contradiction.first, &contradiction.second]
-            .map(|signed| signed.statement.to_string())
-            .into(),
-        contradiction: Base64::of(contradiction),
-    };
     Replica {
         name: status.replica.to_string(),
         operator: charter.replica(status.replica).operator.clone(),
@@ -121,7 +128,7 @@ fn replica(charter: &Charter, status: &ReplicaStatus) -> Replica {
         }),
         commit_votes: events.find(|(name, _)| name == "voted_commit").map(|(_, count)| *count),
         clock_ms: health.map(|health| health.clock.0 / 1_000),
-        evidence: status.evidence.as_ref().map(lie),
+        evidence: status.evidence.as_ref().map(Lie::new),
     }
 }
 

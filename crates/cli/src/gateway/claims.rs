@@ -5,10 +5,11 @@ use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_client::{Client, Key, Value};
 use ledgerline_gateway::{Panel, Parameters, Problem, ProblemType};
-use ledgerline_harbor::{Claim, ClaimId, Payment, Record, Response, Ruling};
+use ledgerline_harbor::{Claim, ClaimId, Payment, Record, Response};
 use serde::{Deserialize, Serialize};
 
 use crate::demo::dollars;
+use crate::shell::ruling;
 
 pub fn panel(client: Client) -> Panel {
     let routes = Router::new().route("/harbor/history", get(history)).with_state(client);
@@ -61,13 +62,4 @@ async fn step<R: Record>(
     let detail = |value: Value| R::from_value(&value).map_or_else(malformed, describe);
     let record = client.get(&key).await?;
     Ok(record.map(|value| Step { title, detail: detail(value), key: key.to_string() }))
-}
-
-fn ruling(ruling: Ruling) -> String {
-    match ruling {
-        Ruling::Approved { insurer_owes, patient_owes } => {
-            format!("insurer owes {}, patient {}", dollars(insurer_owes), dollars(patient_owes))
-        }
-        Ruling::Denied => "denied".into(),
-    }
 }

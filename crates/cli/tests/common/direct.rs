@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use ledgerline_cluster::Cluster;
 use ledgerline_protocol::{
-    Address, Answer, Decision, KeyRange, MemberId, Message, Query, Refusal, ReplicaId, Reply,
-    Request, Row, ShardId, Statement, Subject, Submission, Tag, Target, limits,
+    Address, Answer, Contradiction, Decision, KeyRange, MemberId, Message, Query, Refusal,
+    ReplicaId, Reply, Request, Row, ShardId, Statement, Subject, Submission, Tag, Target, limits,
 };
 use ledgerline_transport::{Endpoint, Event};
 
@@ -78,6 +78,19 @@ impl Direct {
             _ => None,
         };
         self.ask([(replica, request)], pick).remove(0)
+    }
+
+    /// Returns once `witness` has taken the evidence.
+    pub fn accuse(&mut self, witness: ReplicaId, contradiction: &Contradiction) {
+        let accusation = Request::Accuse(Box::new(contradiction.clone()));
+        self.endpoint.send(Address::Replica(witness), &Message::Request(accusation));
+        let has_it = |reply| match reply {
+            Reply::Health { health, .. } => {
+                health.contradictions.contains(contradiction).then_some(())
+            }
+            _ => None,
+        };
+        self.ask([(witness, Request::Health { tag: 0 })], has_it);
     }
 
     /// Everything that the replica has under `prefix`.

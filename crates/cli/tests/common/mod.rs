@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test file is its own crate, and uses only some of this")]
 
 pub mod direct;
+pub mod examples;
 pub mod exchange;
 pub mod load;
 pub mod tampering;

@@ -1,10 +1,9 @@
 //! The gateway does what its OpenAPI document and its guide say.
 
 use std::fs;
-use std::process::Command;
 
-use crate::common::PATIENCE;
-use crate::{Gateway, cluster_with_liars, repository, succeed, tool};
+use crate::common::examples;
+use crate::{Gateway, cluster_with_liars, succeed, tool};
 
 #[test]
 fn it_passes_every_check_of_schemathesis() {
@@ -22,29 +21,12 @@ fn it_passes_every_check_of_schemathesis() {
     assert!(report.contains("Tested: 15"), "{report}");
 }
 
-/// The commands in a page's `console` blocks, and what they are shown to print.
-fn examples(page: &str) -> (String, String) {
-    let blocks = page.split("```console\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let (mut script, mut printed) = (String::new(), String::new());
-    for line in blocks.flat_map(|block| block.split_inclusive('\n')) {
-        match line.strip_prefix("$ ").or(line.strip_prefix("> ")) {
-            Some(command) => script += command,
-            None => printed += line,
-        }
-    }
-    (script, printed)
-}
-
 #[test]
 fn the_guide_prints_what_it_shows_and_leaves_no_secret_in_the_log_or_the_metrics() {
     let cluster = cluster_with_liars();
     let gateway = Gateway::start(&cluster);
-    let (script, shown) = examples(&fs::read_to_string(repository().join("docs/http.md")).unwrap());
-    assert!(shown.lines().count() > 20);
-    let mut shell = Command::new("timeout");
-    shell.arg(PATIENCE.as_secs().to_string()).args(["bash", "-eu", "-c", &script]);
-    shell.current_dir(&gateway.dir).env("URL", &gateway.url).env("TOKEN", &gateway.token);
-    assert_eq!(succeed(shell.env("NO_PROXY", "*")), shown);
+    let variables = [("URL", &*gateway.url), ("TOKEN", &*gateway.token)];
+    examples::check("docs/http.md", gateway.dir.path(), &variables);
 
     gateway.get("/ward-3/is-no-route");
     gateway.post("/v1/commit", &serde_json::json!({"ward-3": "Ada"}));

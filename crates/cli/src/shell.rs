@@ -1,0 +1,92 @@
+//! The commands with which a member uses the ledger. `docs/guide.md` is their guide.
+//!
+//! Each is a thin layer over the one client, and its JSON has the same forms as the gateway's.
+
+mod claim;
+mod export;
+mod failure;
+mod import;
+mod member;
+mod outcome;
+pub mod output;
+mod read;
+mod saving;
+mod status;
+mod watch;
+mod write;
+
+use std::process::ExitCode;
+
+use tokio::runtime::Builder;
+
+pub use claim::ruling;
+pub use failure::EXIT_CODES;
+pub use member::DEVELOPMENT_CHARTER;
+use member::{Member, Membership};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Read records or counters, all at one moment.
+    Get(Invocation<read::GetArguments>),
+    /// List the records under a prefix.
+    Scan(Invocation<read::ScanArguments>),
+    /// Write one record.
+    Put(Invocation<write::PutArguments>),
+    /// Check, read and write several keys, all or nothing.
+    #[command(after_help = write::STEPS)]
+    Txn(Invocation<write::TransactionArguments>),
+    /// Follow the changes under a prefix.
+    Watch(Invocation<watch::Arguments>),
+    /// Save the lines of an NDJSON file, each exactly once. Run it again to resume.
+    #[command(after_help = import::LINES)]
+    Import(Invocation<import::Arguments>),
+    /// Write the records under some prefixes as NDJSON. Run it again to resume.
+    Export(Invocation<export::Arguments>),
+    /// Submit, adjudicate and pay Harbor's claims.
+    Claim(Invocation<claim::Arguments>),
+    /// Learn whether a transaction was saved, and get its proof.
+    Outcome(Invocation<outcome::Arguments>),
+    /// Get a transaction's receipt: its place under every touched shard's seal.
+    Receipt(Invocation<outcome::Arguments>),
+    /// Show who is up in each shard, what it can still survive, and any evidence of lying.
+    Status(Invocation<status::Arguments>),
+}
+
+/// One command's own arguments, and those that they all take.
+#[derive(clap::Args)]
+pub struct Invocation<A: clap::Args> {
+    #[command(flatten)]
+    arguments: A,
+
+    #[command(flatten)]
+    membership: Membership,
+}
+
+pub fn run(command: Command) -> ExitCode {
+    match command {
+        Command::Get(invocation) => invocation.run(read::get),
+        Command::Scan(invocation) => invocation.run(read::scan),
+        Command::Put(invocation) => invocation.run(write::put),
+        Command::Txn(invocation) => invocation.run(write::transaction),
+        Command::Watch(invocation) => invocation.run(watch::run),
+        Command::Import(invocation) => invocation.run(import::run),
+        Command::Export(invocation) => invocation.run(export::run),
+        Command::Claim(invocation) => invocation.run(claim::run),
+        Command::Outcome(invocation) => invocation.run(outcome::outcome),
+        Command::Receipt(invocation) => invocation.run(outcome::receipt),
+        Command::Status(invocation) => invocation.run(status::run),
+    }
+}
+
+impl<A: clap::Args> Invocation<A> {
+    fn run(self, command: impl AsyncFnOnce(&Member, A) -> anyhow::Result<()>) -> ExitCode {
+        let Invocation { arguments, membership } = self;
+        let work = async { command(&membership.connect().await?, arguments).await };
+        // The client has a thread of its own, so that a slow pipe does not starve its connections.
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        match runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(work)) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => failure::report(&error, membership.json),
+        }
+    }
+}

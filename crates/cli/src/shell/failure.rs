@@ -1,0 +1,125 @@
+//! Why a command failed: an exit code for scripts, and for people what to do next.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use ledgerline_client::{Error, Outage, Refusal};
+use ledgerline_gateway::json::Base64;
+use serde::Serialize;
+
+use super::output::{ascii_json, printable};
+
+pub const EXIT_CODES: &str = "\
+Exit codes:
+  0  done                  4  conflict: not saved, because of what others saved
+  1  any other error       5  denied: it breaks a limit or a table's rules
+  2  a wrong command line  6  unavailable: nothing was done, so try again
+  3  not found             7  unknown: it may have been saved, so ask `outcome`";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Exit {
+    Other = 1,
+    Usage = 2,
+    NotFound = 3,
+    Conflict = 4,
+    Denied = 5,
+    Unavailable = 6,
+    Unknown = 7,
+}
+
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Failure {
+    error: Exit,
+    detail: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    advice: String,
+    /// With an unknown outcome: what `ledgerline outcome` takes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    header: Option<Base64>,
+}
+
+impl Failure {
+    pub fn new(error: Exit, detail: impl Into<String>) -> Failure {
+        Failure { error, detail: detail.into(), advice: String::new(), header: None }
+    }
+
+    pub fn other(detail: impl Into<String>) -> Failure {
+        Failure::new(Exit::Other, detail)
+    }
+
+    /// Drops the advice so far, for a command that knows better.
+    pub fn unadvised(self) -> Failure {
+        Failure { advice: String::new(), header: None, ..self }
+    }
+
+    pub fn advise(self, advice: impl Into<String>) -> Failure {
+        let advice = [self.advice, advice.into()].join("\n");
+        Failure { advice: advice.trim_start().into(), ..self }
+    }
+
+    /// Keeps all of the error's context, and takes the exit code and the advice from its cause.
+    pub fn of(error: &anyhow::Error) -> Failure {
+        let cause = error.downcast_ref::<Failure>().cloned();
+        let cause = cause.or_else(|| error.downcast_ref().map(Failure::of_ledger));
+        Failure { detail: format!("{error:#}"), ..cause.unwrap_or_else(|| Failure::other("")) }
+    }
+
+    fn of_ledger(error: &Error) -> Failure {
+        let advised = |exit, advice: &str| Failure::new(exit, "").advise(advice);
+        match error {
+            Error::Conflict => advised(
+                Exit::Conflict,
+                "Nothing was written. Try again; read a busy key with `get --snapshot`.",
+            ),
+            Error::AlreadyExists { key } => {
+                advised(Exit::Conflict, &format!("Nothing was written: {key} is taken."))
+            }
+            Error::AlreadySaved { .. } => advised(Exit::Conflict, ""),
+            Error::Denied(_) => advised(Exit::Denied, ""),
+            Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
+            Error::Unavailable(Outage::Rejected(_)) => {
+                advised(Exit::Unavailable, "Check that the charter is the one that they run with.")
+            }
+            Error::Unavailable(Outage::Refused(Refusal::NotKept)) => advised(
+                Exit::NotFound,
+                "Snapshots last about a minute, and proofs the charter's retention period.",
+            ),
+            Error::Unavailable(_) => advised(
+                Exit::Unavailable,
+                "Nothing was done, so it is safe to try again. `ledgerline status` shows who is up.",
+            ),
+            Error::Unknown { header, .. } => {
+                let header = Base64::of(header);
+                let advice = format!(
+                    "Repeat it only with the same --idempotency-key. Otherwise ask, later:\n  \
+                     ledgerline outcome {header}"
+                );
+                Failure { header: Some(header), ..advised(Exit::Unknown, &advice) }
+            }
+            Error::CursorExpired => advised(
+                Exit::NotFound,
+                "Delete the cursor, watch from now, and then read what is there.",
+            ),
+            Error::BadCursor => advised(Exit::Other, "Keep one cursor for each member and prefix."),
+            Error::Setup(_) => advised(Exit::Other, ""),
+        }
+    }
+}
+
+pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
+    // Whoever was reading has all that it wants, as in `ledgerline scan ... | head`.
+    if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    let failure = Failure::of(error);
+    let text = if json {
+        ascii_json(&failure)
+    } else {
+        let advice = failure.advice.lines().map(|line| format!("\n{}", printable(line)));
+        format!("error: {}{}", printable(&failure.detail), advice.collect::<String>())
+    };
+    let _ = writeln!(io::stderr(), "{text}");
+    ExitCode::from(failure.error as u8)
+}

@@ -1,0 +1,196 @@
+//! Who a command acts as, and how long it keeps trying.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use futures::future::try_join_all;
+use ledgerline_client::{
+    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Timestamp,
+    Violation, read_charter, read_key,
+};
+
+use super::failure::Failure;
+
+pub const DEVELOPMENT_CHARTER: &str = "cluster/charter.toml";
+const DEVELOPMENT_MEMBER: &str = "m0";
+
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of every member's command")]
+pub struct Membership {
+    /// The consortium's charter. The default is where `ledgerline dev` puts it.
+    #[arg(long, global = true, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
+    #[arg(default_value = DEVELOPMENT_CHARTER)]
+    charter: PathBuf,
+
+    /// The member's secret key.
+    #[arg(long = "key", global = true, value_name = "FILE", env = "LEDGERLINE_KEY")]
+    key_file: Option<PathBuf>,
+
+    /// Without --key: use keys/MEMBER.key, beside the charter [default: m0]
+    #[arg(long = "as", global = true, value_name = "MEMBER", env = "LEDGERLINE_MEMBER")]
+    member: Option<String>,
+
+    /// How long to keep trying through conflicts and outages.
+    #[arg(long, global = true, value_name = "TIME", env = "LEDGERLINE_TIMEOUT")]
+    #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+
+    /// Print one JSON object a line, errors included.
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Membership {
+    pub async fn connect(&self) -> anyhow::Result<Member> {
+        let charter = Arc::new(read_charter(&self.charter).map_err(|error| {
+            let advice = "Start `ledgerline dev` in this folder, or name a charter with --charter.";
+            advised(error, advice)
+        })?);
+        let name = self.member.as_deref().unwrap_or(DEVELOPMENT_MEMBER);
+        let beside = self.charter.with_file_name("keys").join(format!("{name}.key"));
+        let key = read_key(self.key_file.as_ref().unwrap_or(&beside)).map_err(|error| {
+            advised(error, "Name a member's key with --key, or a development member with --as.")
+        })?;
+        let client = Client::connect(charter, &key).await?;
+        if self.member.is_some() && client.name() != name {
+            let failure = Failure::other(format!("the key is {}'s, not {name}'s", client.name()));
+            return Err(failure.advise("Leave out --as, or --key and LEDGERLINE_KEY.").into());
+        }
+        Ok(Member { client, timeout: self.timeout, json: self.json })
+    }
+}
+
+fn advised(error: FileError, advice: &str) -> Failure {
+    Failure::other(error.to_string()).advise(advice)
+}
+
+pub struct Member {
+    pub client: Client,
+    pub timeout: Duration,
+    pub json: bool,
+}
+
+impl Member {
+    pub fn charter(&self) -> &Charter {
+        self.client.charter()
+    }
+
+    pub fn options(&self) -> Options {
+        Options { timeout: self.timeout, ..Options::default() }
+    }
+
+    /// Repeats a call that is harmless to repeat, until it has a lasting answer or the time is up.
+    pub async fn patiently<T>(
+        &self,
+        mut call: impl AsyncFnMut() -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        loop {
+            match call().await {
+                Err(error) if may_pass(&error) && began.elapsed() + PAUSE < self.timeout => {
+                    tokio::time::sleep(PAUSE).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// The shards that can hold a key under any of `prefixes`.
+    pub fn shards_under(&self, prefixes: &[String]) -> Result<Vec<ShardId>, Error> {
+        let mut shards = BTreeSet::new();
+        for prefix in prefixes {
+            shards.extend(self.charter().scope(prefix)?.shards);
+        }
+        Ok(shards.into_iter().collect())
+    }
+
+    /// Waits until `shards` have sealed all that was saved before now, and returns an epoch that
+    /// they have all sealed.
+    pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
+        let timing = self.charter().timing();
+        let now = Timestamp::from(SystemTime::now());
+        let wanted = self.charter().epoch_of(now + timing.skew());
+        tokio::time::sleep((self.charter().end_of(wanted) + timing.close_after()).since(now)).await;
+        self.patiently(async || {
+            let epoch = self.newest_epoch(shards).await?;
+            (epoch >= wanted).then_some(epoch).ok_or(Outage::TimedOut.into())
+        })
+        .await
+    }
+
+    pub async fn newest_epoch(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
+        let epochs = try_join_all(shards.iter().map(|shard| self.client.newest_epoch(*shard)));
+        Ok(epochs.await?.into_iter().min().unwrap_or_default())
+    }
+
+    /// If the error is a denial, adds the rules of the tables that `keys` are in.
+    pub fn explain<'a>(
+        &self,
+        error: impl Into<anyhow::Error>,
+        keys: impl IntoIterator<Item = &'a str>,
+    ) -> anyhow::Error {
+        let error = error.into();
+        match error.downcast_ref::<Error>() {
+            Some(Error::Denied(violation)) => {
+                Failure::of(&error).advise(self.rules(*violation, keys)).into()
+            }
+            _ => error,
+        }
+    }
+
+    fn rules<'a>(&self, violation: Violation, keys: impl IntoIterator<Item = &'a str>) -> String {
+        let first_segment = |key: &'a str| key.split('/').next().unwrap_or_default();
+        let named: Vec<&str> = keys.into_iter().map(first_segment).collect();
+        let tables = &self.charter().terms().tables;
+        let used = tables.iter().filter(|table| {
+            table.pattern.split_once('/').is_some_and(|(name, _)| named.contains(&name))
+        });
+        let lines: Vec<String> = match violation {
+            Violation::UnknownTable => {
+                let patterns = tables.iter().map(|table| format!("  {}", table.pattern));
+                ["A key has one of these forms:".to_owned()].into_iter().chain(patterns).collect()
+            }
+            Violation::UnknownRegion => {
+                let regions: Vec<&str> = self.charter().regions().collect();
+                vec![format!("The regions are {}.", regions.join(", "))]
+            }
+            Violation::BadKey => {
+                used.map(|table| format!("The pattern is {}.", table.pattern)).collect()
+            }
+            Violation::BadRange => used
+                .map(|table| {
+                    let group = table.group.join("}, {");
+                    format!("The pattern is {}, and a prefix must name {{{group}}}.", table.pattern)
+                })
+                .collect(),
+            Violation::MayNotRead | Violation::MayNotWrite => {
+                let me = self.charter().member(self.client.member());
+                let grants = used.map(|table| {
+                    let (verb, grants) = match violation {
+                        Violation::MayNotRead => ("read", &table.read),
+                        _ => ("written", &table.write),
+                    };
+                    format!("{} is {verb} by: {}.", table.pattern, grants.join(", "))
+                });
+                grants.chain([format!("You are {} {}.", me.role, me.name)]).collect()
+            }
+            Violation::WriteOnce => vec!["Use `put --create`, or `create` in a txn.".into()],
+            Violation::WrongKind => vec!["Change a counter with `txn add KEY AMOUNT`.".into()],
+            Violation::Unbalanced => vec!["Take from one account what you add to another.".into()],
+            _ => vec!["docs/limits.md has the limits.".into()],
+        };
+        lines.join("\n")
+    }
+}
+
+pub fn may_pass(error: &Error) -> bool {
+    match error {
+        Error::Unavailable(Outage::Stopped | Outage::Rejected(_)) => false,
+        Error::Unavailable(outage) => *outage != Outage::Refused(Refusal::NotKept),
+        _ => matches!(error, Error::Conflict | Error::Unknown { .. }),
+    }
+}

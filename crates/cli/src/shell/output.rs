@@ -1,0 +1,99 @@
+//! Printing. Other members choose keys and values, so none reaches a terminal unescaped.
+
+use std::io::{self, Write};
+
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+/// How much of a value a table shows.
+const SHOWN_BYTES: usize = 64;
+
+/// Unlike `println!`, this does not panic when the reader has gone.
+pub fn say(line: impl AsRef<str>) -> io::Result<()> {
+    writeln!(io::stdout(), "{}", line.as_ref())
+}
+
+pub fn say_json(value: &impl Serialize) -> io::Result<()> {
+    say(ascii_json(value))
+}
+
+/// JSON allows the controls above ASCII and the marks that reverse text, and terminals obey them.
+pub fn ascii_json(value: &impl Serialize) -> String {
+    let text = serde_json::to_string(value).expect("these forms have only text for keys");
+    let mut ascii = String::with_capacity(text.len());
+    for character in text.chars() {
+        if matches!(character, ' '..='~') {
+            ascii.push(character);
+        } else {
+            let mut units = [0; 2];
+            let units = character.encode_utf16(&mut units).iter();
+            ascii.extend(units.map(|unit| format!("\\u{unit:04x}")));
+        }
+    }
+    ascii
+}
+
+/// One line, with whatever is not visible text written as in Rust.
+pub fn printable(bytes: impl AsRef<[u8]>) -> String {
+    let mut text = String::new();
+    for chunk in bytes.as_ref().utf8_chunks() {
+        for character in chunk.valid().chars() {
+            match character {
+                '"' | '\'' => text.push(character),
+                _ => text.extend(character.escape_debug()),
+            }
+        }
+        text.extend(chunk.invalid().escape_ascii().map(char::from));
+    }
+    text
+}
+
+pub fn abridged(value: &[u8]) -> String {
+    match value.split_at_checked(SHOWN_BYTES) {
+        Some((start, [_, ..])) => format!("{}... ({} bytes)", printable(start), value.len()),
+        _ => printable(value),
+    }
+}
+
+/// Lines up rows whose cells are already printable.
+pub fn say_table<const COLUMNS: usize>(rows: &[[String; COLUMNS]]) -> io::Result<()> {
+    let widest = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: [usize; COLUMNS] = std::array::from_fn(|column| widest(column).unwrap_or(0));
+    rows.iter().try_for_each(|row| {
+        let Some((last, others)) = row.split_last() else { return Ok(()) };
+        let padded = others.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        say(padded.chain([last.clone()]).collect::<String>().trim_end())
+    })
+}
+
+pub fn count(number: u64, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+/// It is drawn on standard error if that is a terminal, and leaves no trace.
+pub fn progress_bar(length: Option<u64>) -> ProgressBar {
+    let (bar, template) = match length {
+        Some(length) => (ProgressBar::new(length), "{wide_bar} {percent:>3}%  {msg}, {eta} left"),
+        None => (ProgressBar::new_spinner(), "{spinner} {msg}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the templates are well formed");
+    bar.with_style(style).with_finish(ProgressFinish::AndClear)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_control_survives_and_plain_text_does() {
+        let hostile = "\x1b[2J\r\n\x07\x7f\u{9b}31m\u{202e}\u{2028}";
+        assert!(printable(hostile).bytes().all(|byte| byte.is_ascii_graphic()));
+        assert_eq!(printable(b"\x9b\xff\\"), r"\x9b\xff\\");
+        assert_eq!(printable("Zoë's \"knee\""), "Zoë's \"knee\"");
+
+        let text = format!("{hostile}ë🦴");
+        let json = ascii_json(&text);
+        assert!(json.bytes().all(|byte| byte.is_ascii_graphic()));
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), text);
+    }
+}

@@ -1,0 +1,163 @@
+//! `ledgerline get` and `ledgerline scan`.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{bail, ensure};
+use futures::future::try_join_all;
+use ledgerline_client::{Entry, Epoch, Error, Key, KeyRange, Snapshot, Transaction};
+use ledgerline_gateway::json::Item;
+
+use super::Member;
+use super::failure::{Exit, Failure};
+use super::output::{abridged, printable, say, say_json, say_table};
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    /// Such as rec/r0/ward-3/bed-1.
+    #[arg(value_name = "KEY", required = true)]
+    keys: Vec<String>,
+
+    /// Write one record's exact bytes, to a file or a pipe.
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+
+    #[command(flatten)]
+    moment: Moment,
+}
+
+#[derive(clap::Args)]
+pub struct ScanArguments {
+    /// Whole segments that fix the placement group, such as rec/r0/ward-3.
+    prefix: String,
+
+    /// Begin after this key.
+    #[arg(long, value_name = "KEY")]
+    after: Option<String>,
+
+    /// Stop after this many records.
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+
+    #[command(flatten)]
+    moment: Moment,
+}
+
+#[derive(clap::Args)]
+struct Moment {
+    /// Read a snapshot, which never conflicts. It takes a few seconds to be sealed.
+    #[arg(long)]
+    snapshot: bool,
+
+    /// Read the snapshot at this epoch, from about the last minute.
+    #[arg(long, value_name = "N", conflicts_with = "snapshot")]
+    epoch: Option<u64>,
+}
+
+impl Moment {
+    /// `None` is the present. Only the shards under `prefixes` need to be up.
+    async fn find(&self, member: &Member, prefixes: &[String]) -> Result<Option<Snapshot>, Error> {
+        let epoch = if self.snapshot {
+            Some(member.sealed(&member.shards_under(prefixes)?).await?)
+        } else {
+            self.epoch.map(Epoch)
+        };
+        Ok(epoch.map(|epoch| member.client.snapshot_at(epoch)))
+    }
+}
+
+pub async fn get(member: &Member, arguments: GetArguments) -> anyhow::Result<()> {
+    let GetArguments { keys: names, raw, moment } = arguments;
+    ensure!(!raw || !io::stdout().is_terminal(), "--raw bytes could take over a terminal");
+    let keys: Vec<Key> = names.iter().map(|name| name.as_str().into()).collect();
+    let read = async {
+        let snapshot = moment.find(member, &names).await?;
+        member.patiently(async || entries(member, snapshot.as_ref(), &keys).await).await
+    };
+    let entries = read.await.map_err(|error| member.explain(error, names.iter().map(|n| &**n)))?;
+    let found: Vec<(Key, Entry)> = keys.into_iter().zip(entries).collect();
+
+    match &found[..] {
+        [(_, Entry::Record { value, .. })] if raw => {
+            io::stdout().write_all(value).and_then(|()| io::stdout().flush())?;
+        }
+        [(key, entry)] if !member.json && is_missing(member, key, entry) => {}
+        _ if raw => bail!("--raw takes the key of one record"),
+        [(key, entry)] if !member.json => say(shown(member, key, entry, |it| printable(it)))?,
+        _ => say_entries(member, &found)?,
+    }
+    match found.iter().find(|(key, entry)| is_missing(member, key, entry)) {
+        Some((key, _)) => Err(Failure::new(Exit::NotFound, format!("{key} holds nothing")).into()),
+        None => Ok(()),
+    }
+}
+
+async fn entries(
+    member: &Member,
+    snapshot: Option<&Snapshot>,
+    keys: &[Key],
+) -> Result<Vec<Entry>, Error> {
+    let read = |transaction: Transaction| async move {
+        try_join_all(keys.iter().map(|key| transaction.entry(key.clone()))).await
+    };
+    match (snapshot, keys) {
+        (Some(snapshot), _) => try_join_all(keys.iter().map(|key| snapshot.entry(key))).await,
+        (None, [key]) => Ok(vec![member.client.entry(key).await?]),
+        (None, _) => Ok(member.client.transact(read).await?.value),
+    }
+}
+
+/// Prints each page as it comes. Without a snapshot, each is a transaction of its own.
+pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<()> {
+    let ScanArguments { prefix, after, limit, moment } = arguments;
+    let explain = |error| member.explain(error, [prefix.as_str()]);
+    let mut range = KeyRange { after: after.map(Key::from), ..range_under(&prefix) };
+    let snapshot = moment.find(member, std::slice::from_ref(&prefix)).await.map_err(explain)?;
+    let mut left = limit.unwrap_or(usize::MAX);
+    while left > 0 {
+        let asked = &range;
+        let read = |transaction: Transaction| async move {
+            transaction.stretch(asked.clone(), left).await
+        };
+        let page = member.patiently(async || match &snapshot {
+            Some(snapshot) => snapshot.stretch(asked.clone(), left).await,
+            None => Ok(member.client.transact(read).await?.value),
+        });
+        let page = page.await.map_err(explain)?;
+        left = if page.more { left.saturating_sub(page.rows.len()) } else { 0 };
+        range.after = page.range.through;
+        let rows = page.rows.into_iter();
+        let rows = rows.map(|row| (row.key, Entry::Record { stamp: row.stamp, value: row.value }));
+        say_entries(member, &rows.collect::<Vec<_>>())?;
+    }
+    Ok(())
+}
+
+/// The last slash is optional.
+pub fn range_under(prefix: &str) -> KeyRange {
+    KeyRange::prefix(format!("{}/", prefix.strip_suffix('/').unwrap_or(prefix)))
+}
+
+pub fn say_entries(member: &Member, entries: &[(Key, Entry)]) -> io::Result<()> {
+    if member.json {
+        let mut items = entries.iter().map(|(key, entry)| Item::new(&member.client, key, entry));
+        return items.try_for_each(|item| say_json(&item));
+    }
+    let row = |(key, entry): &(Key, Entry)| {
+        [printable(key.as_str()), shown(member, key, entry, abridged)]
+    };
+    say_table(&entries.iter().map(row).collect::<Vec<_>>())
+}
+
+fn shown(member: &Member, key: &Key, entry: &Entry, show: impl Fn(&[u8]) -> String) -> String {
+    match entry {
+        Entry::Record { value, .. } => show(value),
+        Entry::Counter { total, .. } => total.to_string(),
+        Entry::Absent if is_missing(member, key, entry) => "(nothing)".into(),
+        Entry::Absent => "0".into(),
+    }
+}
+
+/// A counter that nothing was added to is 0.
+fn is_missing(member: &Member, key: &Key, entry: &Entry) -> bool {
+    *entry == Entry::Absent && !member.charter().locate(key).is_ok_and(|at| at.kind().is_counter())
+}

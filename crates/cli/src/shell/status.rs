@@ -1,0 +1,96 @@
+//! `ledgerline status`.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use ledgerline_client::{Charter, ReplicaStatus, ShardStatus};
+use ledgerline_gateway::json::Status;
+use ledgerline_protocol::Phase;
+
+use super::Member;
+use super::failure::{Exit, Failure};
+use super::output::{printable, say, say_json, say_table};
+use super::saving::keep;
+
+const HEADINGS: [&str; 6] = ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "TROUBLE"];
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Keep any evidence of lying in this folder, for `verify --contradiction`.
+    #[arg(long, value_name = "DIR")]
+    evidence: Option<PathBuf>,
+
+    /// Count a replica as down if it takes longer than this to answer.
+    #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
+    patience: Duration,
+}
+
+pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+    let (charter, status) = (member.charter(), member.client.status(arguments.patience).await);
+    let mut accusations = Vec::new();
+    for ReplicaStatus { replica, evidence, .. } in status.replicas() {
+        let Some(evidence) = evidence else { continue };
+        let next = match &arguments.evidence {
+            Some(dir) => {
+                fs::create_dir_all(dir)
+                    .with_context(|| format!("cannot make {}", dir.display()))?;
+                let path = keep(&dir.join(replica.to_string()), "contradiction", evidence)?;
+                format!("Anyone can check it: ledgerline verify --contradiction {}", path.display())
+            }
+            None => "Keep the evidence with --evidence DIR.".into(),
+        };
+        let operator = &charter.replica(*replica).operator;
+        accusations.push(format!("\nReplica {replica}, run by {operator}, signed both of these:"));
+        accusations
+            .extend([&evidence.first, &evidence.second].map(|it| format!("  {}", it.statement)));
+        accusations.push(next);
+    }
+
+    if member.json {
+        say_json(&Status::new(&member.client, &status))?;
+    } else {
+        let rows = status.shards.iter().map(|shard| row(charter, shard));
+        say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
+        accusations.iter().try_for_each(say)?;
+    }
+
+    let Some(lost) = status.shards.iter().find(|shard| !shard.has_quorum()) else { return Ok(()) };
+    let advice = if status.replicas().all(|replica| replica.health.is_none()) {
+        "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
+    } else {
+        "A shard needs 5 of its 6 replicas. The charter says who runs each."
+    };
+    let failure = Failure::new(Exit::Unavailable, format!("shard {} has no quorum", lost.shard.0));
+    Err(failure.advise(advice).into())
+}
+
+fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
+    let troubles: Vec<String> = shard.replicas.iter().filter_map(trouble).collect();
+    [
+        shard.shard.0.to_string(),
+        printable(&charter.shard(shard.shard).region),
+        format!("{} of {}", shard.serving(), shard.replicas.len()),
+        shard.seal_lag.map_or("unknown".into(), |lag| format!("{:.1} s", lag.as_secs_f64())),
+        match shard.spare_faults() {
+            Some(0) => "no more faults".into(),
+            Some(spare) => format!("{spare} more fault"),
+            None => "over its limit".into(),
+        },
+        troubles.join(", "),
+    ]
+}
+
+fn trouble(status: &ReplicaStatus) -> Option<String> {
+    let state = match status.health.as_ref().map(|health| health.phase) {
+        _ if status.evidence.is_some() => "has lied",
+        None => "is down",
+        Some(Phase::Starting) => "is starting",
+        Some(Phase::Rejoining) => "is rejoining",
+        Some(Phase::CatchingUp) => "is catching up",
+        Some(Phase::Isolated) => "is isolated",
+        Some(Phase::Serving) => return None,
+    };
+    Some(format!("{} {state}", status.replica))
+}

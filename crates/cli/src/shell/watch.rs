@@ -1,0 +1,135 @@
+//! `ledgerline watch`: the change feed.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use ledgerline_client::{Change, Error, Feed, Start, Timestamp};
+use ledgerline_gateway::json::{Changed, date};
+use tempfile::NamedTempFile;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::Member;
+use super::member::may_pass;
+use super::output::{abridged, printable, say, say_json};
+
+/// How often a quiet feed's cursor is kept, so that it does not expire.
+const HEARTBEAT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A table, such as claim, or the leading segments of its keys. You see what you may read.
+    prefix: String,
+
+    /// Where to begin: now, oldest, a time such as 2027-01-15T08:00:00Z, or an age such as 10m.
+    #[arg(long, value_name = "WHEN", default_value = "now", value_parser = parse_start)]
+    from: Start,
+
+    /// Keep the place in this file, and resume from it if it exists.
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+
+    /// Stop once all that was saved before this command has been shown.
+    #[arg(long)]
+    once: bool,
+}
+
+fn parse_start(text: &str) -> Result<Start, &'static str> {
+    let now = Timestamp::from(SystemTime::now());
+    match (text, humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
+        ("now", ..) => Ok(Start::Now),
+        ("oldest", ..) => Ok(Start::Oldest),
+        (_, Ok(age), _) => Ok(Start::Since(now - age)),
+        (_, _, Ok(time)) => Ok(Start::Since(time.into())),
+        _ => Err("it is not now, oldest, a time or an age"),
+    }
+}
+
+pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { prefix, from, cursor, once } = arguments;
+    let start = cursor.as_deref().map(resumption).transpose()?.flatten().unwrap_or(from);
+    let feed = member.client.feed(&prefix, start).await;
+    let feed = feed.map_err(|error| member.explain(error, [prefix.as_str()]))?;
+    let mut watcher = Watcher { member, feed, cursor };
+
+    // These are heard only between changes, so that stopping never repeats one.
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    watcher.keep_place()?;
+    let watching =
+        async { if once { watcher.catch_up(prefix).await } else { watcher.follow().await } };
+    tokio::select! {
+        result = watching => result,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+fn resumption(path: &Path) -> anyhow::Result<Option<Start>> {
+    match fs::read_to_string(path) {
+        Ok(text) => Ok(Some(Start::After(text.trim().parse()?))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+struct Watcher<'a> {
+    member: &'a Member,
+    feed: Feed,
+    cursor: Option<PathBuf>,
+}
+
+impl Watcher<'_> {
+    async fn catch_up(&mut self, prefix: String) -> anyhow::Result<()> {
+        let member = self.member;
+        member.sealed(&member.shards_under(&[prefix])?).await?;
+        while let Some(change) = member.patiently(async || self.feed.try_next().await).await? {
+            self.show(change)?;
+        }
+        self.keep_place()
+    }
+
+    /// An outage loses nothing, so it is only reported.
+    async fn follow(&mut self) -> anyhow::Result<()> {
+        let member = self.member;
+        loop {
+            let next = member.patiently(async || {
+                let next = tokio::time::timeout(HEARTBEAT, self.feed.next()).await;
+                next.ok().transpose()
+            });
+            match next.await {
+                Ok(Some(change)) => self.show(change)?,
+                Ok(None) => self.keep_place()?,
+                Err(error @ Error::Unavailable(_)) if may_pass(&error) => {
+                    tracing::warn!("{error}; still trying");
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    fn show(&self, change: Change) -> anyhow::Result<()> {
+        let charter = self.member.charter();
+        if self.member.json {
+            say_json(&Changed::new(charter, change))?;
+        } else {
+            let (time, key) = (date(charter.end_of(change.epoch)), printable(change.key.as_str()));
+            let value = change.record.map(|(_, value)| format!("  {}", abridged(&value)));
+            say(format!("{time}  {key}{}", value.unwrap_or_default()))?;
+        }
+        self.keep_place()
+    }
+
+    /// The file is replaced whole, so a kill leaves the old place or the new one.
+    fn keep_place(&self) -> anyhow::Result<()> {
+        let Some(path) = &self.cursor else { return Ok(()) };
+        let replace = || -> io::Result<()> {
+            let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
+            file.write_all(format!("{}\n", self.feed.cursor()).as_bytes())?;
+            Ok(file.persist(path).map(drop)?)
+        };
+        replace().with_context(|| format!("cannot write {}", path.display()))
+    }
+}

@@ -1,0 +1,47 @@
+//! The examples in the documents, on a real cluster with a liar in each shard.
+
+mod common;
+
+use common::TestCluster;
+use common::examples::{self, Example, examples, lines_match};
+use ledgerline_cluster::Plan;
+
+/// They run in a new folder, where `cluster` is as if from `ledgerline dev --shards 2`.
+fn check(path: &str) {
+    let kinds = ["forge", "equivocate"];
+    let plan = Plan::new(2, 340).with_liars(|shard| kinds[usize::from(shard.0)].into());
+    let (cluster, folder) = (TestCluster::start(&plan), tempfile::tempdir().unwrap());
+    std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
+    examples::check(path, folder.path(), &[]);
+}
+
+#[test]
+fn the_guide() {
+    check("docs/guide.md");
+}
+
+#[test]
+fn only_console_blocks_are_examples() {
+    let document =
+        "```sh\n$ no\n```\n```console\n$ a \\\n b\nout\n$ c <<'END'\n$ d\nEND\n```\n$ no";
+    let expected = [
+        Example { line: 5, command: "a \\\n b".into(), output: vec!["out"] },
+        Example { line: 8, command: "c <<'END'\n$ d\nEND".into(), output: vec![] },
+    ];
+    assert_eq!(examples(document), expected);
+}
+
+#[test]
+fn output_matches_only_as_it_is_shown() {
+    assert!(lines_match(&["a...d", "...", "e"], &["abcd", "x", "y", "e"]));
+    assert!(lines_match(&["a", "..."], &["a"]));
+    for (patterns, lines) in [
+        (&["a...d"][..], &["abcde"][..]),
+        (&["a"], &["a", "b"]),
+        (&["a", "b"], &["a"]),
+        (&["...", "b"], &["a"]),
+        (&[], &["a"]),
+    ] {
+        assert!(!lines_match(patterns, lines), "{patterns:?} {lines:?}");
+    }
+}

@@ -1,0 +1,108 @@
+//! Exit codes, and what `status` says of faults.
+
+use std::time::SystemTime;
+
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{
+    Contradiction, Decision, Draft, MemberId, Signer, Stamp, Statement, Write, encode,
+};
+use serde_json::Value;
+
+use crate::Desk;
+use crate::common::direct::Direct;
+use crate::common::{eventually, replica};
+
+#[test]
+fn each_mistake_has_its_exit_code_and_says_what_to_do() {
+    let desk = Desk::with_liars();
+    desk.said("put once/r0/g/1 first --create");
+    for (words, code, advice) in [
+        ("get rec/r0/g/1 --charter nowhere", 1, "Start `ledgerline dev`"),
+        ("get rec/r0/g/1 --as m7 --key cluster/keys/m1.key", 1, "the key is m1's, not m7's"),
+        ("outcome 0123abcd", 1, "An id is not enough"),
+        ("put rec/r0/g/1 x --keep nowhere/x", 1, "it is saved, but"),
+        ("txn put rec/r0/g/1 x add acct/m0/a 1.5", 2, "step 2: \"1.5\" is not a whole number"),
+        ("put rec/r0/g/1 x --idempotency-key=", 2, "--idempotency-key"),
+        ("claim submit claim/r0/p/m7/m0/1 --procedure 1 --billed 1.5", 2, "such as 1850"),
+        ("get rec/r0/g/2", 3, "rec/r0/g/2 holds nothing"),
+        ("claim pay claim/r0/p/m7/m0/1", 3, "submitted, adjudicated, and then paid"),
+        ("put once/r0/g/1 second --create", 4, "once/r0/g/1 is taken"),
+        ("txn expect once/r0/g/1 absent put rec/r0/g/2 x", 4, "once/r0/g/1 has changed"),
+        ("put once/r0/g/2 x", 5, "put --create"),
+        ("get beds/1", 5, "rec/{region}/{group}/{id}"),
+        ("scan rec/r0", 5, "a prefix must name {group}"),
+        ("txn add acct/m7/a -1 add acct/m0/a 1", 5, "You are insurer m0."),
+        ("get rec/r0/g/1 --key cluster/keys/s0-1.key", 5, "not the key of any member"),
+    ] {
+        desk.fails(words, code, advice);
+    }
+    desk.fails("get rec/r0/g/2", 3, "holds nothing");
+}
+
+#[test]
+fn an_unknown_outcome_is_learnt_later_and_an_outage_changes_nothing() {
+    let mut desk = Desk::new(&Plan::default());
+    let lost = [replica(0, 0), replica(0, 1), replica(0, 2)];
+
+    // Frozen replicas still accept connections, so the client cannot tell that it is in vain.
+    lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
+    let mut error = Value::Null;
+    eventually("a transaction is sent without a quorum", || {
+        let output = desk.run("put rec/r0/g/1 maybe --timeout 1s --json");
+        assert!(matches!(output.status.code(), Some(6 | 7)), "{output:?}");
+        error = serde_json::from_slice(&output.stderr).unwrap();
+        output.status.code() == Some(7)
+    });
+    let ask = format!("outcome {}", error["header"].as_str().unwrap());
+    assert!(error["advice"].as_str().unwrap().ends_with(&ask));
+
+    lost.iter().for_each(|replica| desk.cluster.resume(*replica).unwrap());
+    let (outcome, read) = (desk.run(&ask).status.code(), desk.run("get rec/r0/g/1").status.code());
+    assert!(
+        matches!((outcome, read), (Some(0), Some(0)) | (Some(4), Some(3))),
+        "{outcome:?} {read:?}"
+    );
+
+    desk.cluster.kill_all().unwrap();
+    desk.fails("get rec/r0/g/1 --timeout 1s", 6, "safe to try again");
+    desk.fails("status", 6, "No replica answered");
+    desk.write("beds", r#"{"op": "delete", "key": "rec/r0/g/1"}"#);
+    desk.fails("import beds --timeout 1s", 6, "Run the same command again");
+}
+
+#[test]
+fn a_transaction_that_was_never_sent_is_aborted() {
+    let desk = Desk::with_liars();
+    let writes = [("rec/r0/g/1".into(), Write::Put("x".into()))].into();
+    let (draft, now) = (Draft { writes, ..Draft::default() }, SystemTime::now().into());
+    let header = draft.build(desk.cluster.charter(), MemberId(1), now, [7; 32]).unwrap().header;
+    let header = ledgerline_gateway::json::Base64(encode(&header));
+    desk.fails(&format!("outcome {header}"), 4, "it was aborted");
+}
+
+#[test]
+fn status_counts_faults_and_keeps_evidence_that_verifies() {
+    let mut desk = Desk::new(&Plan::new(2, 8));
+    let shows = |desk: &Desk, shard: usize, words: &[&str]| {
+        eventually(&format!("status shows {words:?}"), || {
+            let table = String::from_utf8(desk.run("status --evidence lies").stdout).unwrap();
+            let row = table.lines().nth(1 + shard).unwrap();
+            words.iter().all(|words| row.contains(words))
+        });
+    };
+    shows(&desk, 0, &["6 of 6", " s ", "1 more fault"]);
+
+    let liar = replica(1, 3);
+    let signer =
+        Signer::new(desk.cluster.charter().consortium(), liar, desk.cluster.replica_key(liar));
+    let vote = |decision| signer.sign_one(Statement::Vote { stamp: Stamp::default(), decision });
+    let lie = Contradiction::between(liar.shard, &vote(Decision::Commit), &vote(Decision::Abort));
+    Direct::connect(&desk.cluster, 1).accuse(replica(1, 0), &lie.unwrap());
+    shows(&desk, 1, &["6 of 6", "no more faults", "s1-3 has lied"]);
+    assert_eq!(desk.json("verify --contradiction lies/s1-3.contradiction")["replica"], "s1-3");
+
+    desk.cluster.kill(replica(1, 4)).unwrap();
+    shows(&desk, 1, &["5 of 6", "over its limit", "s1-4 is down"]);
+    desk.cluster.kill(replica(1, 5)).unwrap();
+    desk.fails("status", 6, "has no quorum");
+}
