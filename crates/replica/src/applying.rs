@@ -1,6 +1,6 @@
-//! Moving a sealed epoch from memory into the store, a slice in each tick so that voting goes on.
+//! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
 
-use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
+use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Timestamp, Write};
 
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
@@ -13,9 +13,14 @@ const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
 
+/// Slices are spread over this share of an epoch. Every shard seals at the same moment, and replicas
+/// that all hurried would take the processors from voting for a part of every second.
+const SPREAD_PERCENT: u32 = 80;
+
 pub(crate) struct Applying {
     seal: Seal,
     next_row: u32,
+    next_slice_at: Timestamp,
 }
 
 impl Applying {
@@ -25,6 +30,15 @@ impl Applying {
 }
 
 impl<S: Store> Replica<S> {
+    /// Applies what is due. It hurries only if another epoch is already sealed.
+    pub(crate) fn apply_in_time(&mut self) {
+        let is_newest = |applying: &&Applying| applying.epoch() == self.standing().sealed;
+        match self.applying.as_ref().filter(is_newest).map(|applying| applying.next_slice_at) {
+            Some(due) if self.now < due => self.wake_by(due),
+            _ => drop(self.apply_seals()),
+        }
+    }
+
     /// Applies one slice, or a run of empty epochs, and says whether there was a seal to apply.
     pub(crate) fn apply_seals(&mut self) -> bool {
         let mut steps = 0;
@@ -53,6 +67,11 @@ impl<S: Store> Replica<S> {
             }
             self.apply_slice(&slice, rows::history(applying.epoch(), applying.next_row));
             applying.next_row += 1;
+            if slice.len() == SLICE_TRANSACTIONS {
+                let spread = self.charter.timing().epoch() * SPREAD_PERCENT / 100;
+                let pause = spread * slice.len() as u32 / applying.seal.report.count;
+                applying.next_slice_at = applying.next_slice_at + pause;
+            }
             self.applying = Some(applying);
         }
         self.wake_by(self.now);
@@ -79,7 +98,7 @@ impl<S: Store> Replica<S> {
         self.archive.remember(seal.clone(), ids);
         self.ledger.mark.frontier = epoch;
         self.ledger.write(vec![rows::put(rows::history(epoch, 0), &History::Seal(seal.clone()))]);
-        self.applying = Some(Applying { seal, next_row: 1 });
+        self.applying = Some(Applying { seal, next_row: 1, next_slice_at: self.now });
     }
 
     fn next_slice(&self, epoch: Epoch) -> Vec<Stamp> {

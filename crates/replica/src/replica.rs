@@ -161,7 +161,7 @@ impl<S: Store> Replica<S> {
             self.ring_alarms();
             self.step_finishers();
             self.close_epochs();
-            self.apply_seals();
+            self.apply_in_time();
             self.catch_up();
             self.rejoin();
             self.settle_due();

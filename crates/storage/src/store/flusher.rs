@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::Epoch;
 
-/// Varied by a quarter either way, so that replicas that share a disk do not flush in step.
+/// The first wait is any part of this, and later ones vary by a quarter either way, so that replicas
+/// that share a disk do not flush in step.
 const INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -81,8 +82,10 @@ fn run(progress: &Mutex<Progress>, requested: &Receiver<()>, mut flush: impl FnM
         let progress = lock(progress);
         progress.pinned != progress.durable
     };
+    let mut share = 0.0..1.0;
     loop {
-        match requested.recv_timeout(INTERVAL.mul_f64(rand::random_range(0.75..1.25))) {
+        let wait = INTERVAL.mul_f64(rand::random_range(std::mem::replace(&mut share, 0.75..1.25)));
+        match requested.recv_timeout(wait) {
             Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) if !is_behind() => continue,
             Err(RecvTimeoutError::Timeout) | Ok(()) => {}
