@@ -23,6 +23,10 @@ These choices were reasoned and not measured. The window is in the client, becau
 anything. It does not exist until most commits are slow, so a start from idle is not slowed. The line waits 2 s at first and 100 ms once it
 sheds: serving the newest first would starve a closed loop, and a standing line of 2 s would outlast the overload by 8 s at 80% of the peak.
 
+**What failed.** To end within its timeout, a transaction lost its 2 s of overtime, and sent nothing in the last 15%. The check of the promises then
+found 24 contended calls that ended badly: some as unknown, and some as `Overloaded` when it was conflicts that had used up their time. Those are
+now conflicts, and after a conflict nothing is sent in the last 40%. It also showed that the window does close on a client most of whose commits are contested.
+
 **What is left open.** A client cannot tell a queue from a disk that has suddenly become slow. It narrows to 4 attempts, and learns the new
 distance by only 1 ms a second. One run at 2,500 a second, beside a build and the tests, saved about 2,000 for 3 s and then caught up with
 nothing shed; we did not find out whether this was why. A member with a client of its own making need not hold back at all.

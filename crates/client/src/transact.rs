@@ -22,6 +22,9 @@ use crate::{Client, Error, Outage, Transaction};
 const SENDING_SHARE: f64 = 0.85;
 const WAITING_SHARE: f64 = 0.98;
 
+/// Until when one that the replicas have aborted is retried. A contested attempt can wait long.
+const CONTESTING_SHARE: f64 = 0.6;
+
 /// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
 const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
 
@@ -38,7 +41,8 @@ pub struct Options {
     /// Of all of a member's transactions with the same key, at most one is ever saved, whichever
     /// clients run them and however they crash. The others end in [`Error::AlreadySaved`].
     pub idempotency_key: Option<Vec<u8>>,
-    /// By when it ends. Nothing is sent in the last 15%, so that the outcome is seldom unknown.
+    /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 15%,
+    /// or after a conflict in the last 40%.
     pub timeout: Duration,
     /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
     pub skip_local_checks: bool,
@@ -244,6 +248,8 @@ struct Run<'a> {
     /// For reading and sending, and for the outcome of what was sent.
     deadline: Timestamp,
     last_deadline: Timestamp,
+    /// What `deadline` becomes after a conflict.
+    contested_deadline: Timestamp,
     checks: bool,
     /// The record whose creation makes the transaction idempotent.
     request: Option<Key>,
@@ -269,6 +275,7 @@ impl<'a> Run<'a> {
         Run {
             client,
             deadline: now() + options.timeout.mul_f64(SENDING_SHARE),
+            contested_deadline: now() + options.timeout.mul_f64(CONTESTING_SHARE),
             last_deadline: now() + options.timeout.mul_f64(WAITING_SHARE),
             checks: !options.skip_local_checks,
             request,
@@ -288,7 +295,10 @@ impl<'a> Run<'a> {
     }
 
     async fn enter(&self) -> Result<Pass<'a>, Error> {
-        Ok(self.client.admission().enter(self.deadline.since(now())).await?)
+        let entered = self.client.admission().enter(self.deadline.since(now())).await;
+        // It was not shed, if conflicts had left it too little time to wait its turn.
+        let conflicted = self.conflicts > 0 && now() >= self.deadline;
+        entered.map_err(|outage| if conflicted { Error::Conflict } else { outage.into() })
     }
 
     fn begin(&mut self) -> Transaction {
@@ -380,6 +390,10 @@ impl<'a> Run<'a> {
                 self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
                 if aborted && reason != Some(Reason::Overtaken) {
                     self.check_assumptions(footprint).await?;
+                }
+                // With a key found taken, the next attempt is no race.
+                if self.taken.is_empty() {
+                    self.deadline = self.contested_deadline;
                 }
                 self.queue_up(footprint).await?;
                 Duration::ZERO

@@ -1,8 +1,8 @@
 //! How many attempts a client should have in flight, judged by how long its commits take.
 //!
 //! There is no limit until most commits are slow. Then each slow one narrows the window and each
-//! quick one widens it, until it no longer holds anything back. A hot key slows only a few commits,
-//! and a dead shard completes none, so neither closes it.
+//! quick one widens it, until it no longer holds anything back. A dead shard completes no commits,
+//! so it does not close the window, and nor does a hot key that only a minority of them want.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Finding, describe};
 use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
 
-/// "A few seconds": the client's timeout of 3, the 2 more that a sent attempt gets, and some slack.
+/// "A few seconds": the client's timeout of 3, and slack for a busy machine.
 const LIMIT: Duration = Duration::from_millis(5_500);
 
 /// A contended transaction may end in a conflict, but must end, and must know how.
