@@ -17,7 +17,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = arguments.replica.config()?;
-    let Some(Party::Replica(me)) = config.charter.party(&config.key.public()) else {
+    let Some(Party::Replica(me)) = config.charter.holder(&config.key.public()) else {
         bail!("the key is not that of any replica in the charter");
     };
     let liar = Liar::new(arguments.kind, config.charter.clone(), me, &config.key, rand::random());

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 };
 
 use crate::admission::Admission;
+use crate::chain::Chain;
 use crate::driver::{Handle, Lane, now};
 use crate::memory::Memory;
 use crate::queues::Queues;
@@ -30,7 +31,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    charter: Arc<Charter>,
+    chain: Arc<Chain>,
     member: MemberId,
     key: SecretKey,
     driver: Handle,
@@ -51,13 +52,14 @@ pub enum Outcome {
 impl Client {
     /// Starts a client for the member that holds `key`, as one task on the current Tokio runtime.
     pub async fn connect(charter: Arc<Charter>, key: &SecretKey) -> Result<Client, Error> {
-        let Some(Party::Member(member)) = charter.party(&key.public()) else {
+        let Some(Party::Member(member)) = charter.holder(&key.public()) else {
             return Err(Error::Stranger);
         };
-        let driver = Handle::spawn(&charter, key, Lane::Ordinary)?;
+        let chain = Arc::new(Chain::new(charter));
+        let driver = Handle::spawn(&chain, key, Lane::Ordinary)?;
         let (key, express) = (key.clone(), OnceLock::new());
         Ok(Client(Arc::new(Shared {
-            charter,
+            chain,
             member,
             key,
             driver,
@@ -68,8 +70,13 @@ impl Client {
         })))
     }
 
+    /// The chain of charters as far as this client has it. It follows the replicas' by itself.
     pub fn charter(&self) -> &Arc<Charter> {
-        &self.0.charter
+        self.0.chain.newest()
+    }
+
+    pub(crate) fn chain(&self) -> &Chain {
+        &self.0.chain
     }
 
     pub fn member(&self) -> MemberId {
@@ -78,7 +85,7 @@ impl Client {
 
     /// The member's name in the charter, as keys spell it.
     pub fn name(&self) -> &str {
-        &self.0.charter.member(self.0.member).name
+        &self.charter().member(self.0.member).name
     }
 
     /// How many signatures this client has verified.
@@ -93,10 +100,10 @@ impl Client {
 
     /// The express lane is worth its connections only while the ordinary one is being slowed.
     pub(crate) async fn driver_for(&self, lane: Lane) -> &Handle {
-        let Shared { charter, key, driver, express, .. } = &*self.0;
+        let Shared { chain, key, driver, express, .. } = &*self.0;
         if lane == Lane::Express
             && driver.is_pressed()
-            && let Some(express) = express.get_or_init(|| Handle::spawn(charter, key, lane).ok())
+            && let Some(express) = express.get_or_init(|| Handle::spawn(chain, key, lane).ok())
         {
             // The transaction before this one may have gone the ordinary way.
             driver.hurry().await;

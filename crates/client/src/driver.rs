@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Charter, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
+    Address, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
@@ -18,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+use crate::chain::Chain;
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -66,7 +67,8 @@ struct Gauges {
 }
 
 impl Handle {
-    pub fn spawn(charter: &Arc<Charter>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
+    pub fn spawn(chain: &Arc<Chain>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
+        let charter = chain.newest();
         let mut endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
         if lane == Lane::Express {
@@ -77,6 +79,7 @@ impl Handle {
         let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
             .map_err(|error| Error::Setup(error.to_string()))?;
         let driver = Driver {
+            chain: chain.clone(),
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
@@ -162,6 +165,7 @@ impl Handle {
 }
 
 struct Driver {
+    chain: Arc<Chain>,
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,
@@ -199,6 +203,7 @@ impl Driver {
                     false
                 }
             };
+            self.keep_to_charter()?;
             let began = std::time::Instant::now();
             let messages = if may_have_input { self.take_input()? } else { 0 };
             let next_round = self.cadence.next_round(began, messages);
@@ -227,6 +232,13 @@ impl Driver {
         session.into_iter().chain(endpoint).min()
     }
 
+    fn keep_to_charter(&mut self) -> io::Result<()> {
+        self.session.follow(self.chain.newest());
+        let governed =
+            self.endpoint.get_mut().govern(self.session.charter(), now(), &mut self.events);
+        governed.map_err(io::Error::other)
+    }
+
     /// Says how many things had arrived.
     fn take_input(&mut self) -> io::Result<usize> {
         self.endpoint.get_mut().poll(Some(Duration::ZERO), &mut self.events)?;
@@ -245,6 +257,7 @@ impl Driver {
                 Event::Rejected(replica, why) => drop(self.rejections.insert(replica, why)),
             }
         }
+        self.chain.grow(self.session.charter());
         Ok(count)
     }
 

@@ -27,6 +27,7 @@
 
 mod admission;
 mod audit;
+mod chain;
 mod client;
 mod cursor;
 mod driver;
@@ -46,8 +47,8 @@ pub use cursor::Cursor;
 pub use error::{Error, Outage};
 pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
-    Change, Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Reason,
-    Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission, TableTerms, Timestamp,
+    Change, Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Proposal,
+    Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission, TableTerms, Timestamp,
     TransactionId, Value, Verified, Violation, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};

@@ -106,7 +106,9 @@ fn convict<'a>(
     let mut convicted = BTreeMap::new();
     for accuser in accusers {
         for contradiction in &accuser.contradictions {
-            if !convicted.contains_key(&contradiction.accused()) {
+            if !convicted.contains_key(&contradiction.accused())
+                && contradiction.stands(verifier.charter(), now())
+            {
                 let Ok(liar) = contradiction.verify(verifier) else { break };
                 convicted.insert(liar, contradiction.clone());
             }
@@ -131,6 +133,7 @@ mod tests {
 
     fn health(applied: u64, contradictions: Vec<Contradiction>) -> Health {
         Health {
+            charter: 1,
             phase: Phase::Serving,
             clock: Timestamp::default(),
             closed: Epoch(applied),

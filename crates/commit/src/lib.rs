@@ -12,10 +12,12 @@
 //! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
 //! | `lookup` | headers, seals and health |
+//! | `follower` | fetching the links of the charter's chain that replicas have and we lack |
 //! | `roster` | what experience says of each replica; it affects speed, and never safety |
 
 mod announcements;
 mod done;
+mod follower;
 mod lookup;
 mod read;
 mod roster;

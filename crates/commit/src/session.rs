@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 };
 
 use crate::announcements::Announcements;
+use crate::follower::Follower;
 use crate::lookup::{Lookup, Question};
 use crate::read::Read;
 use crate::roster::Roster;
@@ -90,6 +91,7 @@ struct Task {
 /// the last, however much is in flight. The caller bounds the number of tasks.
 pub struct Session {
     charter: Arc<Charter>,
+    follower: Follower,
     roster: Roster,
     announcements: Announcements,
     tasks: HashMap<Tag, Task>,
@@ -112,6 +114,7 @@ impl Session {
         Session {
             roster: Roster::new(&charter, seed),
             charter,
+            follower: Follower::default(),
             announcements: Announcements::default(),
             tasks: HashMap::default(),
             settling: HashMap::default(),
@@ -123,6 +126,33 @@ impl Session {
             // Far from an earlier session's tags, whose replies may still be on their way.
             last_tag: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1,
             last_step: Timestamp::default(),
+        }
+    }
+
+    /// The chain of charters, which grows as replicas prove more of it.
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.charter
+    }
+
+    /// Goes by this chain from now on, if it is longer. So will the verifier of the next step.
+    pub fn follow(&mut self, charter: &Arc<Charter>) {
+        if charter.version() > self.charter.version() {
+            self.charter = charter.clone();
+            self.follower.reached(charter.version());
+        }
+    }
+
+    fn hear_of_charter(&mut self, from: ReplicaId, reply: Reply) {
+        match reply {
+            Reply::CharterVersion(version) => {
+                self.follower.hear_version(from, version, &self.charter);
+            }
+            Reply::Amendment(link) => {
+                if let Some(longer) = self.follower.hear_link(from, *link, &self.charter) {
+                    self.follow(&Arc::new(longer));
+                }
+            }
+            _ => {}
         }
     }
 
@@ -240,6 +270,9 @@ impl Session {
         if !self.charter.has_shard(from.shard) {
             return;
         }
+        if matches!(reply, Reply::CharterVersion(_) | Reply::Amendment(_)) {
+            return self.hear_of_charter(from, reply);
+        }
         self.roster.heard(from, &reply);
         // A complaint about an outcome's MACs comes when its task is over.
         if let Reply::Garbled { id, signers } = &reply {
@@ -297,7 +330,7 @@ impl Session {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
-        timer.min(self.roster.next_probe())
+        timer.min(self.roster.next_probe()).min(self.follower.next_wake())
     }
 
     /// Does all that is due, verifying the signatures that it needs as one batch.
@@ -305,6 +338,10 @@ impl Session {
         self.last_step = now;
         let requests = std::mem::take(&mut self.announcements.owed);
         let mut step = Step { requests, done: std::mem::take(&mut self.rejected) };
+        step.requests.extend(self.follower.ask(now, &self.charter));
+        if verifier.charter().version() < self.charter.version() {
+            verifier.follow(self.charter.clone());
+        }
         let mut turn = Turn {
             now,
             roster: &mut self.roster,

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Invalid, ReplicaId, ShardId, Signed, Statement, Verifier};
+use crate::{Charter, Invalid, Party, ReplicaId, ShardId, Signed, Statement, Timestamp, Verifier};
 
 /// Two statements that no honest replica would both sign.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,12 @@ impl Contradiction {
 
     pub fn accused(&self) -> ReplicaId {
         self.shard.replica(self.first.signature.seat)
+    }
+
+    /// Whether the key that signed it has its seat `now`. A successor does not inherit the blame.
+    pub fn stands(&self, charter: &Charter, now: Timestamp) -> bool {
+        let key_at = |time| charter.at(time).key_of(Party::Replica(self.accused()));
+        key_at(self.first.statement.time(charter)) == key_at(now)
     }
 
     /// Checks the evidence, and names the liar.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Answer, AuditAnswer, AuditQuery, Contradiction, Digest, Epoch, Evidence, Garbled, Header,
-    Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal, Signed, Stamp, Timestamp,
-    TransactionId, Violation,
+    Amendment, Answer, AuditAnswer, AuditQuery, Contradiction, Digest, Epoch, Evidence, Garbled,
+    Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal, Signed, Stamp,
+    Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -98,6 +98,10 @@ pub enum Request {
         tag: Tag,
         query: AuditQuery,
     },
+    /// Asks for the link that made this version of the charter.
+    Amendment {
+        version: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -152,6 +156,9 @@ pub enum Reply {
         tag: Tag,
         answer: Box<AuditAnswer>,
     },
+    /// Unasked: the replica's chain of charters has been amended, and reaches this version.
+    CharterVersion(u32),
+    Amendment(Box<Amendment>),
 }
 
 /// What a reply is about.
@@ -193,6 +200,7 @@ impl Reply {
                 signed.statement.about().map(|(stamp, _)| Subject::Transaction(stamp.id))
             }
             Reply::Refused { subject, .. } => Some(*subject),
+            Reply::CharterVersion(_) | Reply::Amendment(_) => None,
         }
     }
 }
@@ -254,6 +262,8 @@ pub enum Phase {
 pub struct Health {
     pub phase: Phase,
     pub clock: Timestamp,
+    /// The newest version of the charter that it has, which may not govern yet.
+    pub charter: u32,
     pub closed: Epoch,
     /// The newest sealed epoch that is in its store.
     pub applied: Epoch,

@@ -147,6 +147,8 @@ impl Page {
 pub struct HandOver {
     pub fence: Timestamp,
     pub after: Option<Stamp>,
+    /// The sender's newest version of the charter. What it lists may be valid under no earlier one.
+    pub charter: u32,
     /// The sender's newest seal. It lists nothing that this covers.
     pub seal: Option<Seal>,
     pub listed: Vec<Listed>,

@@ -166,6 +166,7 @@ impl<S: Store> Replica<S> {
         (mark.seal, mark.base, mark.frontier) = (Some(seal.clone()), epoch, epoch);
         self.ledger.write(Vec::new());
         self.ledger.pin();
+        self.amending.note_new_data();
         self.keep_seal(seal);
     }
 }

@@ -209,7 +209,9 @@ impl<S: Store> Replica<S> {
     /// Keeps one contradiction for each liar, which is enough to convict it.
     pub(crate) fn keep_contradiction(&mut self, contradiction: Contradiction) {
         let row = rows::contradiction(contradiction.accused());
-        if self.ledger.store.get(None, &row).is_none()
+        let stands = |it: &Contradiction| it.stands(&self.charter, self.now);
+        if !self.ledger.get(None, &row).is_some_and(|kept| stands(&kept))
+            && stands(&contradiction)
             && contradiction.verify(&mut self.verifier).is_ok()
         {
             self.events.note(Event::ContradictionKept);

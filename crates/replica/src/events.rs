@@ -74,6 +74,7 @@ events! {
     /// A peer's hand-over took more than one page.
     HandOverContinued "hand_over_continued",
     Rejoined "rejoined",
+    CharterAdopted "charter_adopted",
 }
 
 #[derive(Clone, Debug)]

@@ -62,7 +62,8 @@ impl<S: Store> Replica<S> {
         query: &FeedQuery,
     ) -> Result<FeedPage, Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        let scope = self.charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
+        let charter = self.charter.at(self.now);
+        let scope = charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
         if !(Epoch(1)..=query.through).contains(&query.from.epoch) {
             return Err(Refusal::Invalid);
         }
@@ -72,7 +73,7 @@ impl<S: Store> Replica<S> {
         if query.from.epoch < self.ledger.mark.oldest {
             return Err(Refusal::NotKept);
         }
-        let member = self.charter.member(member);
+        let member = charter.member(member);
         let span = self.span(query, |key| scope.shows(key, member));
         self.budgets.spend_work(from.party(), self.now, span.bytes_read);
         if span.last < query.from.epoch {

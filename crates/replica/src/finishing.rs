@@ -42,13 +42,35 @@ pub(crate) struct Finishing {
     session: Session,
     tags: BTreeMap<Stamp, Tag>,
     headers: BTreeMap<Tag, Header>,
+    /// The search for the proof of a change to the charter.
+    proving: Option<Tag>,
     pace: Pace,
 }
 
 impl Finishing {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishing {
-        let (tags, headers) = Default::default();
-        Finishing { session: Session::new(charter, seed), tags, headers, pace: Pace::new() }
+        let (tags, headers, proving) = Default::default();
+        Finishing {
+            session: Session::new(charter, seed),
+            tags,
+            headers,
+            proving,
+            pace: Pace::new(),
+        }
+    }
+
+    pub fn charter(&self) -> &Arc<Charter> {
+        self.session.charter()
+    }
+
+    pub fn follow(&mut self, charter: &Arc<Charter>) {
+        self.session.follow(charter);
+    }
+
+    /// Sets about proving a committed change to the charter, unless that is under way.
+    pub fn prove(&mut self, header: &Header, now: Timestamp) {
+        let start = || self.session.finish(header.clone(), Goal::Proof, now + FINISHER_LIFE);
+        self.proving.get_or_insert_with(start);
     }
 
     pub fn next_wake(&self) -> Timestamp {
@@ -72,7 +94,7 @@ impl Finishing {
 
 impl<S: Store> Replica<S> {
     /// Our place in the order in which this shard's replicas set about finishing a transaction.
-    fn turn(&self, stamp: Stamp) -> u32 {
+    pub(crate) fn turn(&self, stamp: Stamp) -> u32 {
         ((self.me.seat.index() + REPLICAS - stamp.id.leader(0).index()) % REPLICAS) as u32
     }
 
@@ -151,6 +173,12 @@ impl<S: Store> Replica<S> {
             self.effects.send(Address::Replica(to), Message::Request(request));
         }
         for (tag, done) in step.done {
+            if self.finishing.proving.take_if(|proving| *proving == tag).is_some() {
+                if let Done::Committed { proof: Some(proof), .. } = done {
+                    self.on_change_proved(proof.into_inner());
+                }
+                continue;
+            }
             let Some(header) = self.finishing.headers.remove(&tag) else { continue };
             let stamp = header.stamp();
             self.finishing.tags.remove(&stamp);
@@ -163,6 +191,7 @@ impl<S: Store> Replica<S> {
                 }
             }
         }
+        self.adopt_charter();
     }
 
     /// Stops all our own efforts to get a transaction decided.

@@ -90,7 +90,8 @@ impl<S: Store> Replica<S> {
         let (listed, bytes, more) = self.list_held(start, end.max(start));
         self.budgets.spend_work(party, self.now, bytes);
         let positions = self.standing().witnessed.present().cloned().collect();
-        let hand_over = HandOver { fence, after, seal, listed, more, positions };
+        let charter = self.charter.version();
+        let hand_over = HandOver { fence, after, charter, seal, listed, more, positions };
         self.effects.tell_after_sync(peer, Peer::HandOver(hand_over));
     }
 
@@ -148,11 +149,12 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn on_hand_over(&mut self, peer: ReplicaId, hand_over: HandOver) {
-        let HandOver { fence, after, seal, listed, more, positions } = hand_over;
+        let HandOver { fence, after, charter, seal, listed, more, positions } = hand_over;
         let Stage::Rejoining(rejoining) = &self.stage else { return };
         let source = &rejoining.sources[peer.seat];
         let undecided_bytes: usize = source.undecided.iter().map(|(_, bytes)| bytes).sum();
         let expected = (fence, after) == (self.standing().fence, source.after)
+            && charter <= self.charter.version()
             && !source.listed_all
             && undecided_bytes < UNDECIDED_BYTES;
         if !expected || !seal.is_none_or(|seal| self.offer_seal(seal)) {

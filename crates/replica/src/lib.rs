@@ -27,6 +27,7 @@ mod sealing;
 mod spilling;
 
 // The life of a replica.
+mod amending;
 mod auditing;
 mod catching_up;
 mod hand_over;

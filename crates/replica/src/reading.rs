@@ -73,9 +73,14 @@ impl<S: Store> Replica<S> {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        let asker = Some(self.charter.member(member));
+        if self.amending.is_in_doubt(self.now) {
+            return Err(Refusal::NotReady);
+        }
+        let charter = self.charter.at(self.now);
+        let asker =
+            charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
         let (shard, may_read) =
-            query.target.locate(&self.charter, asker).map_err(Refusal::Denied)?;
+            query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
         if shard != self.me.shard {
             return Err(Refusal::Invalid);
         }

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
 };
 
 use crate::alarms::{Alarm, Alarms};
+use crate::amending::Amending;
 use crate::applying::Applying;
 use crate::auditing::Walks;
 use crate::budgets::Budgets;
@@ -45,6 +46,7 @@ pub(crate) enum Stage {
 pub struct Replica<S> {
     pub(crate) me: ReplicaId,
     pub(crate) charter: Arc<Charter>,
+    pub(crate) amending: Amending,
     pub(crate) verifier: Verifier,
     pub(crate) mac_keys: Arc<MacKeys>,
     inbox: Vec<(Address, Message)>,
@@ -101,7 +103,12 @@ impl<S: Store> Replica<S> {
         seed: u64,
     ) -> Replica<S> {
         let charter = verifier.charter().clone();
+        let mac_keys = match charter.earlier() {
+            Some(_) => Arc::new(mac_keys.following(charter.clone())),
+            None => mac_keys,
+        };
         Replica {
+            amending: Amending::new(&charter, &mac_keys.public()),
             me: mac_keys.owner(),
             mac_keys,
             verifier,
@@ -155,6 +162,8 @@ impl<S: Store> Replica<S> {
         self.handle_inbox();
         self.beat();
         if matches!(self.stage, Stage::Starting(_)) {
+            // Peers with new keys cannot be heard until the chain has been followed.
+            self.step_finishers();
             self.start_up();
         }
         if !matches!(self.stage, Stage::Starting(_)) {
@@ -164,6 +173,7 @@ impl<S: Store> Replica<S> {
             self.apply_in_time();
             self.catch_up();
             self.rejoin();
+            self.amend();
             self.settle_due();
             self.report();
             self.spill();
@@ -175,9 +185,9 @@ impl<S: Store> Replica<S> {
 
     /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
-        let mut wake = self.background_wake;
+        let mut wake = self.background_wake.min(self.finishing.next_wake());
         if !matches!(self.stage, Stage::Starting(_)) {
-            wake = wake.min(self.alarms.next()).min(self.finishing.next_wake());
+            wake = wake.min(self.alarms.next());
         }
         if self.inbox.is_empty() { wake } else { self.now }
     }
@@ -187,6 +197,7 @@ impl<S: Store> Replica<S> {
         Health {
             phase: self.phase(),
             clock: self.now,
+            charter: self.charter.version(),
             closed: self.standing.closed,
             applied: self.ledger.applied(),
             transactions: self.transactions.len() as u64,

@@ -54,6 +54,7 @@ impl<S: Store> Replica<S> {
                 self.hear_announcement(from, &header);
                 return self.on_decide_relayed(from, &header, &evidence);
             }
+            Request::Amendment { version } => return self.on_want_amendment(from, version),
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),
         };
         if let Err(refusal) = result {
@@ -94,6 +95,7 @@ impl<S: Store> Replica<S> {
             && self.phase() == Phase::Serving
             && self.epoch_of(header.stamp()) > self.standing().sealed
             && header.ts() > self.standing().fence
+            && self.amending.speaks_for(header.ts())
     }
 
     /// Whether we can still take in news of this transaction.

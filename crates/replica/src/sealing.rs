@@ -61,6 +61,11 @@ impl Sealing {
         self.tally.take_if(|(counted, _)| *counted == epoch);
     }
 
+    /// These were verified under what has turned out not to be their charter.
+    pub fn forget_reports_from(&mut self, epoch: Epoch) {
+        self.reports.0.iter_mut().for_each(|it| it.retain(|(report, _)| report.epoch < epoch));
+    }
+
     fn report_of(&self, seat: Seat, epoch: Epoch) -> Option<&(Report, Verified<Signed>)> {
         self.reports[seat].iter().find(|(report, _)| report.epoch == epoch)
     }
@@ -232,7 +237,8 @@ impl<S: Store> Replica<S> {
     /// Takes in a seal of this shard if it is news, and says whether its epoch is now known sealed.
     pub(crate) fn offer_seal(&mut self, seal: Seal) -> bool {
         let (epoch, applied) = (seal.report.epoch, self.ledger.applied());
-        if seal.report.shard != self.me.shard {
+        let is_in_doubt = self.amending.is_in_doubt(self.charter.end_of(epoch - 1));
+        if seal.report.shard != self.me.shard || is_in_doubt {
             return false;
         }
         let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;

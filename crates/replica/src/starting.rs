@@ -49,7 +49,9 @@ impl<S: Store> Replica<S> {
 
     fn is_known_stale(&self) -> bool {
         let found_now = |it: &Starting| it.log_is_damaged || it.proven > self.standing().position;
+        // A key that is new to its seat takes over another's votes, as if it had lost them itself.
         self.standing().stale
+            || self.standing().fence < self.amending.seated_at()
             || matches!(&self.stage, Stage::Starting(starting) if found_now(starting))
     }
 
@@ -93,7 +95,8 @@ impl<S: Store> Replica<S> {
             // later than our own clock then, which was within the skew of the median, and so of it.
             let clocks = answers.present().map(|answer| answer.clock).chain([self.now]);
             let latest = reached_by(VOUCH, clocks).expect("enough peers have answered");
-            self.become_stale(latest + 2 * self.charter.timing().skew());
+            let fence = latest + 2 * self.charter.timing().skew();
+            self.become_stale(fence.max(self.amending.seated_at()));
         } else {
             self.stage = Stage::Running;
             self.resume_unsettled();
@@ -106,6 +109,7 @@ impl<S: Store> Replica<S> {
         for seal in answers.0.into_iter().filter_map(|answer| answer?.seal) {
             self.offer_seal(seal);
         }
+        self.forget_retired_positions();
         self.resume_at = self.standing().sealed;
         self.lease.next_beat = self.now;
         self.wake_by(self.now);

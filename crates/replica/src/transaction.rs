@@ -225,6 +225,7 @@ impl<S: Store> Replica<S> {
         let before = std::mem::replace(&mut transaction.hold, hold);
         let Some(part) = transaction.part.as_ref().filter(|_| before != hold) else { return };
         self.claims.change(stamp, part, before, hold);
+        self.amending.note_hold(stamp, part, hold);
         match (before, hold) {
             (Hold::Committed, _) => self.ledger.remove(stamp, part),
             (_, Hold::Committed) => self.ledger.insert(stamp, part),

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
 };
 
 use crate::alarms::Alarm;
+use crate::amending::CHANGE_WORK_BYTES;
 use crate::claims::{Hold, Obstacle};
 use crate::record::Fact;
 use crate::transaction::{Vote, add_asker};
@@ -51,6 +52,13 @@ impl<S: Store> Replica<S> {
     ) -> Result<(), Refusal> {
         // The author's connection stands in for its signature.
         if from.party() != Party::Member(header.author()) || !header.names(self.me.shard, &part) {
+            return Err(Refusal::Invalid);
+        }
+        // That connection was admitted by the charter of this moment, but `ts` says whose key counts.
+        let (today, then) = (self.charter.at(self.now), self.charter.at(header.ts()));
+        if today.version() != then.version()
+            && today.key_of(from.party()) != then.key_of(from.party())
+        {
             return Err(Refusal::Invalid);
         }
         match self.find(header.stamp()) {
@@ -184,6 +192,13 @@ impl<S: Store> Replica<S> {
     fn judge(&mut self, header: &Header, part: &Part) -> Verdict {
         let stamp = header.stamp();
         let abort = |reason| Verdict::Vote(Vote::Abort(reason));
+        if part.charter_record().is_some() {
+            // Rule 1 is cheap for any other part.
+            if !self.budgets.may_be_checked(header.author(), self.now) {
+                return abort(Reason::Throttled);
+            }
+            self.budgets.charge_checking(header.author(), self.now, CHANGE_WORK_BYTES);
+        }
         if let Err(violation) = part.check(&self.charter, header, self.me.shard) {
             return abort(Reason::Denied(violation));
         }

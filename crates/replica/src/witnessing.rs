@@ -50,18 +50,16 @@ pub(crate) fn position_in(signed: &Signed) -> Option<Position> {
 impl<S: Store> Replica<S> {
     /// The rule that every statement passes on its way out, whatever produced it.
     pub(crate) fn may_sign(&self, statement: &Statement) -> bool {
-        let earliest_time = match statement {
+        let earliest_time = statement.time(&self.charter);
+        match statement {
             Statement::Position(_) => return true,
+            _ if !self.amending.speaks_for(earliest_time) => return false,
             // It repeats what a seal says, whatever we may have forgotten.
             Statement::Report(report) if self.is_proved_by_a_seal(*report) => {
                 return self.lease.holds(self.now);
             }
-            Statement::Report(report) => self.charter.end_of(report.epoch - 1),
-            Statement::Vote { stamp, .. }
-            | Statement::Ack { stamp, .. }
-            | Statement::ViewChange { stamp, .. }
-            | Statement::Outcome { stamp, .. } => stamp.ts,
-        };
+            _ => {}
+        }
         matches!(self.stage, Stage::Running)
             && self.lease.holds(self.now)
             && earliest_time > self.standing().fence
@@ -72,6 +70,7 @@ impl<S: Store> Replica<S> {
         if self.now >= self.lease.next_beat {
             self.lease.next_beat = self.now + LEASE / BEATS_PER_LEASE;
             self.send_beacons();
+            self.tell_charter_version();
             if !matches!(self.stage, Stage::Starting(_)) {
                 self.publish_position();
                 self.prune_history();

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use ledgerline_protocol::{Charter, Party, ReplicaId, SecretKey};
 
 pub struct Config {
+    /// The data folder keeps the chain of charters as it grows, and the longer of the two is used.
     pub charter: Arc<Charter>,
     /// It alone says which of the charter's replicas this is.
     pub key: SecretKey,
-    /// Holds the folders `log` and `store`. It is created if need be.
+    /// Holds the folders `log` and `store`, and the chain in `charter.toml`. It is created if need be.
     pub data_dir: PathBuf,
     /// `host:port`, if not the address in the charter, as behind a forwarded port.
     pub listen: Option<String>,
@@ -20,7 +21,7 @@ pub struct Config {
 impl Config {
     /// `None` if the key is not a replica's.
     pub fn replica(&self) -> Option<ReplicaId> {
-        match self.charter.party(&self.key.public())? {
+        match self.charter.holder(&self.key.public())? {
             Party::Replica(replica) => Some(replica),
             Party::Member(_) => None,
         }

@@ -1,11 +1,30 @@
 //! A replica's data folder.
 
 use std::path::Path;
+use std::sync::Arc;
 
+use ledgerline_protocol::Charter;
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{Condition, DataFolder, RocksStore, VoteLog};
+use ledgerline_transport::read_charter;
 
 use crate::ServerError;
+
+/// The longer of the chain that was `given` and the one that is kept in `data_dir`.
+pub(crate) fn longest_chain(
+    data_dir: &Path,
+    given: Arc<Charter>,
+) -> Result<Arc<Charter>, ServerError> {
+    let path = DataFolder::charter_in(data_dir);
+    if !path.exists() {
+        return Ok(given);
+    }
+    match read_charter(&path).map_err(ServerError::KeptCharter)? {
+        kept if kept.extends(&given) => Ok(Arc::new(kept)),
+        kept if given.extends(&kept) => Ok(given),
+        _ => Err(ServerError::OtherCharter(path)),
+    }
+}
 
 /// It is locked across restarts within the process, so that a store being emptied is no one else's.
 pub(crate) struct Disk(DataFolder);
@@ -13,6 +32,14 @@ pub(crate) struct Disk(DataFolder);
 impl Disk {
     pub fn lock(data_dir: &Path) -> Result<Disk, ServerError> {
         Ok(Disk(DataFolder::lock(data_dir)?))
+    }
+
+    /// A replica that has voted under an amendment must never start again without it.
+    pub fn keep_charter(&self, charter: &Charter) -> Result<(), ServerError> {
+        if charter.earlier().is_some() {
+            self.0.keep_charter(&charter.to_toml())?;
+        }
+        Ok(())
     }
 
     /// Opens the store, or an empty one in its place if it is damaged.

@@ -3,13 +3,19 @@ use std::path::PathBuf;
 
 use ledgerline_replica::StoreError;
 use ledgerline_storage::FolderError;
-use ledgerline_transport::TransportError;
+use ledgerline_transport::{FileError, TransportError};
 
 /// Why a replica did not start, or has stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
     #[error("the key is not that of any replica in the charter")]
     NotAReplica,
+    #[error("this key has been retired: version {0} of the charter gives its seat to another")]
+    Retired(u32),
+    #[error("the charter that is kept in the data folder cannot be used: {0}")]
+    KeptCharter(FileError),
+    #[error("{0} holds a charter that neither follows nor precedes the one that was given")]
+    OtherCharter(PathBuf),
     #[error(transparent)]
     Folder(#[from] FolderError),
     #[error("the disk is full or failing: the vote log has failed: {0}")]

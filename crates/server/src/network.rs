@@ -1,8 +1,9 @@
 //! The replica's view of the network: the endpoint, the intercept, and the way back to itself.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Message, ReplicaId, Timestamp};
+use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
 use ledgerline_transport::{Endpoint, Event, TransportError};
 
 use crate::{Config, Intercept};
@@ -18,7 +19,10 @@ pub(crate) struct Network<I> {
 impl<I: Intercept> Network<I> {
     pub fn listen(config: &Config, me: ReplicaId, intercept: I) -> Result<Self, TransportError> {
         let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
-        let address = config.listen.as_ref().unwrap_or(&config.charter.replica(me).address);
+        let mut seats = config.charter.chain().map(|version| version.replica(me));
+        let own = seats.find(|seat| seat.key == config.key.public());
+        let address =
+            config.listen.as_ref().unwrap_or(&own.expect("the key is this replica's").address);
         let address = endpoint.listen(address)?;
         tracing::info!(replica = %me, %address, "listening");
         Ok(Network { me, endpoint, intercept, arrived: Vec::new() })
@@ -38,6 +42,11 @@ impl<I: Intercept> Network<I> {
         let before = self.arrived.len();
         self.endpoint.poll_express(timeout, &mut self.arrived)?;
         Ok(self.arrived.len() > before)
+    }
+
+    /// Makes sure that all that is delivered next comes from keys that count `now`.
+    pub fn govern(&mut self, chain: &Arc<Charter>, now: Timestamp) -> Result<(), TransportError> {
+        self.endpoint.govern(chain, now, &mut self.arrived)
     }
 
     pub fn arrived(&self) -> usize {

@@ -32,7 +32,7 @@ struct Queue {
 #[derive(Clone)]
 pub(crate) struct ReadLog {
     path: PathBuf,
-    charter: Arc<Charter>,
+    charter: Arc<Mutex<Arc<Charter>>>,
     queue: Arc<Mutex<Queue>>,
     lost: Counter,
 }
@@ -40,6 +40,7 @@ pub(crate) struct ReadLog {
 impl ReadLog {
     pub fn start(path: &Path, charter: Arc<Charter>, lost: Counter) -> io::Result<ReadLog> {
         open(path)?;
+        let charter = Arc::new(Mutex::new(charter));
         let log = ReadLog { path: path.to_owned(), charter, queue: Arc::default(), lost };
         let writer = log.clone();
         thread::Builder::new().name("read-log".into()).spawn(move || writer.keep_writing())?;
@@ -57,6 +58,15 @@ impl ReadLog {
                 self.lost.inc();
             }
         }
+    }
+
+    /// Takes the names of members from this chain from now on.
+    pub fn follow(&self, charter: &Arc<Charter>) {
+        *self.charter() = charter.clone();
+    }
+
+    fn charter(&self) -> MutexGuard<'_, Arc<Charter>> {
+        self.charter.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn queue(&self) -> MutexGuard<'_, Queue> {
@@ -99,7 +109,7 @@ impl ReadLog {
             Target::Changes(query) => json!({ "feed": query.prefix.as_str(), "keys": keys }),
         };
         line["time"] = time(now).into();
-        line["member"] = self.charter.member(read.member).name.as_str().into();
+        line["member"] = self.charter().member(read.member).name.as_str().into();
         line["sent"] = if read.full { "answer" } else { "digest" }.into();
         if let Some(epoch) = read.query.at {
             line["snapshot"] = epoch.0.into();
@@ -140,7 +150,7 @@ mod tests {
 
     /// With no thread, so that it is as slow as the test likes.
     fn log_at(path: PathBuf) -> ReadLog {
-        let charter = ledgerline_samples::charter().clone();
+        let charter = Arc::new(Mutex::new(ledgerline_samples::charter().clone()));
         ReadLog { path, charter, queue: Arc::default(), lost: Counter::default() }
     }
 

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Health, MacKeys, Phase, Signer, Timestamp, Verifier};
+use ledgerline_protocol::{Charter, Health, MacKeys, Phase, Signer, Timestamp, Verifier};
 use ledgerline_replica::{Recovery, Replica, StoreError};
 use ledgerline_storage::{RocksStore, VoteLog};
 use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
-use crate::disk::Disk;
+use crate::disk::{Disk, longest_chain};
 use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::read_log::ReadLog;
@@ -32,11 +32,13 @@ const EXPRESS_TICKS: usize = 6;
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
 /// Runs a replica on this thread. It returns only with the reason that the replica had to stop.
-pub fn run(config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
+pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
+    config.charter = longest_chain(&config.data_dir, config.charter)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
     // The port comes first, so that a clash is reported now and not after a long replay.
     let network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
+    disk.keep_charter(&config.charter)?;
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
         ReadLog::start(path, config.charter.clone(), lost_reads.clone())
@@ -150,12 +152,17 @@ impl<I: Intercept> Server<I> {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
 
+        if replica.is_retired(now) {
+            return Err(ServerError::Retired(replica.charter().at(now).version()));
+        }
+        self.network.govern(replica.charter(), now)?;
         self.network.deliver(now, |from, message| replica.receive(from, message));
         let mut effects = match replica.step(now) {
             Ok(effects) => effects,
             Err(StoreError::Damaged(damage)) => return Ok(Some(Restart::StoreDamaged(damage))),
             Err(failure) => return Err(ServerError::Store(failure)),
         };
+        self.keep_charter(replica.charter())?;
         self.log_reads(now, replica);
         self.network.send(now, effects.take_immediate());
         if !thrifty {
@@ -170,6 +177,17 @@ impl<I: Intercept> Server<I> {
             metrics.tick_ended(began, sync, || replica.health());
         }
         Ok(None)
+    }
+
+    fn keep_charter(&mut self, charter: &Arc<Charter>) -> Result<(), ServerError> {
+        if charter.version() > self.config.charter.version() {
+            self.disk.keep_charter(charter)?;
+            self.config.charter = charter.clone();
+            self.read_log.iter().for_each(|read_log| read_log.follow(charter));
+            let (version, from) = (charter.version(), charter.epoch_of(charter.begins()));
+            tracing::info!(version, %from, "adopted a new charter");
+        }
+        Ok(())
     }
 
     fn log_reads(&self, now: Timestamp, replica: &mut Replica<RocksStore>) {

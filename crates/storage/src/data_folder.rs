@@ -2,6 +2,7 @@
 //!
 //! - `format-<number>`: an empty file. The number is in its name so that damage cannot change it.
 //! - `log`, `store`: the vote log, which a backup lacks, and the store.
+//! - `charter.toml`: the chain of charters, once it has been amended.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -12,6 +13,7 @@ use ledgerline_replica::DISK_FORMAT;
 use crate::directory;
 
 const FORMAT_PREFIX: &str = "format-";
+const CHARTER_FILE: &str = "charter.toml";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {
@@ -64,6 +66,16 @@ impl DataFolder {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Where the chain of charters is kept in the folder at `path`.
+    pub fn charter_in(path: &Path) -> PathBuf {
+        path.join(CHARTER_FILE)
+    }
+
+    pub fn keep_charter(&self, text: &str) -> Result<(), FolderError> {
+        directory::replace_file(&self.path, CHARTER_FILE, text.as_bytes())
+            .map_err(|error| FolderError::Unusable(self.path.clone(), error))
     }
 
     pub fn log(&self) -> PathBuf {

@@ -1,7 +1,7 @@
 //! Making names durable. Syncing a file does not sync the entry that leads to it.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 
 pub fn sync(directory: &Path) -> io::Result<()> {
@@ -18,4 +18,14 @@ pub fn create(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(&directory)?;
     // Even if it was there: whoever made it may have been killed before this line.
     sync(parent)
+}
+
+/// Replaces a file, so that after a power loss it holds all of the old contents or all of the new.
+pub fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
+    let draft = directory.join(format!("{name}.new"));
+    let mut file = File::create(&draft)?;
+    file.write_all(contents)?;
+    file.sync_all()?;
+    fs::rename(draft, directory.join(name))?;
+    sync(directory)
 }

@@ -1,6 +1,7 @@
 //! All of one party's connections.
 
 mod express;
+mod governing;
 mod lifecycle;
 mod reading;
 
@@ -10,7 +11,7 @@ use std::mem;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
 use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey};
@@ -50,7 +51,10 @@ enum Timer {
 }
 
 pub struct Endpoint {
+    /// The version that is in force.
     charter: Arc<Charter>,
+    /// The newest version, unless that is the founding one.
+    notice: Option<u32>,
     credentials: Credentials,
     poll: Poll,
     /// Watches the express connections a second time, so that they can be waited for alone.
@@ -87,7 +91,10 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
+        let notice = governing::notice_of(&charter);
+        let charter = charter.shared_at(SystemTime::now().into()).clone();
         Ok(Endpoint {
+            notice,
             credentials: Credentials::new(charter.clone(), key)?,
             charter,
             poll: Poll::new()?,

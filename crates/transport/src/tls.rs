@@ -30,6 +30,7 @@ const SECRET_KEY_PREFIX: &[u8] =
 /// One party's key, and the charter that it checks everyone else's against.
 pub struct Credentials {
     charter: Arc<Charter>,
+    key: SecretKey,
     dialling: Arc<ClientConfig>,
     listening: Arc<ServerConfig>,
 }
@@ -37,6 +38,11 @@ pub struct Credentials {
 impl Credentials {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Credentials, Error> {
         Credentials::claiming(key.public(), charter, key)
+    }
+
+    /// The same key, checking others' against another charter.
+    pub(crate) fn under(&self, charter: Arc<Charter>) -> Result<Credentials, Error> {
+        Credentials::new(charter, &self.key)
     }
 
     fn claiming(public: PublicKey, charter: Arc<Charter>, key: &SecretKey) -> Result<Self, Error> {
@@ -69,7 +75,12 @@ impl Credentials {
         listening.session_storage = Arc::new(NoServerSessionStorage {});
         listening.send_tls13_tickets = 0;
 
-        Ok(Credentials { charter, dialling: dialling.into(), listening: listening.into() })
+        Ok(Credentials {
+            charter,
+            key: key.clone(),
+            dialling: dialling.into(),
+            listening: listening.into(),
+        })
     }
 
     /// Begins a handshake that only `replica` can complete.

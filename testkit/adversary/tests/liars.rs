@@ -297,7 +297,7 @@ fn forge_seals_alone_and_hands_over_a_writer_dated_next_year() {
 
     vote_on_many(&mut liar, NOW, Commit);
     let (after, seal, listed, more, positions) = Default::default();
-    let honest = HandOver { fence: NOW, after, seal, listed, more, positions };
+    let honest = HandOver { fence: NOW, after, charter: 1, seal, listed, more, positions };
     let told = tell_peer(&mut liar, 1, Peer::HandOver(honest));
     let [Peer::HandOver(hand_over)] = &told[..] else { panic!("{told:?}") };
     let days_ahead = |listed: &Listed| listed.header.ts().since(NOW).as_secs() / 86_400;

@@ -126,6 +126,11 @@ impl Cluster {
         &self.charter
     }
 
+    /// Knows the replicas by this chain from now on, once the charter has been amended.
+    pub fn follow(&mut self, chain: Arc<Charter>) {
+        self.charter = chain;
+    }
+
     pub fn charter_path(&self) -> PathBuf {
         self.folder.charter()
     }

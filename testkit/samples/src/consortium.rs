@@ -19,7 +19,8 @@ const FOUNDED: Timestamp = Timestamp(1_800_000_000_000_000);
 /// A time in epoch 3.
 pub const TS: Timestamp = Timestamp(FOUNDED.0 + 2_500_000);
 
-fn key(name: &str) -> SecretKey {
+/// The key of a member such as `m0`, of a replica such as `s0-1`, or of any other name.
+pub fn key(name: &str) -> SecretKey {
     SecretKey::from_seed(Hasher::new("sample key").with(name).finish().0)
 }
 

@@ -2,12 +2,14 @@
 //!
 //! Nothing here is random, so the samples serve as wire-format fixtures and as seeds for fuzzing.
 
+mod amendment;
 mod consortium;
 mod evidence;
 mod messages;
 
+pub use amendment::{amendment, next_terms, proposal};
 pub use consortium::{
-    HOSPITAL, INSURER, TS, build, charter, mac_keys, payment, replica, signer, terms, verifier,
+    HOSPITAL, INSURER, TS, build, charter, key, mac_keys, payment, replica, signer, terms, verifier,
 };
 pub use evidence::{
     acks, certificate, contradiction, outcomes, proofs, receipt, relayed, reply, signed, votes,

@@ -12,8 +12,8 @@ use ledgerline_protocol::{
 };
 
 use crate::{
-    TS, acks, contradiction, mac_keys, outcomes, payment, receipt, relayed, replica, reply, signed,
-    votes,
+    TS, acks, amendment, contradiction, mac_keys, next_terms, outcomes, payment, proposal, receipt,
+    relayed, replica, reply, signed, votes,
 };
 
 const POSITION: Position = Position { started: TS, sequence: 9 };
@@ -89,6 +89,7 @@ fn requests() -> Named<Request> {
         ("accuse", Request::Accuse(Box::new(contradiction()))),
         ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
         ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
+        ("amendment", Request::Amendment { version: 2 }),
     ]
 }
 
@@ -110,6 +111,7 @@ fn replies() -> Named<Reply> {
     let health = Health {
         phase: Phase::Serving,
         clock: TS,
+        charter: 1,
         closed: Epoch(2),
         applied: Epoch(1),
         transactions: 5,
@@ -134,6 +136,8 @@ fn replies() -> Named<Reply> {
         ("audit-page", audit(AuditAnswer::Page(Tallies { macs, more: true }))),
         ("refused", Reply::Refused { subject: Subject::Tag(5), refusal: Refusal::NotKept }),
         ("garbled", Reply::Garbled { id: stamp.id, signers: Garbled(vec![replica(1, 3)]) }),
+        ("charter-version", Reply::CharterVersion(2)),
+        ("amendment", Reply::Amendment(Box::new(amendment(proposal(next_terms()))))),
     ]
 }
 
@@ -179,6 +183,7 @@ fn on_restarts() -> Named<Peer> {
     let hand_over = HandOver {
         fence: TS,
         after: None,
+        charter: 1,
         seal: None,
         listed: vec![Listed { header: header(), part: part(), committed: true }],
         more: false,

@@ -3,6 +3,7 @@
 //! It does not wait for anyone to assemble evidence. Faulty replicas are taken to have signed
 //! everything, so an outcome or a seal counts from the instant that it *could* be shown.
 
+mod charters;
 mod feed;
 mod locality;
 mod replay;

@@ -30,5 +30,5 @@ mod world;
 
 pub use disk::{DiskImage, Hardware, MemoryStore};
 pub use network::{Fate, Packet, Rule, Weather};
-pub use setup::{FOUNDED, Setup, client, hostile, ms, raw, replica};
+pub use setup::{FOUNDED, Setup, client, hostile, later_key, ms, raw, replica};
 pub use world::{Ticket, World};

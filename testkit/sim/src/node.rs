@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use ledgerline_adversary::Liar;
 use ledgerline_protocol::{
-    Address, Charter, MacKeys, Message, ReplicaId, Signer, Timestamp, Verifier,
+    Address, Charter, MacKeys, Message, Party, ReplicaId, Signer, Timestamp, Verifier,
 };
 use ledgerline_replica::{Effects, Event, Recovery, Replica, StoreError};
 
 use crate::dice::Dice;
 use crate::disk::{MemoryLog, MemoryStore};
-use crate::setup::secret_key;
+use crate::setup::key_in;
 use crate::{Hardware, ms};
 
 /// What a paused process's sockets hold before they drop the rest.
@@ -59,6 +59,9 @@ pub struct Process {
 
 pub struct Node {
     pub id: ReplicaId,
+    /// The chain of charters on its disk, and the one that it was installed with.
+    pub charter: Arc<Charter>,
+    pub installed: Arc<Charter>,
     pub log: MemoryLog,
     pub store: MemoryStore,
     pub clock: Clock,
@@ -75,18 +78,29 @@ pub struct Node {
 
 impl Node {
     pub fn new(id: ReplicaId, charter: &Arc<Charter>, hardware: &Hardware) -> Node {
+        let key = key_in(charter, Party::Replica(id));
         Node {
             id,
+            charter: charter.clone(),
+            installed: charter.clone(),
             log: MemoryLog::new(hardware),
             store: MemoryStore::default(),
             clock: Clock::default(),
             process: None,
             liar: None,
             wake: Timestamp::NEVER,
-            signer: Signer::new(charter.consortium(), id, &secret_key(id)),
-            mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &secret_key(id))),
+            signer: Signer::new(charter.consortium(), id, &key),
+            mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
             past_events: BTreeMap::new(),
         }
+    }
+
+    /// Takes the key that the newest of the chain gives its seat. It must be down.
+    pub fn rekey(&mut self, charter: &Arc<Charter>) {
+        let key = key_in(charter, Party::Replica(self.id));
+        (self.charter, self.installed, self.liar) = (charter.clone(), charter.clone(), None);
+        self.signer = Signer::new(charter.consortium(), self.id, &key);
+        self.mac_keys = Arc::new(MacKeys::new(charter.clone(), self.id, &key));
     }
 
     pub fn start(&mut self, now: Timestamp, verifier: Verifier, seed: u64) {
@@ -158,6 +172,9 @@ impl Node {
             message.into_iter().for_each(|message| process.replica.receive(from, message));
         }
         let mut effects = process.replica.step(process.told)?;
+        if process.replica.charter().version() > self.charter.version() {
+            self.charter = process.replica.charter().clone();
+        }
         let immediate = effects.take_immediate();
         process.syncing = Some(effects);
         self.wake = now + if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };

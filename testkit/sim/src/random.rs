@@ -1,6 +1,7 @@
 //! One run of a world, drawn from one seed: a storm of work and faults, and then a calm in which
 //! everything must come right.
 
+mod charters;
 mod errands;
 mod faults;
 mod mutate;
@@ -10,10 +11,10 @@ mod plots;
 mod schemer;
 mod sweep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{MemberId, Phase, ReplicaId, Timestamp};
+use ledgerline_protocol::{MemberId, Phase, ReplicaId, ShardId, Timestamp};
 use ledgerline_replica::Event;
 
 use crate::dice::Dice;
@@ -49,6 +50,9 @@ enum Action {
     Scheme(Option<ReplicaId>),
     Plot(Move),
     Fault,
+    Amend,
+    /// A write by the member that a change may expel.
+    Lodge,
     /// A crash or a cut for a replica that is in the middle of rebuilding itself.
     Interrupt(ReplicaId),
     MoveClock(ReplicaId),
@@ -69,6 +73,8 @@ struct Run {
     tickets: BTreeMap<Ticket, usize>,
     /// For each shard, the one replica whose disk is not to be relied on at present.
     disks: Vec<Option<DiskTrouble>>,
+    /// Shards whose one unreliable disk is, or may come to be, a replacement's.
+    replacing: BTreeSet<ShardId>,
     coverage: Coverage,
 }
 
@@ -80,8 +86,9 @@ pub fn run(seed: u64, trace: bool) -> Summary {
     (world.tracing, world.hints, world.keeps_inboxes) = (trace, plan.hints, false);
     world.note(|| format!("{plan:#?}"));
     let disks = plan.traitors.iter().map(|_| None).collect();
-    let (agenda, scheduled, errands, tickets, coverage) = Default::default();
-    let mut run = Run { world, plan, dice, agenda, scheduled, errands, tickets, disks, coverage };
+    let (agenda, scheduled, errands, tickets, replacing, coverage) = Default::default();
+    let mut run =
+        Run { world, plan, dice, agenda, scheduled, errands, tickets, disks, replacing, coverage };
     run.boot();
     run.storm();
     run.calm();
@@ -139,6 +146,7 @@ impl Run {
             let delay = self.dice.up_to(storm);
             self.schedule(delay, action);
         }
+        self.schedule_changes();
         self.run_agenda(storm);
     }
 
@@ -166,6 +174,8 @@ impl Run {
             Action::Scheme(victim) => self.scheme(victim),
             Action::Plot(next) => self.make_move(next),
             Action::Fault => self.strike(),
+            Action::Amend => self.amend(),
+            Action::Lodge => self.lodge(),
             Action::Interrupt(replica) => self.interrupt(replica),
             Action::MoveClock(replica) => self.move_clock(replica),
             Action::Start(replica) => self.start_and_question(replica),

@@ -3,9 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
-use ledgerline_protocol::{
-    Charter, Ed25519, ReplicaId, Scheme, SignedMessage, SignedRoot, Verifier,
-};
+use ledgerline_protocol::{Charter, Ed25519, MacKeys, Scheme, SignedMessage, SignedRoot, Verifier};
 
 /// Remembers the verdict on every signature. What an honest replica's signer has just made is
 /// known to be good; anything else goes through Ed25519.
@@ -17,10 +15,10 @@ impl SharedVerdicts {
         Verifier::with_scheme(charter.clone(), Box::new(self.clone()))
     }
 
-    pub fn made_by(&self, signer: ReplicaId, batch: &SignedRoot, charter: &Charter) {
+    pub fn made_by(&self, signer: &MacKeys, batch: &SignedRoot, charter: &Charter) {
         let signed = SignedMessage {
-            key: charter.replica(signer).key,
-            message: batch.message(charter.consortium(), signer),
+            key: signer.public(),
+            message: batch.message(charter.consortium(), signer.owner()),
             signature: batch.ed25519,
         };
         self.0.lock().expect("a world has one thread").insert(signed, true);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, ConsortiumId, Hasher, Kind, MemberId, MemberTerms, ReplicaId, ReplicaTerms,
-    Seat, SecretKey, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
+    Address, Charter, ConsortiumId, Hasher, Kind, MemberId, MemberTerms, Party, ReplicaId,
+    ReplicaTerms, Seat, SecretKey, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
 };
 
 use crate::Hardware;
@@ -49,7 +49,7 @@ impl Setup {
         let member = |number| MemberTerms {
             name: format!("m{number}"),
             role: "member".into(),
-            key: SecretKey::from_seed(Hasher::new("member").with(&number).finish().0).public(),
+            key: member_key(MemberId(number)).public(),
         };
         let shard = |number| ShardTerms {
             region: format!("r{number}"),
@@ -77,6 +77,26 @@ impl Setup {
 
 pub(crate) fn secret_key(replica: ReplicaId) -> SecretKey {
     SecretKey::from_seed(Hasher::new("replica").with(&replica).finish().0)
+}
+
+pub(crate) fn member_key(member: MemberId) -> SecretKey {
+    SecretKey::from_seed(Hasher::new("member").with(&member).finish().0)
+}
+
+/// The key that `version` of the charter gives to a seat or a member, if it gives it a new one.
+pub fn later_key(party: Party, version: u32) -> SecretKey {
+    SecretKey::from_seed(Hasher::new("later").with(&(format!("{party:?}"), version)).finish().0)
+}
+
+/// The secret of the key that `party` has in this version of the charter.
+pub(crate) fn key_in(charter: &Charter, party: Party) -> SecretKey {
+    let public = charter.key_of(party);
+    let first = charter.chain().take_while(|version| version.key_of(party) == public).last();
+    match (first.filter(|first| first.earlier().is_some()), party) {
+        (Some(first), _) => later_key(party, first.version()),
+        (None, Party::Member(member)) => member_key(member),
+        (None, Party::Replica(replica)) => secret_key(replica),
+    }
 }
 
 pub fn replica(shard: u16, seat: u64) -> ReplicaId {

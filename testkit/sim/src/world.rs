@@ -1,5 +1,6 @@
 //! A whole consortium in one thread, on virtual time.
 
+mod charters;
 mod clients;
 mod faults;
 mod inspect;
@@ -31,7 +32,10 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Replicas, clients, and the network between them. It checks safety as it runs, and panics if
 /// that is ever lost.
 pub struct World {
+    /// The longest chain that anyone has.
     charter: Arc<Charter>,
+    /// When the keys that it retires are switched off, and their successors on.
+    reseat_at: Timestamp,
     hardware: Hardware,
     now: Timestamp,
     dice: Dice,
@@ -90,6 +94,7 @@ impl World {
             tracing: std::env::var_os("LEDGERLINE_TRACE").is_some(),
             fingerprint: 0,
             charter,
+            reseat_at: Timestamp::NEVER,
         }
     }
 
@@ -125,6 +130,11 @@ impl World {
         let wakes = wakes.chain(self.clients.iter().map(|client| client.wake));
         let (actor, wake) = wakes.enumerate().min_by_key(|(_, wake)| *wake).expect("nodes exist");
         let arrival = self.network.next_arrival();
+        if self.reseat_at <= wake.min(arrival).min(end) {
+            self.now = self.now.max(self.reseat_at);
+            self.reseat();
+            return true;
+        }
         if wake.min(arrival) > end {
             return false;
         }
@@ -182,6 +192,7 @@ impl World {
                 Ok(immediate) => self.emit(index, immediate),
                 Err(error) => return self.replace_store(index, &error),
             }
+            self.see_chain(&self.nodes[index].charter.clone());
             self.compare_states(index);
             if self.nodes[index].wake > self.now {
                 return;
@@ -205,12 +216,12 @@ impl World {
     }
 
     fn audit_signatures(&mut self, index: usize, messages: &Outgoing) {
-        let Node { id, ref log, .. } = self.nodes[index];
+        let Node { id, ref log, ref mac_keys, .. } = self.nodes[index];
         let signed = messages.iter().filter_map(|(_, message)| signed_in(message));
         let mut previous = None;
         for signed in signed.filter(|signed| signed.signature.seat == id.seat) {
             if previous.is_none() {
-                self.verdicts.made_by(id, &signed.signature.batch, &self.charter);
+                self.verdicts.made_by(mac_keys, &signed.signature.batch, &self.charter);
             }
             if previous.replace(signed.statement) != Some(signed.statement) {
                 let is_news = self.auditor.signed(id, signed, self.now);

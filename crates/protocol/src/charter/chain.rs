@@ -139,9 +139,11 @@ impl Charter {
     }
 
     /// The fewest epochs from that of a change's `ts` to the first that it governs. A replica has
-    /// closed the one before it votes in the other, so it cannot be surprised afterwards.
+    /// closed the one before it takes any request in the other, so it cannot be surprised afterwards.
     pub fn notice_epochs(&self) -> u64 {
-        u64::from(self.timing().close_after_ms.div_ceil(self.timing().epoch_ms)) + 2
+        let timing = self.timing();
+        let lead_ms = (timing.close_after() + timing.horizon()).as_millis() as u64;
+        lead_ms.div_ceil(timing.epoch_ms.into()) + 1
     }
 
     /// These terms as the next version, governing `from` that epoch: the start of a proposal.

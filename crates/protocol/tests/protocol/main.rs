@@ -1,6 +1,7 @@
 //! The protocol's vocabulary, as an attacker would try it. `ledgerline_samples` has the charter.
 
 mod audit;
+mod chain;
 mod charter;
 mod evidence;
 mod limits;

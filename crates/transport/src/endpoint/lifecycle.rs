@@ -139,6 +139,7 @@ impl Endpoint {
         self.accounts.entry(None).or_default().input_bytes -= held_bytes;
         self.handshakes.end(id);
 
+        self.give_notice(id);
         self.write(id);
         if let Some(oldest) = displaced {
             self.close(oldest, Fault::Displaced);

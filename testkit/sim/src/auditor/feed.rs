@@ -33,7 +33,8 @@ impl Auditor {
         let mut changes = BTreeMap::new();
         for case in self.cases().filter(|case| case.is_committed()) {
             let epoch = self.charter.epoch_of(case.header.ts());
-            for (key, write) in case.parts.get(&query.shard).iter().flat_map(|part| part.writes()) {
+            let part = case.parts.get(&query.shard).filter(|part| part.charter_record().is_none());
+            for (key, write) in part.iter().flat_map(|part| part.writes()) {
                 let location = self.charter.locate(key).expect("it committed");
                 let record = match (location.kind(), write) {
                     (Kind::WriteOnce, Write::Put(value)) => {

@@ -98,6 +98,7 @@ impl Auditor {
     /// A transaction counts as running only from when a replica first heard of it until it could
     /// first be proved, which is stricter than any client could ask for.
     pub fn replay(&self) {
+        self.check_charters();
         let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
         committed.iter().for_each(|case| case.check_authority());
         let order: Vec<Committed> = committed.iter().map(|case| self.as_committed(case)).collect();

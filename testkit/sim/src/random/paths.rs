@@ -27,6 +27,7 @@ paths! {
     ConfirmedRead "client: confirmed read",
     SnapshotRead "client: snapshot read",
     FeedRead "client: page of a feed",
+    CharterProposed "client: change to the charter",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: schemer's move",

@@ -89,7 +89,7 @@ impl Plan {
             setup: Setup {
                 seed,
                 shards,
-                members: 7,
+                members: 8,
                 timing,
                 tables: vec![],
                 hardware: hardware(dice),

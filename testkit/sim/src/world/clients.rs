@@ -1,13 +1,14 @@
 //! Members' clients. Each member has an honest one, which is a real [`Session`], and a hostile one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::{Hostile, Misbehaviour};
 use ledgerline_commit::{Breadth, Done, Goal, Session};
 use ledgerline_protocol::{
-    Address, Answer, Decision, Draft, Entry, Header, Key, MemberId, Message, Query, ReplicaId,
-    Submission, Tag, Target, Timestamp, Verifier, Write,
+    Address, Answer, Charter, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
+    ReplicaId, Reply, Submission, Tag, Target, Timestamp, Verifier, Write,
 };
 
 use crate::node::{Clock, TICK};
@@ -64,6 +65,11 @@ impl World {
             self.clients.len() - 1
         });
         &mut self.clients[place]
+    }
+
+    /// The chain of charters as far as the member's honest client has followed it.
+    pub fn chain_of(&mut self, member: MemberId) -> Arc<Charter> {
+        self.client_mut(member).session.charter().clone()
     }
 
     pub fn set_member_clock(&mut self, member: MemberId, offset_ms: i64) {
@@ -214,6 +220,13 @@ impl World {
             return;
         };
         if packet.to == client(member) {
+            // As the transport does, once for each connection.
+            let version =
+                self.nodes.iter().find(|node| node.id == from).map(|node| node.charter.version());
+            if let Some(version) = version.filter(|it| *it > addressee.session.charter().version())
+            {
+                addressee.session.receive(from, Reply::CharterVersion(version));
+            }
             addressee.session.receive(from, reply);
         } else {
             addressee.hostile.receive(from, reply);
@@ -228,6 +241,8 @@ impl World {
         let step = session.step(now, verifier);
         let schemes = schemer.step(now, verifier);
         *wake = clock.when(session.next_wake().min(schemer.next_wake())).max(self.now + TICK);
+        let chain = session.charter().clone();
+        self.see_chain(&chain);
         for (from, requests) in [(client(member), step.requests), (hostile(member), schemes)] {
             for (to, request) in requests {
                 let packet = Packet { from, to: to.into(), message: request.into() };
@@ -244,7 +259,7 @@ impl World {
     fn end_task(&mut self, place: usize, tag: Tag, done: Done) {
         let member = self.clients[place].member;
         self.note(|| format!("m{} concludes {}", member.0, crate::trace::in_detail(&done)));
-        let mut stranger = self.verifier();
+        let mut stranger = self.verdicts.verifier(self.clients[place].session.charter());
         let task = self.clients[place].tasks.get_mut(&tag).expect("it was begun");
         match (&task.asked, &done) {
             (Asked::Settle(header), Done::Committed { proof, .. }) => {

@@ -54,7 +54,7 @@ impl World {
     }
 
     pub(super) fn start_node(&mut self, index: usize) {
-        let verifier = self.verifier();
+        let verifier = self.verdicts.verifier(&self.nodes[index].charter);
         self.nodes[index].start(self.now, verifier, self.dice.seed());
     }
 
@@ -138,7 +138,7 @@ impl World {
     fn install(&mut self, replica: ReplicaId, image: DiskImage) {
         self.crash(replica);
         let node = self.node_mut(replica);
-        (node.log, node.store) = (image.log, image.store);
+        (node.log, node.store, node.charter) = (image.log, image.store, node.installed.clone());
     }
 
     /// Crashes `replica`, and damages its log somewhere, in a way that the log detects.

@@ -1,11 +1,11 @@
 //! Scripting the network, and speaking in a member's or a faulty replica's name.
 
 use ledgerline_protocol::{
-    Address, Header, Mac, Message, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer,
-    Statement, Submission,
+    Address, Header, Mac, Message, Party, Peer, ReplicaId, Reply, Request, SecretKey, Signed,
+    Signer, Statement, Submission, Timestamp,
 };
 
-use crate::setup::secret_key;
+use crate::setup::key_in;
 use crate::{Fate, Packet, Rule, Weather, World, ms, raw};
 
 impl World {
@@ -90,14 +90,19 @@ impl World {
 
     #[track_caller]
     pub fn secret_key(&self, replica: ReplicaId) -> SecretKey {
+        self.secret_key_at(replica, self.now)
+    }
+
+    #[track_caller]
+    fn secret_key_at(&self, replica: ReplicaId, time: Timestamp) -> SecretKey {
         assert!(self.auditor.is_faulty(replica), "only a faulty replica gives its key away");
-        secret_key(replica)
+        key_in(self.charter.at(time), Party::Replica(replica))
     }
 
     #[track_caller]
     pub fn sign(&self, replica: ReplicaId, statement: Statement) -> Signed {
-        Signer::new(self.charter.consortium(), replica, &self.secret_key(replica))
-            .sign_one(statement)
+        let key = self.secret_key_at(replica, statement.time(&self.charter));
+        Signer::new(self.charter.consortium(), replica, &key).sign_one(statement)
     }
 
     /// The MACs on `statement` of a replica that is faulty or has said it, for each of the header's.

@@ -1,0 +1,206 @@
+//! Each kind of change to the charter, on real processes, under load, with a liar in every shard.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use common::load::Load;
+use common::{PATIENCE, TestCluster, eventually, patiently, replica};
+use ledgerline_client::{Client, Error, Outage, Saved, Transaction};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{
+    Charter, Kind, MemberId, MemberTerms, Phase, Proposal, ReplicaId, SecretKey, TableTerms, Terms,
+    Timestamp, Verifier, Violation,
+};
+use ledgerline_transport::{Rejection, read_charter};
+
+const KEY: &str = "rec/r0/charter/x";
+
+fn now() -> Timestamp {
+    SystemTime::now().into()
+}
+
+fn new_key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+/// The liars are `s0-0` and `s1-1`. Members from `m12` on run no replica.
+fn lying_cluster() -> TestCluster {
+    TestCluster::start(
+        &Plan::new(2, 14).with_liars(|it| ["forge", "mixed"][usize::from(it.0)].into()),
+    )
+}
+
+fn sign(cluster: &TestCluster, client: &Client, edit: &impl Fn(&mut Terms)) -> Proposal {
+    let charter = client.charter();
+    let mut terms = charter.successor(charter.epoch_of(now()) + charter.notice_epochs() + 2);
+    edit(&mut terms);
+    let mut proposal = Proposal::new(terms);
+    (0..charter.terms().threshold).for_each(|it| proposal.sign(cluster.member_key(MemberId(it))));
+    proposal
+}
+
+/// Commits a change. On a busy machine its epoch may come too near first, and it is signed anew.
+async fn amend(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> Arc<Charter> {
+    let (client, deadline) = (cluster.client(4).await, now() + PATIENCE);
+    let before = patiently(|| client.newest_charter()).await.unwrap().version();
+    while client.charter().version() == before {
+        match client.amend(&sign(cluster, &client, &edit)).await {
+            Err(Error::Denied(Violation::Notice | Violation::Superseded)) | Ok(_) => {}
+            Err(Error::Unavailable(_) | Error::Conflict | Error::Unknown { .. }) => {}
+            Err(error) => panic!("{error}"),
+        }
+        assert!(now() < deadline, "the change never committed");
+    }
+    client.charter().clone()
+}
+
+async fn until_in_force(chain: &Charter) {
+    tokio::time::sleep(chain.begins().since(now()) + Duration::from_millis(10)).await;
+}
+
+async fn put(client: &Client, key: &'static str) -> Result<Saved<()>, Error> {
+    let put = |transaction: Transaction| async move {
+        transaction.put(key, "value");
+        Ok(())
+    };
+    client.transact(put).await
+}
+
+async fn until_serving(client: &Client, replica: ReplicaId, version: u32) {
+    let deadline = now() + PATIENCE;
+    loop {
+        let health = client.health(replica).await.map(|health| (health.phase, health.charter));
+        if health == Ok((Phase::Serving, version)) {
+            return;
+        }
+        assert!(now() < deadline, "{replica} is {health:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_come_and_go_keys_rotate_and_tables_change_while_transactions_go_on() {
+    let cluster = lying_cluster();
+    let load = Load::start(&cluster, 100).await;
+    let (expelled, rotated, away) =
+        (cluster.client(12).await, cluster.client(13).await, cluster.client(5).await);
+    let old = patiently(|| put(&expelled, KEY)).await.unwrap();
+    patiently(|| put(&rotated, KEY)).await.unwrap();
+
+    let chain = amend(&cluster, |terms| {
+        let (name, role) = ("newcomer".into(), "auditor".into());
+        terms.members.push(MemberTerms { name, role, key: new_key(1).public() });
+        terms.members[13].key = new_key(2).public();
+        terms.expelled.push("m12".into());
+        let table = TableTerms::new("finding/{id}", Kind::Record, &["id"]);
+        terms.tables.push(table.read_by(&["anyone"]).written_by(&["auditor"]));
+    })
+    .await;
+    until_in_force(&chain).await;
+    load.wait_for_more(50);
+
+    // Both had connections open to every replica of the key's shard.
+    for retired in [&expelled, &rotated] {
+        let turned_away = Err(Outage::Rejected(Rejection::UnknownKey).into());
+        assert_eq!(retired.get(KEY).await, turned_away);
+        assert!(put(retired, KEY).await.is_err());
+    }
+    let newcomer = Client::connect(chain.clone(), &new_key(1)).await.unwrap();
+    let successor = Client::connect(chain.clone(), &new_key(2)).await.unwrap();
+    patiently(|| put(&newcomer, "finding/1")).await.unwrap();
+    patiently(|| put(&successor, KEY)).await.unwrap();
+    assert_eq!(patiently(|| away.newest_charter()).await.unwrap().version(), 2);
+    assert_eq!(patiently(|| away.get("finding/1")).await, Ok(Some("value".into())));
+
+    let chain =
+        amend(&cluster, |terms| terms.tables.last_mut().unwrap().read = vec!["auditor".into()])
+            .await;
+    until_in_force(&chain).await;
+    assert_eq!(patiently(|| away.get("finding/1")).await, Err(Violation::MayNotRead.into()));
+    old.proof.into_inner().verify(&mut Verifier::new(chain, [1; 32])).unwrap();
+    load.audit(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_liars_are_replaced_and_a_replica_that_was_away_follows_the_chain() {
+    let mut cluster = lying_cluster();
+    let load = Load::start(&cluster, 100).await;
+    let client = cluster.client(5).await;
+    let old = patiently(|| put(&client, KEY)).await.unwrap();
+    let liars = [(replica(0, 0), new_key(1)), (replica(1, 1), new_key(2))];
+    let chain = amend(&cluster, |terms| {
+        for (liar, key) in &liars {
+            terms.shards[usize::from(liar.shard.0)].replicas[liar.seat.index()].key = key.public();
+        }
+    })
+    .await;
+    until_in_force(&chain).await;
+    // The five that are left carry the load, and a retired replica stops by itself.
+    load.wait_for_more(50);
+    eventually("the retired replicas stop", || {
+        liars.iter().all(|(it, _)| cluster.pid(*it).is_none())
+    });
+    assert!(cluster.last_words(liars[0].0).contains("retired"));
+
+    // The first gets a new disk. The second keeps its own, as when a key is only rotated.
+    let first_disk = cluster.data_dir(liars[0].0);
+    std::fs::remove_dir_all(&first_disk).unwrap();
+    std::fs::create_dir(&first_disk).unwrap();
+    std::fs::write(first_disk.join("charter.toml"), chain.to_toml()).unwrap();
+    for (seat, key) in &liars {
+        let hex: String = key.expose_seed().iter().map(|byte| format!("{byte:02x}")).collect();
+        std::fs::write(cluster.replica_key_path(*seat), hex).unwrap();
+        cluster.set_subcommand(*seat, vec!["replica".into()]);
+        cluster.restart(*seat).unwrap();
+    }
+    for (seat, _) in &liars {
+        until_serving(&client, *seat, 2).await;
+    }
+
+    // Now nothing commits without the first replacement, a change included.
+    let away = replica(0, 3);
+    cluster.kill(away).unwrap();
+    load.wait_for_more(50);
+    let chain = amend(&cluster, |terms| terms.threshold = 9).await;
+    until_in_force(&chain).await;
+    cluster.restart(away).unwrap();
+    until_serving(&client, away, 3).await;
+    let kept = read_charter(cluster.data_dir(away).join("charter.toml")).unwrap();
+    old.proof.into_inner().verify(&mut Verifier::new(kept.into(), [1; 32])).unwrap();
+
+    cluster.follow(chain);
+    load.audit(&cluster).await.assert_held_by(&cluster, liars[0].0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_rivals_one_takes_effect_and_one_signature_too_few_changes_nothing() {
+    let cluster = TestCluster::start(&Plan::default());
+    let clients = [cluster.client(0).await, cluster.client(1).await];
+    let rivals = [6, 7].map(|threshold| {
+        sign(&cluster, &clients[0], &|terms| {
+            terms.threshold = threshold;
+            terms.succeeds.iter_mut().for_each(|it| it.from = it.from + 3_600);
+        })
+    });
+    let mut short = rivals[0].clone();
+    short.signatures.pop();
+    let refused = patiently(|| clients[0].amend(&short)).await;
+    assert_eq!(refused.err(), Some(Violation::TooFewSignatures.into()));
+
+    let submit = |which: usize| {
+        patiently({
+            let (client, proposal) = (&clients[which], &rivals[which]);
+            move || client.amend(proposal)
+        })
+    };
+    let (first, second) = tokio::join!(submit(0), submit(1));
+    let (winner, chain, lost) = match (first, second) {
+        (Ok(chain), Err(lost)) => (0, chain, lost),
+        (Err(lost), Ok(chain)) => (1, chain, lost),
+        neither => panic!("{:?}", (neither.0.map(drop), neither.1.map(drop))),
+    };
+    assert_eq!((chain.terms(), lost), (&rivals[winner].terms, Violation::Superseded.into()));
+    assert_eq!(submit(winner).await.unwrap().terms(), chain.terms(), "a repeat is harmless");
+}

@@ -1,0 +1,109 @@
+//! The client's chain of charters: sharing it as it grows, asking for more of it, and adding to it.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::future::{FutureExt, select_ok};
+use futures::stream::{FuturesUnordered, StreamExt};
+use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
+use ledgerline_protocol::{Amendment, Charter, Proposal, ShardId, Violation};
+
+use crate::client::TIMEOUT;
+use crate::driver::now;
+use crate::{Client, Error, Outage};
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// How long after a rival's abort, or a passing outage, a proposal is submitted again.
+const RESUBMIT_AFTER: Duration = Duration::from_millis(100);
+
+/// Every chain that a client has held. It only grows, so reading it takes no lock.
+pub(crate) struct Chain {
+    charter: Arc<Charter>,
+    longer: OnceLock<Box<Chain>>,
+}
+
+impl Chain {
+    pub fn new(charter: Arc<Charter>) -> Chain {
+        Chain { charter, longer: OnceLock::new() }
+    }
+
+    fn last(&self) -> &Chain {
+        let chains = std::iter::successors(Some(self), |chain| chain.longer.get().map(Box::as_ref));
+        chains.last().expect("there is a first")
+    }
+
+    pub fn newest(&self) -> &Arc<Charter> {
+        &self.last().charter
+    }
+
+    pub fn grow(&self, charter: &Arc<Charter>) {
+        let mut last = self.last();
+        while last.charter.version() < charter.version() {
+            last = last.longer.get_or_init(|| Box::new(Chain::new(charter.clone())));
+        }
+    }
+}
+
+impl Client {
+    /// The chain of charters, once it is as long as the replicas of some shard say that theirs is.
+    pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
+        let shards = self.charter().shards();
+        let (version, _) =
+            select_ok(shards.map(|shard| self.vouched_version(shard).boxed())).await?;
+        let deadline = now() + TIMEOUT;
+        while self.charter().version() < version {
+            if now() >= deadline {
+                return Err(Outage::TimedOut.into());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        Ok(self.charter().clone())
+    }
+
+    async fn vouched_version(&self, shard: ShardId) -> Result<u32, Error> {
+        let healths: FuturesUnordered<_> = shard.replicas().map(|it| self.health(it)).collect();
+        let versions =
+            healths.filter_map(|health| std::future::ready(health.ok().map(|it| it.charter)));
+        let mut versions: Vec<u32> = versions.take(RESPONSIVE).collect().await;
+        versions.sort_unstable();
+        let vouched = versions.iter().rev().nth(VOUCH - 1).filter(|_| versions.len() == RESPONSIVE);
+        vouched.copied().ok_or(Outage::NoQuorum(shard).into())
+    }
+
+    /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.
+    /// It takes effect at the epoch that it names. Any member may submit it, and more than once.
+    pub async fn amend(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
+        let deadline = now() + TIMEOUT;
+        loop {
+            let charter = self.newest_charter().await?;
+            if charter.chain().any(|version| *version.terms() == proposal.terms) {
+                return Ok(charter);
+            }
+            // A charter that has committed but does not govern yet cannot be succeeded either.
+            let is_next = charter.version().checked_add(1) == Some(proposal.terms.version);
+            if !is_next || now() < charter.begins() {
+                return Err(Violation::Superseded.into());
+            }
+            if proposal.terms.shards.len() != charter.shards().len() {
+                return Err(Violation::BadCharter.into());
+            }
+            let ts = self.driver().inspect(|session, now| session.aim(now, 0)).await?;
+            let submission = proposal.submission(self.member(), ts);
+            submission.check(&charter)?;
+            match self.submit(submission).await {
+                Ok(saved) => {
+                    let link =
+                        Amendment { proposal: proposal.clone(), proof: saved.proof.into_inner() };
+                    let longer = Arc::new(charter.amended(link).or(Err(Violation::BadCharter))?);
+                    self.chain().grow(&longer);
+                    return Ok(longer);
+                }
+                Err(Error::Conflict | Error::Unavailable(_)) if now() < deadline => {
+                    tokio::time::sleep(RESUBMIT_AFTER.mul_f64(1.0 + rand::random::<f64>())).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}

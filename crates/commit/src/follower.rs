@@ -1,0 +1,75 @@
+//! Following the chain of charters, one link at a time, from whoever claims to have more of it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{Amendment, Charter, ReplicaId, Request, Timestamp};
+
+/// How long one replica gets before the next is asked. It also bounds how often a liar can have a
+/// false link checked.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// How often a replica is asked for one link, unless it repeats its claim.
+const ASKINGS: u32 = 4;
+
+struct Claim {
+    replica: ReplicaId,
+    version: u32,
+    askings: u32,
+    /// Whether a link from it would be looked at.
+    is_awaited: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    /// At most one for each replica. They take turns, so that a liar cannot keep the others out.
+    claims: VecDeque<Claim>,
+    ask_at: Timestamp,
+}
+
+impl Follower {
+    pub fn hear_version(&mut self, replica: ReplicaId, version: u32, charter: &Charter) {
+        match self.claims.iter_mut().find(|claim| claim.replica == replica) {
+            Some(claim) => (claim.version, claim.askings) = (version.max(claim.version), 0),
+            None if version > charter.version() => {
+                self.claims.push_back(Claim { replica, version, askings: 0, is_awaited: false });
+            }
+            None => {}
+        }
+    }
+
+    /// The longer chain, if the link was asked for and proves itself. Its sender's word is nothing.
+    pub fn hear_link(
+        &mut self,
+        replica: ReplicaId,
+        link: Amendment,
+        charter: &Arc<Charter>,
+    ) -> Option<Charter> {
+        let claim = self.claims.iter_mut().find(|claim| claim.replica == replica)?;
+        std::mem::take(&mut claim.is_awaited).then(|| charter.amended(link).ok())?
+    }
+
+    /// The chain has grown to `version`, by whatever means.
+    pub fn reached(&mut self, version: u32) {
+        self.claims.retain(|claim| claim.version > version);
+        self.claims.iter_mut().for_each(|claim| claim.askings = 0);
+        self.ask_at = Timestamp::default();
+    }
+
+    pub fn next_wake(&self) -> Timestamp {
+        if self.claims.is_empty() { Timestamp::NEVER } else { self.ask_at }
+    }
+
+    pub fn ask(&mut self, now: Timestamp, charter: &Charter) -> Option<(ReplicaId, Request)> {
+        if now < self.next_wake() {
+            return None;
+        }
+        self.claims.retain(|claim| claim.askings < ASKINGS);
+        let claim = self.claims.pop_front()?;
+        let replica = claim.replica;
+        self.claims.push_back(Claim { askings: claim.askings + 1, is_awaited: true, ..claim });
+        self.ask_at = now + PATIENCE;
+        Some((replica, Request::Amendment { version: charter.version().saturating_add(1) }))
+    }
+}

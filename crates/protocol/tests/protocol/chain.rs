@@ -1,0 +1,115 @@
+//! What may succeed a charter, and the chain as a file that is verified offline.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Charter, CharterError, Decision, Epoch, Header, Kind, MacKeys, Proposal, Relayed, Signer,
+    Statement, TableTerms, Terms, Timestamp, Verifier,
+};
+use ledgerline_samples::{
+    INSURER, TS, amendment, charter, contradiction, key, mac_keys, next_terms, proofs, proposal,
+    replica,
+};
+
+type Edit = fn(&mut Terms);
+
+fn amended() -> Arc<Charter> {
+    Arc::new(charter().amended(amendment(proposal(next_terms()))).unwrap())
+}
+
+#[test]
+fn a_successor_may_change_members_keys_and_grants_but_nothing_that_data_depends_on() {
+    let admits = |edit: Edit| {
+        let mut terms = next_terms();
+        edit(&mut terms);
+        charter().admits(&terms)
+    };
+    assert_eq!(admits(|it| it.members[0].key = key("new").public()), Ok(()));
+    assert_eq!(admits(|it| it.tables[0].read = vec!["anyone".into()]), Ok(()));
+    assert_eq!(admits(|it| it.tables.push(TableTerms::new("t/{a}", Kind::Record, &["a"]))), Ok(()));
+
+    let refusals: [(Edit, &str); 13] = [
+        (|it| it.version += 1, "predecessor"),
+        (|it| it.succeeds.as_mut().unwrap().digest.0[0] ^= 1, "predecessor"),
+        (|it| it.timing.epoch_ms += 1, "its timing"),
+        (|it| it.members.swap(0, 1), "every earlier member"),
+        (|it| it.tables[0].kind = Kind::WriteOnce, "every earlier table"),
+        (|it| it.tables[0].group = vec!["id".into()], "every earlier table"),
+        (|it| drop(it.shards.pop()), "keep the shards"),
+        (|it| it.shards[1].replicas[4].key = key("new").public(), "at most one seat"),
+        (|it| it.shards[0].replicas[0].operator = "m1".into(), "a new key"),
+        (|it| it.shards[0].replicas[0].key = key("s1-3").public(), "retired or moved"),
+        (|it| it.expelled.push("m0".into()), "who is not a member"),
+        (|it| it.threshold = 7, "threshold"),
+        (|it| it.threshold = 0, "threshold"),
+    ];
+    for (edit, words) in refusals {
+        let said = admits(edit).expect_err(words).to_string();
+        assert!(said.contains(words), "expected \"{words}\" in: {said}");
+    }
+}
+
+#[test]
+fn a_link_needs_notice_signatures_and_a_proof_of_its_own() {
+    let link = |edit: fn(&mut Proposal)| {
+        let mut proposal = proposal(next_terms());
+        edit(&mut proposal);
+        charter().amended(amendment(proposal)).map(drop)
+    };
+    let too_few = CharterError::TooFewSignatures { signed: 3, needed: 4 };
+    assert_eq!(link(|it| drop(it.signatures.pop())), Err(too_few));
+    assert!(matches!(link(|it| it.terms.threshold = 1), Err(CharterError::Endorsement(_))));
+    assert!(matches!(link(|it| it.sign(&key("s0-0"))), Err(CharterError::Endorsement(_))));
+    for epoch in [6, 8 * 24 * 3_600, u64::MAX] {
+        let link = amendment(proposal(charter().successor(Epoch(epoch))));
+        assert_eq!(charter().amended(link).err(), Some(CharterError::Notice));
+    }
+    let mut rival = amendment(proposal(next_terms()));
+    rival.proposal = proposal(charter().successor(Epoch(7)));
+    assert_eq!(charter().amended(rival).err(), Some(CharterError::Uncommitted));
+    assert_eq!(Charter::new(next_terms()).err(), Some(CharterError::NotFounding));
+}
+
+#[test]
+fn the_file_holds_the_whole_chain_and_old_proofs_verify_against_it() {
+    let text = amended().to_toml();
+    let chain = Arc::new(Charter::from_toml(&text).unwrap());
+    assert!(chain.extends(&amended()) && chain.extends(charter()) && !charter().extends(&chain));
+    assert_eq!(chain.at(chain.begins() - Duration::from_micros(1)).version(), 1);
+    assert_eq!(chain.at(chain.begins()).version(), 2);
+    for (name, proof) in proofs() {
+        proof.verify(&mut Verifier::new(chain.clone(), [1; 32])).expect(name);
+    }
+    let altered = text.replace("from = 7", "from = 8");
+    assert_eq!(Charter::from_toml(&altered).err(), Some(CharterError::Uncommitted));
+    let signed = proposal(next_terms());
+    assert_eq!(Proposal::from_toml(&signed.to_toml()), Ok(signed));
+}
+
+#[test]
+fn the_time_of_a_statement_says_whose_signature_and_mac_count() {
+    let (chain, seat, recipient) = (amended(), replica(1, 3), replica(1, 0));
+    let counts = |name: &str, ts: Timestamp| {
+        let parts = vec![(seat.shard, Default::default())];
+        let header = Header::new(chain.consortium(), INSURER, ts, parts, Default::default());
+        let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
+        let signed = Signer::new(chain.consortium(), seat, &key(name)).sign_one(statement);
+        let mac = |keys: &MacKeys| (keys.owner(), keys.macs(&header, &statement)[0]);
+        let macs =
+            vec![mac(mac_keys(recipient)), mac(&MacKeys::new(chain.clone(), seat, &key(name)))];
+        let keys = mac_keys(recipient).following(chain.clone());
+        [
+            Verifier::new(chain.clone(), [1; 32]).verify(seat, signed).is_ok(),
+            Relayed { statement, macs }.justifies(&header, &keys).is_ok(),
+        ]
+    };
+    assert_eq!([counts("s1-3", TS), counts("heir", chain.begins())], [[true; 2]; 2]);
+    assert_eq!([counts("heir", TS), counts("s1-3", chain.begins())], [[false; 2]; 2]);
+}
+
+#[test]
+fn a_successor_does_not_inherit_the_blame() {
+    let (chain, lie) = (amended(), contradiction());
+    assert!(lie.stands(&chain, TS) && !lie.stands(&chain, chain.begins()));
+}

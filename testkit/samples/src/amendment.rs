@@ -1,0 +1,28 @@
+//! A change to the charter.
+
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::{Amendment, Epoch, Proof, Proposal, ShardProof, Terms};
+
+use crate::{INSURER, TS, charter, key, votes};
+
+/// The next version's terms, with the least notice at [`TS`]. Seat 3 of shard 1 has the key "heir".
+pub fn next_terms() -> Terms {
+    let mut terms = charter().successor(Epoch(7));
+    terms.shards[1].replicas[3].key = key("heir").public();
+    terms
+}
+
+/// With the signatures of just enough members.
+pub fn proposal(terms: Terms) -> Proposal {
+    let mut proposal = Proposal::new(terms);
+    (0..4).for_each(|number| proposal.sign(&key(&format!("m{number}"))));
+    proposal
+}
+
+/// As if every replica had voted for it at [`TS`].
+pub fn amendment(proposal: Proposal) -> Amendment {
+    let header = proposal.submission(INSURER, TS).header;
+    let voted = |shard| ShardProof::Votes(votes(&header, shard, Commit, 6));
+    let shards = header.shards().map(voted).collect();
+    Amendment { proposal, proof: Proof { header, shards, finality: None } }
+}

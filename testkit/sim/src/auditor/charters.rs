@@ -1,0 +1,50 @@
+//! The charter as the committed transactions make it, whoever has heard of them.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Charter, Proposal, Terms};
+
+use super::{Auditor, Case};
+use crate::trace;
+
+impl Case {
+    fn proposal(&self) -> Option<Proposal> {
+        let record = self.parts.values().next()?.charter_record()?;
+        Proposal::from_record(record).map(|(_, proposal)| proposal)
+    }
+}
+
+impl Auditor {
+    /// Checks that a chain which someone believes is made of changes that have committed.
+    pub fn follow(&mut self, chain: &Arc<Charter>) {
+        for link in chain.chain().filter_map(Charter::amendment) {
+            let case = self.case(&link.proof.header).filter(|case| case.is_committed());
+            let committed = case.and_then(Case::proposal);
+            assert!(
+                committed.as_ref() == Some(&link.proposal),
+                "an uncommitted charter is believed"
+            );
+        }
+        self.charter = chain.clone();
+    }
+
+    /// Checks that the committed changes form one chain, and that every author was a member by it.
+    pub(super) fn check_charters(&self) {
+        let founding = self.charter.chain().last().expect("there is a first");
+        let mut versions: Vec<Terms> = vec![founding.terms().clone()];
+        for case in self.cases().filter(|case| case.is_committed()) {
+            let (stamp, ts) = (trace::stamp(case.header.stamp()), case.header.ts());
+            let in_force =
+                versions.iter().rfind(|terms| terms.begins() <= ts).expect("one governs");
+            let author = in_force.members.get(usize::from(case.header.author().0));
+            let is_member = author.is_some_and(|author| !in_force.expelled.contains(&author.name));
+            assert!(is_member, "{stamp} committed, and its author was no member");
+            if let Some(Proposal { terms, signatures }) = case.proposal() {
+                assert!(signatures.len() >= in_force.threshold.into(), "too few signed {stamp}");
+                assert_eq!(terms.version as usize, versions.len() + 1, "{stamp} has a rival");
+                assert!(terms.begins() > ts, "{stamp} governs the past");
+                versions.push(terms);
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Changes to the charter in the middle of a storm.
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_protocol::{
+    Kind, MemberId, MemberTerms, Party, ReplicaId, ShardId, TableTerms, Terms, Timestamp,
+};
+
+use super::paths::Path;
+use super::plan::Traitor;
+use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
+use crate::dice::Dice;
+use crate::{World, later_key, ms, replica};
+
+/// Runs no replica, and so can be expelled. It writes just before and just after each change.
+const LODGER: MemberId = MemberId(7);
+
+impl Run {
+    /// They have dice of their own, so that a run without any is the same as if there were none.
+    pub(super) fn schedule_changes(&mut self) {
+        let mut dice = Dice::new(!self.plan.setup.seed);
+        for _ in 0..dice.weighted(&[(80, 0), (12, 1), (8, 3)]) {
+            self.schedule(dice.up_to(self.plan.storm), Action::Amend);
+        }
+    }
+
+    /// One proposal, or two rivals, from honest members or from ones that stall and equivocate.
+    pub(super) fn amend(&mut self) {
+        let soon = self.world.now() + self.plan.setup.timing.horizon();
+        let seats: Vec<ReplicaId> =
+            (0..self.plan.setup.shards).filter_map(|shard| self.seat_to_replace(shard)).collect();
+        for _ in 0..self.dice.weighted(&[(7, 1), (3, 2)]) {
+            let mut terms = self.world.next_terms(soon);
+            seats.iter().for_each(|seat| World::replace_in(&mut terms, *seat));
+            self.edit(&mut terms);
+            let until_then = terms.begins().since(self.world.now());
+            for _ in 0..4 {
+                let delay = until_then - ms(20) + self.dice.up_to(ms(150));
+                self.schedule(delay, Action::Lodge);
+                self.schedule(delay, Action::Burst);
+            }
+            self.submit_change(terms);
+        }
+    }
+
+    /// A replacement is a stale disk, so it takes the place of the shard's one fault if it has any.
+    fn seat_to_replace(&mut self, shard: u16) -> Option<ReplicaId> {
+        let seat = match self.traitor(ShardId(shard)) {
+            Some((_, Traitor::Twins | Traitor::WildClock)) => return None,
+            Some((traitor, _)) => traitor,
+            None => replica(shard, self.plan.setup.seed),
+        };
+        let is_sound = self.disks[usize::from(shard)].is_none();
+        (is_sound && self.dice.chance(0.6)).then(|| {
+            self.replacing.insert(seat.shard);
+            seat
+        })
+    }
+
+    fn edit(&mut self, terms: &mut Terms) {
+        let newcomer = MemberId(terms.members.len() as u16);
+        let key = |member| later_key(Party::Member(member), terms.version).public();
+        match self.dice.within(1..=5) {
+            1 | 2 => terms.expelled = vec![format!("m{}", LODGER.0)],
+            3 => terms.members[usize::from(LODGER.0)].key = key(LODGER),
+            4 => {
+                let (name, role) = (format!("m{}", newcomer.0), "member".into());
+                terms.members.push(MemberTerms { name, role, key: key(newcomer) });
+            }
+            _ => {
+                let pattern = format!("table{}/{{id}}", terms.version);
+                terms.tables.push(TableTerms::new(&pattern, Kind::Record, &["id"]));
+            }
+        }
+    }
+
+    fn submit_change(&mut self, terms: Terms) {
+        self.coverage.add(Path::CharterProposed);
+        let mut proposal = self.world.propose(terms);
+        if self.dice.chance(0.7) {
+            let author = self.dice.pick(&HONEST_MEMBERS);
+            let ts = self.world.aim(author, 0);
+            self.world.start_commit(&proposal.submission(author, ts));
+            return;
+        }
+        let (author, mut ts) = (self.dice.pick(&HOSTILE_MEMBERS), self.world.now() + ms(2));
+        match self.dice.within(1..=6) {
+            1 => drop(proposal.signatures.pop()),
+            2 => ts = Timestamp::max(ts, proposal.terms.begins() - ms(1)),
+            _ => {}
+        }
+        self.world.misbehave(&proposal.submission(author, ts), self.dice.pick(&Misbehaviour::ALL));
+    }
+
+    pub(super) fn lodge(&mut self) {
+        let key = self.any_key("rec");
+        let submission = self.world.put(LODGER, key.as_str(), "lodger");
+        self.world.set_deadline(LODGER, ms(2_000));
+        self.world.start_commit(&submission);
+    }
+}

@@ -1,0 +1,333 @@
+//! Changing the charter while the system runs, and the attacks on that.
+
+use std::sync::Arc;
+
+use ledgerline_commit::{Breadth, Done, ReadError};
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Address, Amendment, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId, MemberTerms,
+    Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId, Reply,
+    Request, ShardId, Signer, Stamp, Statement, Submission, TableTerms, Target, Terms, Violation,
+    Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Rule, Setup, World, client, later_key, ms, raw, replica};
+
+const SHARD: ShardId = ShardId(0);
+const KEY: &str = "rec/r0/g/x";
+
+const AUTHOR: MemberId = MemberId(6);
+/// Runs no replica, and so can be expelled.
+const LODGER: MemberId = MemberId(7);
+
+fn cast() -> [ReplicaId; 6] {
+    std::array::from_fn(|seat| replica(0, seat as u64))
+}
+
+/// A signed proposal that takes effect in about four seconds.
+fn proposal(world: &World, edit: impl FnOnce(&mut Terms)) -> Proposal {
+    let mut terms = world.next_terms(world.now() + ms(500));
+    edit(&mut terms);
+    world.propose(terms)
+}
+
+fn expulsion(world: &World) -> Proposal {
+    proposal(world, |terms| terms.expelled.push("m7".into()))
+}
+
+fn submission(world: &World, proposal: &Proposal) -> Submission {
+    proposal.submission(AUTHOR, world.now() + ms(2))
+}
+
+fn submit(world: &mut World, proposal: &Proposal) -> Done {
+    world.commit(&submission(world, proposal))
+}
+
+/// Commits a change, and waits until some replica has proved it.
+#[track_caller]
+fn enact(world: &mut World, proposal: &Proposal) -> Arc<Charter> {
+    proof_in(submit(world, proposal));
+    world.run_until(|world| world.charter().version() == proposal.terms.version);
+    world.charter().clone()
+}
+
+fn run_until_it_begins(world: &mut World, proposal: &Proposal) {
+    world.run_for(proposal.terms.begins().since(world.now()) + ms(1));
+}
+
+fn write(world: &mut World, member: MemberId, key: &str) -> Done {
+    let submission = world.put(member, key, "value");
+    world.commit(&submission)
+}
+
+fn read(world: &mut World, member: MemberId) -> Done {
+    world.read(member, Query { target: Target::Key(KEY.into()), at: None }, Breadth::Wide)
+}
+
+#[track_caller]
+fn proof_in(done: Done) -> Proof {
+    let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
+    proof.into_inner()
+}
+
+fn denied(violation: Violation) -> Done {
+    Done::Aborted { reason: Some(Reason::Denied(violation)), refusal: None }
+}
+
+/// Keeps replicas from finishing or proving anything, and from fetching links.
+fn stop_replicas_asking(world: &mut World) -> Rule {
+    world.drop_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some())
+}
+
+#[test]
+fn a_member_is_expelled_and_another_added_at_the_epoch_named_and_not_before() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let newcomer = MemberId(8);
+    let change = proposal(&world, |terms| {
+        let key = later_key(Party::Member(newcomer), terms.version).public();
+        terms.members.push(MemberTerms { name: "m8".into(), role: "member".into(), key });
+        terms.expelled.push("m7".into());
+    });
+    enact(&mut world, &change);
+    world.run_for(ms(500));
+    let old = proof_in(write(&mut world, LODGER, KEY));
+    assert_eq!(write(&mut world, newcomer, KEY), denied(Violation::NotAMember));
+
+    run_until_it_begins(&mut world, &change);
+    proof_in(write(&mut world, newcomer, KEY));
+    assert_eq!(write(&mut world, LODGER, KEY), denied(Violation::NotAMember));
+    let refused = ReadError::Refused(Refusal::Denied(Violation::NotAMember));
+    assert_eq!(read(&mut world, LODGER), Done::Read(Err(refused)));
+    old.verify(&mut world.verifier()).expect("an old proof still verifies");
+    world.settle();
+}
+
+#[test]
+fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
+    let mut world = World::new(Setup::default());
+    let change = proposal(&world, |terms| {
+        terms.members[7].key = later_key(Party::Member(LODGER), terms.version).public();
+    });
+    let begins = enact(&mut world, &change).begins();
+    world.run_for(begins.since(world.now()) - ms(100));
+    let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Default::default() };
+    let early = world.build_at(LODGER, &draft, begins + ms(50));
+    world.prepare(&early, cast());
+    assert!(cast().iter().all(|replica| world.vote(*replica, &early.header).is_none()));
+    world.settle();
+}
+
+/// Attack 9.
+#[test]
+fn a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp() {
+    let mut world = World::new(Setup::default());
+    let [liar, retired, honest, ..] = cast();
+    let before = Stamp { ts: world.now(), ..Stamp::default() };
+    let change = proposal(&world, |terms| World::replace_in(terms, retired));
+    enact(&mut world, &change);
+    run_until_it_begins(&mut world, &change);
+    world.settle();
+    world.corrupt(liar);
+
+    let forged = world.put(LODGER, KEY, "never voted on");
+    let outcome = |stamp| Statement::Outcome { stamp, decision: Commit };
+    let signer = Signer::new(world.charter().consortium(), retired, &world.retired_key(retired));
+    // Under one root with a statement from its own time, so that the root is known to be good.
+    let [old, new] =
+        signer.sign(vec![outcome(before), outcome(forged.header.stamp())]).try_into().unwrap();
+    let mut verifier = world.verifier();
+    verifier.verify(retired, old).expect("it still speaks for its own time");
+    let outcomes = [world.sign(liar, new.statement).signature, new.signature].into_iter().collect();
+    let evidence = Evidence::Vouched { shard: SHARD, decision: Commit, outcomes };
+    assert_eq!(evidence.verify(&forged.header, &mut verifier), Err(Invalid::Signature));
+
+    world.prepare(&forged, [honest]);
+    world.ask(raw(LODGER), honest, Request::Decide { header: forged.header.clone(), evidence });
+    assert_eq!(world.health(honest).undecided, 1);
+    world.settle();
+    assert_eq!(world.outcome(&forged.header), Some(Abort));
+}
+
+/// Attack 38.
+#[test]
+fn a_replacement_takes_no_hand_over_while_the_old_replica_may_still_vote() {
+    let mut world = World::new(Setup::default());
+    let [seat, peer, ..] = cast();
+    let mut terms = world.next_terms(world.now() + ms(10_000));
+    World::replace_in(&mut terms, seat);
+    let change = world.propose(terms);
+    let chain = enact(&mut world, &change);
+    world.run_for(ms(1_000));
+
+    world.seat(seat, &chain);
+    world.run_until(|world| world.count(seat, Event::Rejoined) > 0);
+    assert!(world.health(peer).closed >= chain.epoch_of(chain.begins()));
+    world.settle();
+    world.crash(peer);
+    proof_in(write(&mut world, AUTHOR, KEY));
+}
+
+/// Attack 38.
+#[test]
+fn a_signed_charter_that_is_submitted_after_its_epoch_or_just_before_it_does_nothing() {
+    let mut world = World::new(Setup::default());
+    let change = expulsion(&world);
+    world.run_for(change.terms.begins().since(world.now()) - ms(2_500));
+    assert_eq!(submit(&mut world, &change), denied(Violation::Notice));
+    run_until_it_begins(&mut world, &change);
+    assert_eq!(submit(&mut world, &change), denied(Violation::Notice));
+    proof_in(write(&mut world, LODGER, KEY));
+    world.settle();
+}
+
+#[test]
+fn too_few_signatures_change_nothing_however_often_they_are_repeated() {
+    let mut world = World::new(Setup::default());
+    let mut change = expulsion(&world);
+    change.signatures.pop();
+    assert_eq!(submit(&mut world, &change), denied(Violation::TooFewSignatures));
+    change.signatures.push(change.signatures[0].clone());
+    assert_eq!(submit(&mut world, &change), denied(Violation::TooFewSignatures));
+    run_until_it_begins(&mut world, &change);
+    proof_in(write(&mut world, LODGER, KEY));
+    world.settle();
+}
+
+#[test]
+fn a_change_that_leaves_out_a_shard_does_not_commit() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let Submission { header, mut parts } = submission(&world, &expulsion(&world));
+    parts.truncate(1);
+    let (consortium, named) = (world.charter().consortium(), vec![(SHARD, parts[0].1.digest())]);
+    let header = Header::new(consortium, AUTHOR, header.ts(), named, header.nets());
+    assert_eq!(world.commit(&Submission { header, parts }), denied(Violation::Malformed));
+    world.settle();
+}
+
+#[test]
+fn of_two_rivals_one_takes_effect_and_a_liar_cannot_pass_off_the_other() {
+    let mut world = World::new(Setup::default());
+    let (winner, loser) = (proposal(&world, |terms| terms.threshold = 6), expulsion(&world));
+    let [liar, ..] = cast();
+    world.corrupt(liar);
+    // The client hears only from the liar that there is a new charter.
+    let hidden = world.drop_if(|packet| matches!(packet.reply(), Some(Reply::Amendment(_))));
+    let proof = proof_in(submit(&mut world, &winner));
+    let lost = submission(&world, &loser);
+    assert!(matches!(world.commit(&lost), Done::Aborted { .. }));
+
+    for header in [lost.header, proof.header.clone()] {
+        let link = Amendment { proposal: loser.clone(), proof: Proof { header, ..proof.clone() } };
+        world.send(liar, client(AUTHOR), Reply::CharterVersion(2));
+        for _ in 0..20 {
+            world.run_for(ms(50));
+            world.send(liar, client(AUTHOR), Reply::Amendment(Box::new(link.clone())));
+        }
+        assert_eq!(world.chain_of(AUTHOR).version(), 1);
+    }
+    world.lift(hidden);
+    run_until_it_begins(&mut world, &winner);
+    proof_in(write(&mut world, LODGER, KEY));
+    proof_in(write(&mut world, AUTHOR, KEY));
+    world.settle();
+    assert_eq!(*world.chain_of(AUTHOR).terms(), winner.terms);
+}
+
+/// Past the change's epoch and after a restart of all, no one votes for or answers the lodger.
+fn assert_held_still(world: &mut World, change: &Proposal) {
+    proof_in(write(world, LODGER, "rec/r0/g/before"));
+    run_until_it_begins(world, change);
+    cast().into_iter().for_each(|replica| world.restart(replica));
+    world.run_until(|world| cast().iter().all(|it| world.phase(*it) == Some(Phase::Serving)));
+
+    let late = world.put(LODGER, KEY, "too late");
+    world.prepare(&late, cast());
+    assert!(cast().iter().all(|replica| world.vote(*replica, &late.header).is_none()));
+    world.set_deadline(LODGER, ms(500));
+    assert!(matches!(read(world, LODGER), Done::Read(Err(_))));
+    world.settle();
+    assert_eq!(world.charter().version(), 2);
+    proof_in(write(world, AUTHOR, KEY));
+}
+
+#[test]
+fn a_prepared_change_holds_up_its_own_epochs_and_no_others() {
+    let mut world = World::new(Setup::default());
+    stop_replicas_asking(&mut world);
+    let change = expulsion(&world);
+    world.prepare(&submission(&world, &change), cast());
+    assert_held_still(&mut world, &change);
+}
+
+#[test]
+fn a_change_that_is_sealed_but_not_yet_proved_holds_them_up_too() {
+    // With one shard, each replica would prove it from its own seal.
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    stop_replicas_asking(&mut world);
+    let change = expulsion(&world);
+    proof_in(submit(&mut world, &change));
+    assert_held_still(&mut world, &change);
+}
+
+#[test]
+fn a_replica_and_a_client_that_were_away_follow_the_chain_by_themselves() {
+    let mut world = World::new(Setup::default());
+    let [replaced, away, other, ..] = cast();
+    proof_in(write(&mut world, LODGER, KEY));
+    world.crash(away);
+    for edit in [
+        |terms: &mut Terms| terms.threshold = 6,
+        |terms: &mut Terms| World::replace_in(terms, cast()[0]),
+    ] {
+        let change = proposal(&world, edit);
+        enact(&mut world, &change);
+        run_until_it_begins(&mut world, &change);
+    }
+    assert_eq!(world.chain_of(LODGER).version(), 1);
+    world.settle();
+    assert_eq!(world.health(away).charter, 3);
+    assert_eq!(world.count(replaced, Event::Rejoined), 1);
+
+    // Now no transaction commits without the two of them.
+    world.crash(other);
+    proof_in(write(&mut world, LODGER, KEY));
+    assert_eq!(world.chain_of(LODGER).version(), 3);
+}
+
+#[test]
+fn a_stale_replica_takes_no_hand_over_that_its_charter_is_too_old_to_judge() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [stale, ..] = cast();
+    let change = proposal(&world, |terms| {
+        terms.tables.push(TableTerms::new("new/{id}", Kind::Record, &["id"]))
+    });
+    enact(&mut world, &change);
+    run_until_it_begins(&mut world, &change);
+    stop_replicas_asking(&mut world);
+    world.wipe(stale);
+    world.start(stale);
+    world.run_for(ms(8_000));
+    assert_eq!(world.phase(stale), Some(Phase::Rejoining));
+    world.settle();
+}
+
+#[test]
+fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
+    let mut world = World::new(Setup::default());
+    let [liar, ..] = cast();
+    world.take_over(liar);
+    let position = Position { started: world.now() + ms(3_600_000), sequence: 0 };
+    let signed = world.sign(liar, Statement::Position(position));
+    liar.peers().for_each(|peer| world.send(liar, peer, Peer::Position(signed.clone())));
+    let change = proposal(&world, |terms| World::replace_in(terms, liar));
+    enact(&mut world, &change);
+    run_until_it_begins(&mut world, &change);
+    world.run_until(|world| world.phase(liar) == Some(Phase::Serving));
+
+    let image = world.disk_image(liar);
+    world.run_for(ms(2_000));
+    world.roll_back(liar, &image);
+    world.start(liar);
+    world.run_until(|world| world.phase(liar) == Some(Phase::Serving));
+    assert_eq!(world.count(liar, Event::FoundStale), 2);
+}
