@@ -148,6 +148,16 @@ impl Client {
         Ok(())
     }
 
+    /// Sends the outcomes that were waiting to share a packet. A process that exits without either
+    /// this or dropping its runtime loses nothing, but leaves replicas to finish its last commits.
+    pub async fn flush(&self) {
+        for driver in self.0.express.get().into_iter().flatten().chain([&self.0.driver]) {
+            driver.hurry().await;
+            // Commands run in order, so when this one has, they are sent.
+            let _ = driver.inspect(|_, _| ()).await;
+        }
+    }
+
     /// Reads one record, as a transaction of its own.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();

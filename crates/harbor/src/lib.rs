@@ -6,6 +6,7 @@
 
 mod enrolment;
 mod error;
+pub mod fhir;
 mod inbox;
 mod keys;
 mod operations;

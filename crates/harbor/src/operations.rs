@@ -167,12 +167,15 @@ impl Operation for Coordinate {
     }
 }
 
-async fn find<R: Record>(transaction: &Transaction, key: Key) -> Result<Option<R>, Error> {
+pub(crate) async fn find<R: Record>(
+    transaction: &Transaction,
+    key: Key,
+) -> Result<Option<R>, Error> {
     let value = transaction.get(key).await?;
     value.map(|value| R::from_value(&value).ok_or(Error::Malformed(R::NAME))).transpose()
 }
 
-async fn require<R: Record>(transaction: &Transaction, key: Key) -> Result<R, Error> {
+pub(crate) async fn require<R: Record>(transaction: &Transaction, key: Key) -> Result<R, Error> {
     find(transaction, key).await?.ok_or(Error::Missing(R::NAME))
 }
 

@@ -1,0 +1,130 @@
+//! The hospital's side: from a Claim resource to Harbor's lines.
+
+use futures::future::try_join_all;
+use ledgerline_client::Transaction;
+use serde::de::IgnoredAny;
+use sha2::{Digest, Sha256};
+
+use super::resource::Resource;
+use super::{Directory, Patient};
+use crate::{ClaimId, Error, Operation, Submit};
+
+/// The most items in a Claim. Adjudicating one touches three keys, and a part holds a thousand.
+pub const ITEMS: usize = 256;
+
+/// Ids stay below 2^53, so that they survive every JSON reader.
+const ID_BITS: u32 = 53;
+
+/// A Claim resource, mapped and ready to submit. Submitting it again ends in `AlreadyExists`.
+#[derive(Clone, Debug)]
+pub struct Bill {
+    pub(super) lines: Vec<Submit>,
+}
+
+/// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.
+#[derive(Debug, thiserror::Error)]
+pub enum Flaw {
+    #[error("not a FHIR Claim: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("it is a {0}, not a Claim")]
+    OtherResource(String),
+    #[error("only a Claim whose status is `active` and whose use is `claim` asks for payment")]
+    NotPayable,
+    #[error("it has a modifierExtension, which may change what it means")]
+    Modified,
+    #[error("it needs 1 to {ITEMS} items, each with a sequence of its own")]
+    Items,
+    #[error("item {0} needs a net or a unitPrice that comes to whole cents, from 0 to 42949672.95")]
+    Amount(u16),
+    #[error("its total is not the sum of its items")]
+    Total,
+    #[error("it has an amount in {0}, which is not the directory's currency")]
+    Currency(String),
+    #[error("it needs an identifier or an id, so that it cannot be billed twice")]
+    Nameless,
+    #[error("its {0} is not in the directory")]
+    Unlisted(&'static str),
+    #[error("the productOrService of item {0} is not in the directory")]
+    UnlistedCode(u16),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the resource at line {line}: {flaw}")]
+pub struct Rejected {
+    pub line: usize,
+    pub flaw: Flaw,
+}
+
+/// Whether a Harbor claim's document is a Claim resource, as that of a first line is.
+pub fn is_claim(document: &[u8]) -> bool {
+    Resource::parse(document).is_ok()
+}
+
+impl Bill {
+    /// Maps every resource in JSON or NDJSON text, or else says which is the first that is wrong.
+    pub fn read_all(text: &str, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
+        let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+        let (mut bills, mut end) = (Vec::new(), 0);
+        while let Some(value) = values.next() {
+            let start = text.len() - text[end..].trim_ascii_start().len();
+            end = values.byte_offset();
+            let bill =
+                value.map_err(Flaw::from).and_then(|_| Bill::new(&text[start..end], directory));
+            let line = || text[..start].matches('\n').count() + 1;
+            bills.push(bill.map_err(|flaw| Rejected { line: line(), flaw })?);
+        }
+        Ok(bills)
+    }
+
+    pub fn new(document: &str, directory: &Directory) -> Result<Bill, Flaw> {
+        let resource = Resource::parse(document.as_bytes())?;
+        if let Some(other) = resource.currencies().find(|found| *found != directory.currency) {
+            return Err(Flaw::Currency(other.to_owned()));
+        }
+        let Patient { region, id: patient } = directory.patient(&resource.patient)?;
+        let first = ClaimId {
+            region,
+            patient,
+            provider: directory.member("provider", &resource.provider)?,
+            payer: directory.member("insurer", &resource.insurer)?,
+            id: first_id(&resource.name().ok_or(Flaw::Nameless)?),
+        };
+        let mut document = document.as_bytes().to_vec();
+        let line = |(item, claim)| {
+            Ok(Submit {
+                claim,
+                procedure: directory.procedure(item)?,
+                billed: item.billed()?,
+                document: std::mem::take(&mut document),
+                note: Vec::new(),
+            })
+        };
+        let lines = resource.item.iter().zip(line_ids(&first)).map(line);
+        Ok(Bill { lines: lines.collect::<Result<_, Flaw>>()? })
+    }
+
+    /// Of its first line. The same identifier always gives the same id.
+    pub fn id(&self) -> &ClaimId {
+        &self.lines[0].claim
+    }
+}
+
+impl Operation for Bill {
+    /// The cents that the contract allows for all its items.
+    type Output = u64;
+
+    async fn run(&self, transaction: &Transaction) -> Result<u64, Error> {
+        let allowed = try_join_all(self.lines.iter().map(|line| line.run(transaction))).await?;
+        Ok(allowed.into_iter().map(u64::from).sum())
+    }
+}
+
+/// A multiple of [`ITEMS`], so that two Claims' lines collide either at the first or not at all.
+fn first_id(name: &str) -> u64 {
+    let id = u64::from_be_bytes(Sha256::digest(name).as_chunks().0[0]) >> (u64::BITS - ID_BITS);
+    id - id % ITEMS as u64
+}
+
+pub(super) fn line_ids(first: &ClaimId) -> impl Iterator<Item = ClaimId> {
+    (0..).map(|place| ClaimId { id: first.id.wrapping_add(place), ..first.clone() })
+}

@@ -1,0 +1,44 @@
+"""A client for Ledgerline, a database shared by organizations that do not trust each other.
+
+The classes here block. Those in `ledgerline.aio` are the same for asyncio.
+"""
+
+from ledgerline import aio
+from ledgerline._blocking import Client, Feed, Snapshot, Transaction
+from ledgerline._common import Saved
+from ledgerline._native import Change, Charter, Proof, verify
+from ledgerline._transactional import transactional
+from ledgerline.errors import (
+    AlreadyExists,
+    AlreadySaved,
+    Conflict,
+    CursorExpired,
+    Denied,
+    Error,
+    InvalidProof,
+    Unavailable,
+    Unknown,
+)
+
+__all__ = [
+    "AlreadyExists",
+    "AlreadySaved",
+    "Change",
+    "Charter",
+    "Client",
+    "Conflict",
+    "CursorExpired",
+    "Denied",
+    "Error",
+    "Feed",
+    "InvalidProof",
+    "Proof",
+    "Saved",
+    "Snapshot",
+    "Transaction",
+    "Unavailable",
+    "Unknown",
+    "aio",
+    "transactional",
+    "verify",
+]

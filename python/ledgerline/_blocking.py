@@ -1,0 +1,147 @@
+"""The client for threads. It waits without the interpreter's lock, and Ctrl-C interrupts it."""
+
+import inspect
+from collections.abc import Callable, Iterable
+from contextlib import closing
+from typing import Self, TypeVar
+
+from ledgerline import _native
+from ledgerline._common import (
+    Attempts,
+    BaseClient,
+    BaseFeed,
+    BaseSnapshot,
+    BaseTransaction,
+    Saved,
+    Start,
+)
+from ledgerline._native import Call, Change, Operation, Proof
+
+T = TypeVar("T")
+
+
+def _wait(call: Call[T]) -> T:
+    with closing(call):
+        return call.wait()
+
+
+class _Reader:
+    _native: _native.Transaction | _native.Snapshot
+
+    def get(self, key: str) -> bytes | None:
+        """Reads a record."""
+        return _wait(self._native.get(key))
+
+    def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
+        """Reads several records in one round trip."""
+        return _wait(self._native.get_many(list(keys)))
+
+    def counter(self, key: str) -> int:
+        """Reads a counter. In a transaction, this conflicts with other transactions' adds."""
+        return _wait(self._native.counter(key))
+
+    def scan(self, prefix: str, *, limit: int, after: str | None = None) -> list[tuple[str, bytes]]:
+        """The first records under a prefix, which ends in `/` and fixes the placement group."""
+        return _wait(self._native.scan(prefix, after, limit))
+
+
+class Transaction(BaseTransaction, _Reader):
+    """One attempt at a transaction. It reads its own writes, which stay here until the end."""
+
+    _native: _native.Transaction
+
+    def run(self, operation: Operation[T]) -> T:
+        """Makes one of Harbor's operations part of this transaction."""
+        return _wait(self._native.run(operation))
+
+
+class Snapshot(BaseSnapshot, _Reader):
+    """The whole database a few seconds ago. It can be read for about a minute."""
+
+    _native: _native.Snapshot
+
+
+class Feed(BaseFeed[T]):
+    """An endless iterator. No exception loses an item: just go on iterating."""
+
+    def next(self, timeout: float | None = None) -> T | None:
+        """The next item, or `None` if there is none within `timeout` seconds."""
+        return _wait(self._native.next(timeout))
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> T:
+        return _wait(self._native.next(None))
+
+
+class Client(BaseClient):
+    """One member's client. Threads may share it."""
+
+    def transact(
+        self,
+        function: Callable[[Transaction], T],
+        *,
+        idempotency_key: bytes | str | None = None,
+        timeout: float | None = None,
+    ) -> Saved[T]:
+        """Runs `function` as a strictly serializable transaction, and returns once it is saved.
+
+        After a conflict or a passing outage it is run again, for up to `timeout` seconds (5), but
+        never while an earlier attempt might commit. If it raises, nothing is written.
+        """
+        with Attempts[T](self, idempotency_key, timeout) as attempts:
+            while isinstance(step := attempts.call.wait(), _native.Transaction):
+                try:
+                    attempts.value = _finished(function(Transaction(attempts.begin(step))))
+                except Exception as error:
+                    attempts.end(error)
+                else:
+                    attempts.end(None)
+            return attempts.result(step)
+
+    def save(
+        self,
+        operation: Operation[T],
+        *,
+        idempotency_key: bytes | str | None = None,
+        timeout: float | None = None,
+    ) -> Saved[T]:
+        """Runs one of Harbor's operations as a transaction of its own."""
+        return self.transact(
+            lambda transaction: transaction.run(operation),
+            idempotency_key=idempotency_key,
+            timeout=timeout,
+        )
+
+    def get(self, key: str) -> bytes | None:
+        """Reads one record, as a transaction of its own."""
+        return _wait(self._native.get(key))
+
+    def counter(self, key: str) -> int:
+        """Reads one counter, as a transaction of its own. Read a busy one from a snapshot."""
+        return _wait(self._native.counter(key))
+
+    def snapshot(self) -> Snapshot:
+        """The whole database as it was a few seconds ago. Its reads never conflict."""
+        return Snapshot(_wait(self._native.snapshot()))
+
+    def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
+        """Each change that this member may read under a table or a prefix, exactly once."""
+        return Feed(self._native.feed(prefix, start))
+
+    def outcome(self, header: bytes) -> Proof | None:
+        """A transaction's proof, or `None` if it is aborted for good. It may raise `Unknown`."""
+        return _wait(self._native.outcome(header, False))
+
+    def receipt(self, header: bytes) -> Proof | None:
+        """Like `outcome`, but the proof is made of the shards' seals. It takes a few seconds."""
+        return _wait(self._native.outcome(header, True))
+
+
+def _finished(value: T) -> T:
+    """A coroutine or a generator has not run yet, and its empty transaction would be saved."""
+    if inspect.iscoroutine(value) or inspect.isgenerator(value):
+        value.close()
+        raise TypeError("the function has not run to its end: for async, use ledgerline.aio")
+    return value

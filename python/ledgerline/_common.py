@@ -1,0 +1,127 @@
+"""What the blocking and the asyncio classes share: all that never waits."""
+
+import os
+import weakref
+from contextlib import AbstractContextManager
+from dataclasses import dataclass
+from datetime import datetime
+from types import TracebackType
+from typing import Generic, TypeVar
+
+from ledgerline import _native
+from ledgerline._native import Charter, Proof
+
+T = TypeVar("T")
+
+Path = str | os.PathLike[str]
+
+# "now", "oldest", a feed's cursor, or a time with a time zone.
+Start = str | datetime
+
+
+@dataclass(frozen=True)
+class Saved(Generic[T]):
+    """A transaction that is committed for good."""
+
+    value: T
+    """What its function returned."""
+    proof: Proof
+    attempts: int
+    """How many times its function ran."""
+
+
+def _as_bytes(value: bytes | str) -> bytes:
+    return value.encode() if isinstance(value, str) else value
+
+
+class BaseClient:
+    def __init__(self, charter: Charter | Path, key: Path) -> None:
+        """Reads the charter and the member's key. Each replica is dialled when first needed."""
+        self.charter = charter if isinstance(charter, Charter) else Charter(charter)
+        self._native = _native.Client(self.charter, key)
+        weakref.finalize(self, self._native.flush)
+
+    @property
+    def name(self) -> str:
+        """The member's name in the charter, as keys spell it."""
+        return self._native.name()
+
+
+class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
+    """One transaction. The Rust client decides on each attempt, and `call` yields it."""
+
+    value: T
+
+    def __init__(
+        self, client: BaseClient, idempotency_key: bytes | str | None, timeout: float | None
+    ) -> None:
+        key = None if idempotency_key is None else _as_bytes(idempotency_key)
+        self.call = client._native.transact(key, timeout)
+        self._count = 0
+        self._attempt: _native.Transaction | None = None
+        self._error: Exception | None = None
+
+    def begin(self, attempt: _native.Transaction) -> _native.Transaction:
+        self._count += 1
+        self._attempt = attempt
+        return attempt
+
+    def end(self, error: Exception | None) -> None:
+        """An exception is held back until the replicas confirm the reads that it rests on."""
+        assert self._attempt
+        self._error = error
+        self._attempt.end(error is None)
+
+    def result(self, proof: Proof | None) -> Saved[T]:
+        if proof is None:
+            assert self._error is not None
+            raise self._error
+        return Saved(self.value, proof, self._count)
+
+    def __exit__(self, _: object, error: object, traceback: TracebackType | None) -> None:
+        self.call.close()
+        if self._attempt:
+            self._attempt.end(False)
+
+
+class BaseTransaction:
+    def __init__(self, native: _native.Transaction) -> None:
+        self._native = native
+
+    def put(self, key: str, value: bytes | str) -> None:
+        """Writes a record, whatever the key holds. Text is stored as UTF-8."""
+        self._native.put(key, _as_bytes(value))
+
+    def create(self, key: str, value: bytes | str) -> None:
+        """Writes a record. If the key is taken, the transaction ends in `AlreadyExists`."""
+        self._native.create(key, _as_bytes(value))
+
+    def delete(self, key: str) -> None:
+        self._native.delete(key)
+
+    def add(self, key: str, amount: int) -> None:
+        """Adds to a counter without reading it. Adds never conflict with each other."""
+        self._native.add(key, amount)
+
+
+class BaseSnapshot:
+    def __init__(self, native: _native.Snapshot) -> None:
+        self._native = native
+
+    @property
+    def as_of(self) -> datetime:
+        """It shows exactly the transactions with an earlier time."""
+        return self._native.as_of()
+
+
+class BaseFeed(Generic[T]):
+    def __init__(self, native: "_native.Feed[T]") -> None:
+        self._native = native
+
+    @property
+    def cursor(self) -> str:
+        """Just after the last item that was returned. Pass it as `start` to resume from there.
+
+        It also moves on while nothing changes, so keep it now and then, or it will expire.
+        """
+        return self._native.cursor()

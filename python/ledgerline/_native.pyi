@@ -1,0 +1,236 @@
+import os
+from datetime import datetime
+from types import GenericAlias
+from typing import Any, Generic, Self, TypeVar, final, overload
+
+__all__ = [
+    "Arrival",
+    "Bell",
+    "Bill",
+    "Call",
+    "Change",
+    "Charter",
+    "ClaimId",
+    "Client",
+    "Feed",
+    "Operation",
+    "Proof",
+    "Ruling",
+    "Snapshot",
+    "Transaction",
+    "account_key",
+    "adjudicate",
+    "agree",
+    "coordinate",
+    "enrol",
+    "pay",
+    "read_bills",
+    "settle",
+    "submit",
+    "verify",
+]
+
+_T = TypeVar("_T", covariant=True)
+
+@final
+class Charter:
+    """The consortium's members, replicas and rules. A proof means only as much as this copy."""
+
+    def __new__(cls, path: str | os.PathLike[str]) -> Self: ...
+    @property
+    def members(self) -> list[str]: ...
+    @property
+    def regions(self) -> list[str]: ...
+
+@final
+class Proof:
+    """Shows that a transaction is committed for good. Every `Proof` object has been verified."""
+
+    @property
+    def id(self) -> str: ...
+    @property
+    def author(self) -> int:
+        """Its place in `Charter.members`."""
+    @property
+    def time(self) -> datetime: ...
+    @property
+    def shards(self) -> list[int]: ...
+    @property
+    def header(self) -> bytes:
+        """What `Client.outcome` and `Client.receipt` take."""
+    @property
+    def parts(self) -> bytes | None:
+        """The author's copy of the transaction. It holds the data, which the proof does not."""
+    @property
+    def writes(self) -> dict[str, bytes | int | None] | None:
+        """If there are parts: each value put, each amount added, and `None` for each delete."""
+    def __bytes__(self) -> bytes: ...
+
+def verify(charter: Charter, proof: bytes, parts: bytes | None = None) -> Proof:
+    """Checks a proof offline, and that the parts are the ones committed, or raises InvalidProof."""
+
+@final
+class Change:
+    """A key was put, deleted or added to during an epoch."""
+
+    @property
+    def key(self) -> str: ...
+    @property
+    def epoch(self) -> int: ...
+    @property
+    def value(self) -> bytes | None:
+        """Only for a write-once table. For another, read what the key holds now."""
+
+@final
+class Operation(Generic[_T]):
+    """Something for `Client.save` or `Transaction.run` to do."""
+
+    def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+
+@final
+class ClaimId:
+    """One hospital's bill to one insurer. The hospital chooses `id`."""
+
+    def __new__(cls, *, region: str, patient: str, provider: str, payer: str, id: int) -> Self: ...
+    @staticmethod
+    def from_key(key: str) -> ClaimId:
+        """The claim that the key of a claim, a status, a response or a payment is about."""
+    @property
+    def key(self) -> str: ...
+    @property
+    def region(self) -> str: ...
+    @property
+    def patient(self) -> str: ...
+    @property
+    def provider(self) -> str: ...
+    @property
+    def payer(self) -> str: ...
+    @property
+    def id(self) -> int: ...
+
+@final
+class Arrival:
+    """A claim in an inbox. `procedure` and `billed` are `None` if its format is wrong."""
+
+    @property
+    def claim(self) -> ClaimId: ...
+    @property
+    def procedure(self) -> int | None: ...
+    @property
+    def billed(self) -> int | None: ...
+    @property
+    def document(self) -> bytes: ...
+    @property
+    def is_fhir(self) -> bool:
+        """Whether it is the first line of a FHIR Claim, which is then its document."""
+
+@final
+class Ruling:
+    @property
+    def approved(self) -> bool: ...
+    @property
+    def insurer_owes(self) -> int: ...
+    @property
+    def patient_owes(self) -> int: ...
+
+@final
+class Bill:
+    """A FHIR Claim, mapped and ready to submit."""
+
+    @property
+    def claim(self) -> ClaimId:
+        """The same identifier always gives the same id."""
+    def submit(self) -> Operation[int]:
+        """Gives what the contract allows. A second time, it ends in `AlreadyExists`."""
+
+def account_key(member: str) -> str:
+    """The counter that is a member's balance with the exchange."""
+
+def enrol(
+    *,
+    region: str,
+    patient: str,
+    payer: str,
+    deductible: int = 0,
+    coinsurance_percent: int = 0,
+    active: bool = True,
+) -> Operation[None]:
+    """The insurer starts, renews or ends a patient's plan."""
+
+def agree(*, payer: str, provider: str, fees: dict[int, int]) -> Operation[None]:
+    """The insurer sets the most that it allows a hospital for each procedure."""
+
+def submit(
+    claim: ClaimId, *, procedure: int, billed: int, document: bytes | None = None
+) -> Operation[int]:
+    """The hospital bills the insurer, and learns how much the contract allows."""
+
+def adjudicate(claim: ClaimId, *, document: bytes | None = None) -> Operation[Ruling]:
+    """The insurer prices a claim, or denies it."""
+
+def pay(claim: ClaimId) -> Operation[int]:
+    """The insurer pays the hospital what its ruling says, and learns how much that is."""
+
+def coordinate(claim: ClaimId, *, region: str, patient: str, payer: str) -> Operation[int]:
+    """The insurer passes the patient's share to the patient's other plan, and learns the amount."""
+
+def read_bills(text: str, directory: str) -> list[Bill]: ...
+def settle(claim: ClaimId, action: str) -> Operation[dict[str, Any]]: ...
+
+@final
+class Bell:
+    def __new__(cls) -> Self: ...
+    def fileno(self) -> int: ...
+    def take(self) -> list[int]: ...
+
+@final
+class Call(Generic[_T]):
+    def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+    def wait(self) -> _T: ...
+    def poll(self, bell: Bell, ticket: int) -> tuple[_T] | None: ...
+    def close(self) -> None: ...
+
+@final
+class Feed(Generic[_T]):
+    def __class_getitem__(cls, key: Any) -> GenericAlias: ...
+    def cursor(self) -> str: ...
+    @overload
+    def next(self, timeout: None) -> Call[_T]: ...
+    @overload
+    def next(self, timeout: float) -> Call[_T | None]: ...
+
+@final
+class Client:
+    def __new__(cls, charter: Charter, key: str | os.PathLike[str]) -> Self: ...
+    def name(self) -> str: ...
+    def get(self, key: str) -> Call[bytes | None]: ...
+    def counter(self, key: str) -> Call[int]: ...
+    def transact(
+        self, idempotency_key: bytes | None, timeout: float | None
+    ) -> Call[Transaction | Proof | None]: ...
+    def snapshot(self) -> Call[Snapshot]: ...
+    def outcome(self, header: bytes, as_receipt: bool) -> Call[Proof | None]: ...
+    def feed(self, prefix: str, start: str | datetime) -> Feed[Change]: ...
+    def inbox(self, start: str | datetime) -> Feed[Arrival]: ...
+    def flush(self) -> None: ...
+
+@final
+class Snapshot:
+    def as_of(self) -> datetime: ...
+    def get(self, key: str) -> Call[bytes | None]: ...
+    def get_many(self, keys: list[str]) -> Call[list[bytes | None]]: ...
+    def counter(self, key: str) -> Call[int]: ...
+    def scan(self, prefix: str, after: str | None, limit: int) -> Call[list[tuple[str, bytes]]]: ...
+
+@final
+class Transaction:
+    def get(self, key: str) -> Call[bytes | None]: ...
+    def get_many(self, keys: list[str]) -> Call[list[bytes | None]]: ...
+    def counter(self, key: str) -> Call[int]: ...
+    def scan(self, prefix: str, after: str | None, limit: int) -> Call[list[tuple[str, bytes]]]: ...
+    def run(self, operation: Operation[_T]) -> Call[_T]: ...
+    def put(self, key: str, value: bytes) -> None: ...
+    def create(self, key: str, value: bytes) -> None: ...
+    def delete(self, key: str) -> None: ...
+    def add(self, key: str, amount: int) -> None: ...
+    def end(self, returned: bool) -> None: ...

@@ -1,0 +1,141 @@
+"""The client for asyncio. It uses no thread for a call, and any call can be cancelled."""
+
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import closing
+from typing import Self, TypeVar
+
+from ledgerline import _native
+from ledgerline._bell import result_of
+from ledgerline._common import (
+    Attempts,
+    BaseClient,
+    BaseFeed,
+    BaseSnapshot,
+    BaseTransaction,
+    Saved,
+    Start,
+)
+from ledgerline._native import Call, Change, Operation, Proof
+
+__all__ = ["Client", "Feed", "Snapshot", "Transaction"]
+
+T = TypeVar("T")
+
+
+async def _wait(call: Call[T]) -> T:
+    with closing(call):
+        return await result_of(call)
+
+
+class _Reader:
+    _native: _native.Transaction | _native.Snapshot
+
+    async def get(self, key: str) -> bytes | None:
+        """Reads a record."""
+        return await _wait(self._native.get(key))
+
+    async def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
+        """Reads several records in one round trip."""
+        return await _wait(self._native.get_many(list(keys)))
+
+    async def counter(self, key: str) -> int:
+        """Reads a counter. In a transaction, this conflicts with other transactions' adds."""
+        return await _wait(self._native.counter(key))
+
+    async def scan(self, prefix: str, *, limit: int, after: str | None = None) -> list[tuple[str, bytes]]:
+        """The first records under a prefix, which ends in `/` and fixes the placement group."""
+        return await _wait(self._native.scan(prefix, after, limit))
+
+
+class Transaction(BaseTransaction, _Reader):
+    """One attempt at a transaction. It reads its own writes, which stay here until the end."""
+
+    _native: _native.Transaction
+
+    async def run(self, operation: Operation[T]) -> T:
+        """Makes one of Harbor's operations part of this transaction."""
+        return await _wait(self._native.run(operation))
+
+
+class Snapshot(BaseSnapshot, _Reader):
+    """The whole database a few seconds ago. It can be read for about a minute."""
+
+    _native: _native.Snapshot
+
+
+class Feed(BaseFeed[T]):
+    """An endless asynchronous iterator. No exception loses an item: just go on iterating."""
+
+    async def next(self, timeout: float | None = None) -> T | None:
+        """The next item, or `None` if there is none within `timeout` seconds."""
+        return await _wait(self._native.next(timeout))
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> T:
+        return await _wait(self._native.next(None))
+
+
+class Client(BaseClient):
+    """One member's client. Tasks and event loops may share it."""
+
+    async def transact(
+        self,
+        function: Callable[[Transaction], Awaitable[T]],
+        *,
+        idempotency_key: bytes | str | None = None,
+        timeout: float | None = None,
+    ) -> Saved[T]:
+        """Runs `function` as a strictly serializable transaction, and returns once it is saved.
+
+        After a conflict or a passing outage it is run again, for up to `timeout` seconds (5), but
+        never while an earlier attempt might commit. If it raises, nothing is written.
+        """
+        with Attempts[T](self, idempotency_key, timeout) as attempts:
+            while isinstance(step := await result_of(attempts.call), _native.Transaction):
+                try:
+                    attempts.value = await function(Transaction(attempts.begin(step)))
+                except Exception as error:
+                    attempts.end(error)
+                else:
+                    attempts.end(None)
+            return attempts.result(step)
+
+    async def save(
+        self,
+        operation: Operation[T],
+        *,
+        idempotency_key: bytes | str | None = None,
+        timeout: float | None = None,
+    ) -> Saved[T]:
+        """Runs one of Harbor's operations as a transaction of its own."""
+        return await self.transact(
+            lambda transaction: transaction.run(operation),
+            idempotency_key=idempotency_key,
+            timeout=timeout,
+        )
+
+    async def get(self, key: str) -> bytes | None:
+        """Reads one record, as a transaction of its own."""
+        return await _wait(self._native.get(key))
+
+    async def counter(self, key: str) -> int:
+        """Reads one counter, as a transaction of its own. Read a busy one from a snapshot."""
+        return await _wait(self._native.counter(key))
+
+    async def snapshot(self) -> Snapshot:
+        """The whole database as it was a few seconds ago. Its reads never conflict."""
+        return Snapshot(await _wait(self._native.snapshot()))
+
+    def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
+        """Each change that this member may read under a table or a prefix, exactly once."""
+        return Feed(self._native.feed(prefix, start))
+
+    async def outcome(self, header: bytes) -> Proof | None:
+        """A transaction's proof, or `None` if it is aborted for good. It may raise `Unknown`."""
+        return await _wait(self._native.outcome(header, False))
+
+    async def receipt(self, header: bytes) -> Proof | None:
+        """Like `outcome`, but the proof is made of the shards' seals. It takes a few seconds."""
+        return await _wait(self._native.outcome(header, True))

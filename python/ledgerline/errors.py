@@ -1,0 +1,64 @@
+"""Every way in which a call can fail. Only `Unknown` leaves any doubt about what happened."""
+
+from ledgerline._native import Proof
+
+
+class Error(Exception):
+    """Unless it is an `Unknown`, the call has had no effect."""
+
+    def __str__(self) -> str:
+        return str(self.args[0]) if self.args else ""
+
+
+class Conflict(Error):
+    """Other transactions got in the way until the time was up. It is safe to try again."""
+
+
+class Denied(Error):
+    """It breaks a limit or a table's rules. Trying again will not help."""
+
+
+class Unavailable(Error):
+    """Too few replicas answered, or they are overloaded. It is safe to try again later."""
+
+
+class Unknown(Error):
+    """It may have been saved, or may yet be.
+
+    Keep `header` and ask `Client.outcome`, or try again under the same idempotency key.
+    """
+
+    def __init__(self, message: str, header: bytes) -> None:
+        super().__init__(message, header)
+        self.header = header
+
+
+class AlreadyExists(Error):
+    """A key given to `create` is taken."""
+
+    def __init__(self, message: str, key: str) -> None:
+        super().__init__(message, key)
+        self.key = key
+
+
+class AlreadySaved(Error):
+    """An earlier transaction with the same idempotency key is saved.
+
+    Its `proof` is missing only if the replicas no longer keep it, or did not supply it in time.
+    """
+
+    def __init__(self, message: str, proof: Proof | None) -> None:
+        super().__init__(message, proof)
+        self.proof = proof
+
+
+class CursorExpired(Error):
+    """Changes have been missed for good. Start a new feed, and only then read what is there."""
+
+
+class InvalidProof(Error):
+    """What was given to `verify` proves nothing."""
+
+
+class HarborError(Error):
+    """Harbor's own rules stop it: the patient is not covered, the claim is already paid..."""

@@ -1,0 +1,56 @@
+"""The claims exchange. Amounts are in cents.
+
+Each function here only describes an operation. `Client.save` runs it as a transaction of its own,
+and `Transaction.run` as part of a larger one.
+"""
+
+from typing import overload
+
+from ledgerline import Client, Feed, aio
+from ledgerline._common import Start
+from ledgerline._native import (
+    Arrival,
+    ClaimId,
+    Operation,
+    Ruling,
+    account_key,
+    adjudicate,
+    agree,
+    coordinate,
+    enrol,
+    pay,
+    submit,
+)
+from ledgerline.errors import HarborError
+from ledgerline.harbor import fhir
+
+__all__ = [
+    "Arrival",
+    "ClaimId",
+    "HarborError",
+    "Operation",
+    "Ruling",
+    "account_key",
+    "adjudicate",
+    "agree",
+    "coordinate",
+    "enrol",
+    "fhir",
+    "inbox",
+    "pay",
+    "submit",
+]
+
+
+@overload
+def inbox(client: Client, start: Start = "now") -> Feed[Arrival]: ...
+
+
+@overload
+def inbox(client: aio.Client, start: Start = "now") -> aio.Feed[Arrival]: ...
+
+
+def inbox(client: Client | aio.Client, start: Start = "now") -> Feed[Arrival] | aio.Feed[Arrival]:
+    """Each claim addressed to the client's member, once, a few seconds after it was submitted."""
+    native = client._native.inbox(start)
+    return Feed(native) if isinstance(client, Client) else aio.Feed(native)

@@ -1,0 +1,35 @@
+"""FHIR R4 Claim resources in, and ClaimResponse resources out."""
+
+import json
+from collections.abc import Mapping
+from typing import Any
+
+from ledgerline import _native
+from ledgerline._native import Bill, ClaimId, Operation
+
+__all__ = ["Bill", "ClaimResponse", "adjudicate", "inquire", "pay", "read"]
+
+ClaimResponse = dict[str, Any]
+
+
+def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:
+    """Maps each Claim in JSON or NDJSON text, or raises `ValueError` naming the line at fault.
+
+    The directory says what the hospital's references and codes mean on the exchange.
+    """
+    return _native.read_bills(text, json.dumps(dict(directory)))
+
+
+def adjudicate(claim: ClaimId) -> Operation[ClaimResponse]:
+    """The insurer rules on each item that has no ruling yet. It is safe to repeat."""
+    return _native.settle(claim, "adjudicate")
+
+
+def pay(claim: ClaimId) -> Operation[ClaimResponse]:
+    """The insurer pays each approved item that has no payment yet. It is safe to repeat."""
+    return _native.settle(claim, "pay")
+
+
+def inquire(claim: ClaimId) -> Operation[ClaimResponse]:
+    """Either party learns where the claim stands."""
+    return _native.settle(claim, "inquire")

@@ -1,0 +1,147 @@
+//! What a member can do outside a transaction.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use ledgerline_client::{self as rust, Key, KeyRange, Options, Outcome, Value};
+use ledgerline_protocol::{Header, decode};
+use pyo3::prelude::*;
+
+use crate::call::Call;
+use crate::error::{Failure, invalid};
+use crate::feed::{Feed, Start};
+use crate::proof::{Charter, Proof, time_of};
+use crate::runtime::Runtime;
+use crate::transaction;
+
+/// No caller means a longer one, and it keeps the arithmetic on deadlines in range.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+#[pyclass(module = "ledgerline._native", frozen)]
+pub struct Client {
+    pub runtime: Runtime,
+    pub client: rust::Client,
+}
+
+#[pymethods]
+impl Client {
+    /// It dials no one yet, so it does not hold up an event loop.
+    #[new]
+    fn new(charter: &Charter, key: PathBuf) -> Result<Client, Failure> {
+        let (runtime, key) = (Runtime::of_this_process()?, rust::read_key(key)?);
+        let client = runtime.tokio()?.block_on(rust::Client::connect(charter.0.clone(), &key))?;
+        Ok(Client { runtime, client })
+    }
+
+    fn name(&self) -> &str {
+        self.client.name()
+    }
+
+    fn get(&self, key: String) -> Call {
+        let client = self.client.clone();
+        Call::new(self.runtime, async move { Ok(client.get(key).await?.map(bytes)) })
+    }
+
+    fn counter(&self, key: String) -> Call {
+        let client = self.client.clone();
+        Call::new(self.runtime, async move { Ok(client.counter(key).await?) })
+    }
+
+    fn transact(&self, idempotency_key: Option<Vec<u8>>, timeout: Option<f64>) -> PyResult<Call> {
+        let mut options = Options { idempotency_key, ..Options::default() };
+        if let Some(seconds) = timeout {
+            let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
+            options.timeout = timeout.min(LONGEST_TIMEOUT);
+        }
+        Ok(transaction::transact(self.runtime, self.client.clone(), options))
+    }
+
+    fn snapshot(&self) -> Call {
+        let (runtime, client) = (self.runtime, self.client.clone());
+        Call::new(
+            runtime,
+            async move { Ok(Snapshot { runtime, snapshot: client.snapshot().await? }) },
+        )
+    }
+
+    fn outcome(&self, header: &[u8], as_receipt: bool) -> PyResult<Call> {
+        let header: Header = decode(header).map_err(|_| invalid("it is not a header"))?;
+        header.check(self.client.charter()).map_err(invalid)?;
+        let client = self.client.clone();
+        Ok(Call::new(self.runtime, async move {
+            let outcome = if as_receipt {
+                client.receipt(&header).await
+            } else {
+                client.outcome(&header).await
+            };
+            Ok(match outcome? {
+                Outcome::Committed(proof) => Some(Proof::from(proof)),
+                Outcome::Aborted => None,
+            })
+        }))
+    }
+
+    fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Failure> {
+        Feed::of_changes(self, prefix, start.parse()?)
+    }
+
+    fn inbox(&self, start: Start) -> Result<Feed, Failure> {
+        Feed::of_claims(self, start.parse()?)
+    }
+
+    fn flush(&self, py: Python<'_>) {
+        // What a parent process had left to send is the parent's to send.
+        if let Ok(tokio) = self.runtime.tokio() {
+            py.detach(|| tokio.block_on(self.client.flush()));
+        }
+    }
+}
+
+#[pyclass(module = "ledgerline._native", frozen)]
+pub struct Snapshot {
+    runtime: Runtime,
+    snapshot: rust::Snapshot,
+}
+
+#[pymethods]
+impl Snapshot {
+    fn as_of(&self) -> SystemTime {
+        time_of(self.snapshot.as_of())
+    }
+
+    fn get(&self, key: String) -> Call {
+        let snapshot = self.snapshot.clone();
+        Call::new(self.runtime, async move { Ok(snapshot.get(key).await?.map(bytes)) })
+    }
+
+    fn get_many(&self, keys: Vec<String>) -> Call {
+        let snapshot = self.snapshot.clone();
+        Call::new(self.runtime, async move { Ok(values(snapshot.get_many(keys).await?)) })
+    }
+
+    fn counter(&self, key: String) -> Call {
+        let snapshot = self.snapshot.clone();
+        Call::new(self.runtime, async move { Ok(snapshot.counter(key).await?) })
+    }
+
+    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> Call {
+        let (snapshot, range) = (self.snapshot.clone(), range(prefix, after));
+        Call::new(self.runtime, async move { Ok(rows(snapshot.scan(range, limit).await?)) })
+    }
+}
+
+pub fn bytes(value: Value) -> Vec<u8> {
+    value.to_vec()
+}
+
+pub fn values(values: Vec<Option<Value>>) -> Vec<Option<Vec<u8>>> {
+    values.into_iter().map(|value| value.map(bytes)).collect()
+}
+
+pub fn rows(rows: Vec<(Key, Value)>) -> Vec<(String, Vec<u8>)> {
+    rows.into_iter().map(|(key, value)| (key.to_string(), bytes(value))).collect()
+}
+
+pub fn range(prefix: String, after: Option<String>) -> KeyRange {
+    KeyRange { after: after.map(Key::from), ..KeyRange::prefix(prefix) }
+}

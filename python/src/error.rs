@@ -1,0 +1,78 @@
+//! From Rust's errors to the exceptions in `ledgerline.errors`.
+
+use ledgerline_client::{Error, FileError};
+use ledgerline_protocol::encode;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+
+use crate::proof::Proof;
+
+pub mod exceptions {
+    pyo3::import_exception!(ledgerline.errors, AlreadyExists);
+    pyo3::import_exception!(ledgerline.errors, AlreadySaved);
+    pyo3::import_exception!(ledgerline.errors, Conflict);
+    pyo3::import_exception!(ledgerline.errors, CursorExpired);
+    pyo3::import_exception!(ledgerline.errors, Denied);
+    pyo3::import_exception!(ledgerline.errors, HarborError);
+    pyo3::import_exception!(ledgerline.errors, InvalidProof);
+    pyo3::import_exception!(ledgerline.errors, Unavailable);
+    pyo3::import_exception!(ledgerline.errors, Unknown);
+}
+
+/// An exception that is not made until it is raised, so that it can be carried without the lock.
+pub struct Failure(PyErr);
+
+impl From<Failure> for PyErr {
+    fn from(failure: Failure) -> PyErr {
+        failure.0
+    }
+}
+
+impl From<PyErr> for Failure {
+    fn from(error: PyErr) -> Failure {
+        Failure(error)
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        use exceptions::*;
+        let message = error.to_string();
+        Failure(match error {
+            Error::Conflict => Conflict::new_err(message),
+            Error::Denied(_) | Error::Stranger => Denied::new_err(message),
+            Error::AlreadyExists { key } => AlreadyExists::new_err((message, key.to_string())),
+            Error::AlreadySaved { proof } => {
+                AlreadySaved::new_err((message, proof.map(|proof| Proof::from(*proof))))
+            }
+            Error::Unavailable(_) | Error::Setup(_) => Unavailable::new_err(message),
+            Error::Unknown { header, .. } => Unknown::new_err((message, encode(&header))),
+            Error::CursorExpired => CursorExpired::new_err(message),
+            Error::BadCursor => PyValueError::new_err(message),
+        })
+    }
+}
+
+impl From<ledgerline_harbor::Error> for Failure {
+    fn from(error: ledgerline_harbor::Error) -> Failure {
+        match error {
+            ledgerline_harbor::Error::Ledger(error) => error.into(),
+            error => Failure(exceptions::HarborError::new_err(error.to_string())),
+        }
+    }
+}
+
+impl From<FileError> for Failure {
+    fn from(error: FileError) -> Failure {
+        Failure(match &error {
+            FileError::Unreadable(_, cause) => {
+                std::io::Error::new(cause.kind(), error.to_string()).into()
+            }
+            FileError::Charter(..) | FileError::Key(_) => invalid(error),
+        })
+    }
+}
+
+pub fn invalid(problem: impl ToString) -> PyErr {
+    PyValueError::new_err(problem.to_string())
+}

@@ -1,0 +1,29 @@
+//! `ledgerline._native`: the Rust client, as calls that Python can wait for or await.
+//!
+//! No Rust thread ever runs Python code or takes its lock. A [`call::Call`] moves only while a
+//! Python thread polls it, and even a transaction's function is run by Python, on request.
+
+mod call;
+mod client;
+mod error;
+mod feed;
+mod harbor;
+mod proof;
+mod runtime;
+mod transaction;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        call::{Bell, Call},
+        client::{Client, Snapshot},
+        feed::{Change, Feed},
+        harbor::{
+            Arrival, Bill, ClaimId, Operation, Ruling, account_key, adjudicate, agree, coordinate,
+            enrol, pay, read_bills, settle, submit,
+        },
+        proof::{Charter, Proof, verify},
+        transaction::Transaction,
+    };
+}

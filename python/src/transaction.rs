@@ -1,0 +1,131 @@
+//! Lending the attempts of the Rust client's own retry loop to Python.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::task::Poll;
+
+use futures::channel::{mpsc, oneshot};
+use futures::{FutureExt, SinkExt, StreamExt, stream};
+use ledgerline_client::{self as rust, Options};
+use pyo3::exceptions::PyRuntimeError;
+use pyo3::prelude::*;
+
+use crate::call::{Call, Reply};
+use crate::client::{bytes, range, rows, values};
+use crate::error::Failure;
+use crate::harbor::Operation;
+use crate::proof::Proof;
+use crate::runtime::Runtime;
+
+enum Stop {
+    /// Python's function raised, and Python has kept the exception.
+    Raised,
+    Ledger(rust::Error),
+}
+
+impl From<rust::Error> for Stop {
+    fn from(error: rust::Error) -> Stop {
+        Stop::Ledger(error)
+    }
+}
+
+/// Yields a [`Transaction`] for each attempt, and then the [`Proof`], or `None` if the last
+/// attempt's exception stands. Python never decides whether to try again.
+pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Call {
+    let (lender, mut attempts) = mpsc::channel(1);
+    let lend = move |transaction| {
+        let mut lender = lender.clone();
+        async move {
+            let (verdict, returned) = oneshot::channel();
+            let attempt = Mutex::new(Some(Attempt { transaction, verdict }));
+            lender.send(Transaction { runtime, attempt }).await.map_err(|_| Stop::Raised)?;
+            (returned.await == Ok(true)).then_some(()).ok_or(Stop::Raised)
+        }
+    };
+    let run = async move {
+        match client.transact_with(options, lend).await {
+            Ok(saved) => Ok(Reply::of(Proof::with_parts(saved.proof, saved.submission))),
+            Err(Stop::Raised) => Ok(Reply::of(None::<Proof>)),
+            Err(Stop::Ledger(error)) => Err(Failure::from(error)),
+        }
+    };
+    let mut end = run.boxed().into_stream();
+    let results = stream::poll_fn(move |context| match end.poll_next_unpin(context) {
+        Poll::Pending => attempts.poll_next_unpin(context).map(|it| it.map(Reply::of).map(Ok)),
+        ready => ready,
+    });
+    Call::many(runtime, results)
+}
+
+#[pyclass(module = "ledgerline._native", frozen)]
+pub struct Transaction {
+    runtime: Runtime,
+    /// `None` once it is over, so that a late write is an error and does not just vanish.
+    attempt: Mutex<Option<Attempt>>,
+}
+
+struct Attempt {
+    transaction: rust::Transaction,
+    verdict: oneshot::Sender<bool>,
+}
+
+impl Transaction {
+    fn attempt(&self) -> MutexGuard<'_, Option<Attempt>> {
+        self.attempt.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn open(&self) -> PyResult<rust::Transaction> {
+        let transaction = self.attempt().as_ref().map(|attempt| attempt.transaction.clone());
+        transaction.ok_or_else(|| PyRuntimeError::new_err("this transaction's function has ended"))
+    }
+}
+
+#[pymethods]
+impl Transaction {
+    fn get(&self, key: String) -> PyResult<Call> {
+        let transaction = self.open()?;
+        Ok(Call::new(self.runtime, async move { Ok(transaction.get(key).await?.map(bytes)) }))
+    }
+
+    fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
+        let transaction = self.open()?;
+        Ok(Call::new(self.runtime, async move { Ok(values(transaction.get_many(keys).await?)) }))
+    }
+
+    fn counter(&self, key: String) -> PyResult<Call> {
+        let transaction = self.open()?;
+        Ok(Call::new(self.runtime, async move { Ok(transaction.counter(key).await?) }))
+    }
+
+    fn scan(&self, prefix: String, after: Option<String>, limit: usize) -> PyResult<Call> {
+        let (transaction, range) = (self.open()?, range(prefix, after));
+        Ok(Call::new(self.runtime, async move { Ok(rows(transaction.scan(range, limit).await?)) }))
+    }
+
+    fn run(&self, operation: &Operation) -> PyResult<Call> {
+        Ok(Call::many(self.runtime, operation.run(self.open()?).into_stream()))
+    }
+
+    fn put(&self, key: &str, value: &[u8]) -> PyResult<()> {
+        self.open().map(|transaction| transaction.put(key, value))
+    }
+
+    fn create(&self, key: &str, value: &[u8]) -> PyResult<()> {
+        self.open().map(|transaction| transaction.create(key, value))
+    }
+
+    fn delete(&self, key: &str) -> PyResult<()> {
+        self.open().map(|transaction| transaction.delete(key))
+    }
+
+    fn add(&self, key: &str, amount: i64) -> PyResult<()> {
+        self.open().map(|transaction| transaction.add(key, amount))
+    }
+
+    /// Gives the attempt back, to be committed only if its function returned.
+    fn end(&self, returned: bool) {
+        if let Some(attempt) = self.attempt().take() {
+            // No one is listening if the call has been closed, and then nothing is committed.
+            let _ = attempt.verdict.send(returned);
+        }
+    }
+}
