@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --workspace --locked
 # Where scripts/setup.sh puts what it installs.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: promises fuzz build test lint demo setup
+.PHONY: promises fuzz build test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -21,7 +21,17 @@ lint:
 test: lint build
 	scripts/test-tools.sh
 	cargo test $(CARGO_FLAGS) --no-fail-fast
+	$(MAKE) test-python
 	target/release/ledgerline-promises
+
+# Installs the package as a user would, checks its style and types, and tries it on real clusters.
+TOOLS := $(CURDIR)/target/test-tools/bin
+test-python: build
+	scripts/test-tools.sh
+	$(TOOLS)/pip install --quiet --disable-pip-version-check --force-reinstall ./python
+	cd python && $(TOOLS)/ruff format --check . && $(TOOLS)/ruff check . && $(TOOLS)/mypy
+	cd target && $(TOOLS)/stubtest ledgerline._native
+	$(TOOLS)/pytest python
 
 # Checks the promises from outside, while replicas fail under load. docs/promises.md has the flags.
 PROMISES ?= --shards 4 --seconds 120 --rate 200

@@ -1,8 +1,8 @@
 #!/bin/sh
-# Installs the Python programs that the gateway's tests use into target/test-tools, unless they are there.
+# Installs the Python programs that the tests use into target/test-tools, unless they are there.
 set -eu
 cd "$(dirname "$0")/.."
-wanted=crates/cli/tests/http/requirements.txt
+wanted=$(cat crates/cli/tests/http/requirements.txt python/tests/requirements.txt)
 tools=target/test-tools
 
 # Tests run side by side, and each of them calls this.
@@ -10,7 +10,8 @@ mkdir -p target
 exec 9>"$tools.lock"
 flock 9
 
-cmp -s "$wanted" "$tools/requirements.txt" && exit
+[ "$wanted" = "$(cat "$tools/requirements.txt" 2>/dev/null)" ] && exit
 python3 -m venv --clear "$tools"
-"$tools/bin/pip" install --quiet --disable-pip-version-check --requirement "$wanted"
-cp "$wanted" "$tools/requirements.txt"
+echo "$wanted" >"$tools/wanted.txt"
+"$tools/bin/pip" install --quiet --disable-pip-version-check --requirement "$tools/wanted.txt"
+mv "$tools/wanted.txt" "$tools/requirements.txt"

@@ -19,7 +19,9 @@ use crate::runtime::Runtime;
 const SIGNALS_EVERY: Duration = Duration::from_millis(50);
 
 /// A result that becomes a Python object once the interpreter's lock is held.
-pub struct Reply(Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>);
+pub struct Reply(Box<Conversion>);
+
+type Conversion = dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send;
 
 impl Reply {
     pub fn of(value: impl for<'py> IntoPyObject<'py> + Send + 'static) -> Reply {

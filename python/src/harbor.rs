@@ -39,7 +39,7 @@ impl Operation {
     }
 }
 
-#[pyclass(module = "ledgerline.harbor", frozen, eq, hash, skip_from_py_object)]
+#[pyclass(module = "ledgerline.harbor", frozen, eq, hash)]
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub struct ClaimId(rust::ClaimId);
 

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
+use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::{Cluster, Plan, Topology};
 use ledgerline_gateway::Token;
 use ledgerline_protocol::MemberId;
@@ -29,6 +30,10 @@ pub struct Arguments {
     /// How many members [default: 340]
     #[arg(long, value_name = "N")]
     members: Option<u16>,
+
+    /// In a new cluster, make one replica of each shard lie in this way, such as `forge`.
+    #[arg(long, value_name = "KIND", conflicts_with = "topology")]
+    liars: Option<LiarKind>,
 
     /// The folder for the charter, keys, data and logs. A cluster already in it is started again.
     #[arg(long, default_value = "cluster")]
@@ -81,11 +86,17 @@ fn prepare_hosts(dir: &Path, topology: &Topology) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn create_or_open(Arguments { shards, members, dir, .. }: &Arguments) -> anyhow::Result<Cluster> {
+fn create_or_open(arguments: &Arguments) -> anyhow::Result<Cluster> {
+    let Arguments { shards, members, liars, dir, .. } = arguments;
     if !Cluster::exists(dir) {
-        let plan = Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
+        let mut plan =
+            Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
+        if let Some(kind) = liars {
+            plan = plan.with_liars(|_| kind.to_string());
+        }
         return Ok(Cluster::create(dir, &plan)?);
     }
+    ensure!(liars.is_none(), "--liars is for a new cluster, and {} has one", dir.display());
     let cluster = Cluster::open(dir)?;
     let terms = cluster.charter().terms();
     for (flag, wanted, found) in

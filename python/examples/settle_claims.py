@@ -1,0 +1,93 @@
+"""A hospital submits FHIR Claims, and an insurer follows the feed, adjudicates and pays.
+
+    ledgerline dev &
+    python python/examples/settle_claims.py cluster > responses.ndjson
+
+The two would be programs of different organizations. They share nothing here but the ledger.
+"""
+
+import asyncio
+import json
+import sys
+from pathlib import Path
+
+from ledgerline import AlreadyExists, Conflict, Unavailable, Unknown, aio, harbor, transactional
+from ledgerline.harbor import ClaimId, HarborError, fhir
+
+HERE = Path(__file__).parent
+HOSPITAL, INSURER = "m40", "m1"
+
+
+@transactional
+async def set_up(transaction: aio.Transaction) -> None:
+    """What an insurer has done long before any claim."""
+    fees = {100: 150_00, 200: 1200_00}
+    await transaction.run(harbor.agree(payer=INSURER, provider=HOSPITAL, fees=fees))
+    for region, patient in [("r0", "p1001"), ("r1", "p1002")]:
+        plan = harbor.enrol(
+            region=region, patient=patient, payer=INSURER, deductible=100_00, coinsurance_percent=20
+        )
+        await transaction.run(plan)
+
+
+async def run_insurer(insurer: aio.Client) -> None:
+    # Settling a claim twice does nothing, so starting from the oldest is safe. To start where it
+    # left off, a real insurer would keep `inbox.cursor` after each claim.
+    inbox = harbor.inbox(insurer, "oldest")
+    while True:
+        try:
+            async for arrival in inbox:
+                if arrival.is_fhir:
+                    await settle(insurer, arrival.claim)
+        except Unavailable:
+            await asyncio.sleep(1)
+
+
+async def settle(insurer: aio.Client, claim: ClaimId) -> None:
+    while True:
+        try:
+            await insurer.save(fhir.adjudicate(claim))
+            await insurer.save(fhir.pay(claim))
+        except (Conflict, Unavailable, Unknown):  # Even Unknown, because both are safe to repeat.
+            await asyncio.sleep(1)
+            continue
+        except HarborError as error:  # One bad claim must not hold up those behind it.
+            log(f"insurer: set claim {claim.id} aside, because {error}")
+        return
+
+
+async def run_hospital(hospital: aio.Client) -> None:
+    directory = json.loads((HERE / "directory.json").read_text())
+    bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
+    payments = hospital.feed("payment", "oldest")
+    for bill in bills:
+        try:
+            saved = await hospital.save(bill.submit())
+            log(f"hospital: submitted {bill.claim.id}; the contract allows {saved.value} cents")
+        except AlreadyExists:
+            log(f"hospital: had already submitted {bill.claim.id}")
+
+    unpaid = {bill.claim for bill in bills}
+    while unpaid:
+        claim = ClaimId.from_key((await anext(payments)).key)
+        if claim in unpaid:
+            unpaid.remove(claim)
+            print(json.dumps((await hospital.save(fhir.inquire(claim))).value))
+
+
+def log(message: str) -> None:
+    print(message, file=sys.stderr)
+
+
+async def main(cluster: Path) -> None:
+    hospital = aio.Client(cluster / "charter.toml", cluster / f"keys/{HOSPITAL}.key")
+    insurer = aio.Client(cluster / "charter.toml", cluster / f"keys/{INSURER}.key")
+    await set_up(insurer)
+    async with asyncio.TaskGroup() as tasks:
+        insuring = tasks.create_task(run_insurer(insurer))
+        await run_hospital(hospital)
+        insuring.cancel()
+
+
+if __name__ == "__main__":
+    asyncio.run(main(Path(sys.argv[1] if len(sys.argv) > 1 else "cluster")))

@@ -1,0 +1,27 @@
+import shutil
+import uuid
+from collections.abc import Iterator
+
+import pytest
+from clusters import Cluster, running
+
+import ledgerline
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    folder = tmp_path_factory.mktemp("shared") / "cluster"
+    with running(folder, shards=2) as cluster:
+        yield cluster
+    shutil.rmtree(folder / "data")
+
+
+@pytest.fixture(scope="session")
+def client(cluster: Cluster) -> ledgerline.Client:
+    return cluster.client("m50")
+
+
+@pytest.fixture
+def name() -> str:
+    """A key segment that no other test uses."""
+    return uuid.uuid4().hex

@@ -1,0 +1,29 @@
+import pytest
+from clusters import PATIENCE, Cluster
+
+from ledgerline import Client, Transaction
+
+
+def test_a_cursor_resumes_with_nothing_missed_or_repeated(
+    cluster: Cluster, client: Client, name: str
+) -> None:
+    group = f"once/r0/{name}/"
+    records = [(f"{group}{number}", b"%d" % number) for number in range(6)]
+
+    def create(transaction: Transaction) -> None:
+        for key, value in records:
+            transaction.create(key, value)
+
+    feed = client.feed(group)
+    assert feed.next(timeout=0.05) is None
+    proof = client.transact(create).proof
+    first = [feed.next(PATIENCE), next(feed)]
+    resumed = cluster.client(client.name).feed(group, feed.cursor)
+    changes = first + [resumed.next(PATIENCE) for _ in range(4)]
+    assert [change and (change.key, change.value) for change in changes] == records
+    assert resumed.next(timeout=0.5) is None
+
+    for start in ("oldest", proof.time):
+        assert next(client.feed(group, start)).key == records[0][0]
+    with pytest.raises(ValueError, match="another member"):
+        cluster.client("m51").feed(group, feed.cursor)

@@ -1,0 +1,154 @@
+import json
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any
+
+import pytest
+from clusters import PATIENCE, REPOSITORY, Cluster
+from fhir.resources.R4B.claim import Claim
+from fhir.resources.R4B.claimresponse import ClaimResponse
+
+from ledgerline import AlreadyExists, Client, Denied, harbor
+from ledgerline.harbor import ClaimId, HarborError, fhir
+
+EXAMPLES = REPOSITORY / "python/examples"
+
+
+@dataclass
+class Parties:
+    hospital: Client
+    insurer: Client
+    directory: dict[str, Any]
+
+    def bill(self, resource: dict[str, Any]) -> fhir.Bill:
+        Claim.model_validate(resource)
+        [bill] = fhir.read(json.dumps(resource), self.directory)
+        return bill
+
+    def balance(self) -> int:
+        return self.hospital.counter(harbor.account_key("m60"))
+
+
+@pytest.fixture
+def parties(cluster: Cluster, name: str) -> Parties:
+    directory = json.loads((EXAMPLES / "directory.json").read_text())
+    directory["members"] = dict(zip(directory["members"], ["m60", "m5"], strict=True))
+    directory["patients"]["Patient/ada"]["id"] = name
+    insurer = cluster.client("m5")
+    insurer.save(harbor.agree(payer="m5", provider="m60", fees={100: 150_00, 200: 1200_00}))
+    insurer.save(
+        harbor.enrol(
+            region="r0", patient=name, payer="m5", deductible=200_00, coinsurance_percent=20
+        )
+    )
+    return Parties(cluster.client("m60"), insurer, directory)
+
+
+@pytest.fixture
+def resource() -> Any:
+    """A visit for 135.57 and a scan for 1850.00."""
+    return json.loads((EXAMPLES / "claims.ndjson").read_text().splitlines()[0])
+
+
+def valid(response: fhir.ClaimResponse) -> Any:
+    return ClaimResponse.model_validate_json(json.dumps(response))
+
+
+def amounts(entries: Any) -> dict[str, Decimal]:
+    return {entry.category.coding[0].code: entry.amount.value for entry in entries}
+
+
+def test_a_plain_claim_is_settled_and_passed_on(
+    cluster: Cluster, parties: Parties, name: str
+) -> None:
+    claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
+    inbox = harbor.inbox(parties.insurer)
+    submit = harbor.submit(claim, procedure=200, billed=1850_00, document=b"scan")
+    assert parties.hospital.save(submit).value == 1200_00
+    while (arrival := inbox.next(PATIENCE)) and arrival.claim != claim:
+        pass
+    assert arrival and not arrival.is_fhir
+    assert (arrival.procedure, arrival.billed, arrival.document) == (200, 1850_00, b"scan")
+
+    with pytest.raises(HarborError, match="no such response"):
+        parties.insurer.save(harbor.pay(claim))
+    ruling = parties.insurer.save(harbor.adjudicate(claim)).value
+    assert (ruling.approved, ruling.insurer_owes, ruling.patient_owes) == (True, 800_00, 400_00)
+    assert parties.insurer.save(harbor.pay(claim)).value == 800_00
+    cluster.client("m6").save(harbor.enrol(region="r1", patient=name, payer="m6"))
+    passed = parties.insurer.save(harbor.coordinate(claim, region="r1", patient=name, payer="m6"))
+    assert passed.value == 400_00
+
+
+def test_a_fhir_claim_is_billed_once_and_paid_once(
+    cluster: Cluster, parties: Parties, resource: Any
+) -> None:
+    bill, before = parties.bill(resource), parties.balance()
+    assert parties.hospital.save(bill.submit()).value == 1335_57
+    with pytest.raises(AlreadyExists):
+        parties.hospital.save(parties.bill({**resource, "id": "renumbered"}).submit())
+    assert valid(parties.hospital.save(fhir.inquire(bill.claim)).value).outcome == "queued"
+    with pytest.raises(Denied):
+        parties.hospital.save(fhir.adjudicate(bill.claim))
+    with pytest.raises(Denied):
+        cluster.client("m6").save(fhir.inquire(bill.claim))
+
+    for _ in range(2):
+        ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim)).value)
+        assert (ruled.outcome, ruled.payment) == ("complete", None)
+        # The visit takes 135.57 of the deductible, and the scan the other 64.43.
+        benefits = [amounts(item.adjudication)["benefit"] for item in ruled.item]
+        assert benefits == [0, Decimal("908.46")]
+    for _ in range(2):
+        parties.insurer.save(fhir.pay(bill.claim))
+
+    paid = valid(parties.hospital.save(fhir.inquire(bill.claim)).value)
+    totals = {"submitted": "1985.57", "eligible": "1335.57", "benefit": "908.46"}
+    assert amounts(paid.total) == {code: Decimal(total) for code, total in totals.items()}
+    assert (paid.payment.amount.value, paid.request.reference) == (Decimal("908.46"), "Claim/c1")
+    assert parties.balance() == before + 908_46
+
+
+def test_a_denied_item_does_not_stop_the_others(parties: Parties, resource: Any) -> None:
+    bill = parties.bill(resource)
+    parties.hospital.save(bill.submit())
+    parties.insurer.save(harbor.agree(payer="m5", provider="m60", fees={200: 1200_00}))
+    parties.insurer.save(fhir.adjudicate(bill.claim))
+    paid = valid(parties.insurer.save(fhir.pay(bill.claim)).value)
+    assert paid.disposition == "Items approved: 1, denied: 1, waiting: 0."
+    assert paid.payment.amount.value == 800
+
+
+def test_one_item_without_a_fee_stops_the_whole_submission(parties: Parties, resource: Any) -> None:
+    parties.insurer.save(harbor.agree(payer="m5", provider="m60", fees={100: 150_00}))
+    bill = parties.bill(resource)
+    with pytest.raises(HarborError, match="no fee for procedure 200"):
+        parties.hospital.save(bill.submit())
+    assert parties.hospital.get(bill.claim.key) is None
+
+
+def test_the_longest_claim_fits_in_one_transaction(parties: Parties, resource: Any) -> None:
+    del resource["total"]
+    resource["item"] = [{**resource["item"][0], "sequence": n + 1} for n in range(256)]
+    bill = parties.bill(resource)
+    parties.hospital.save(bill.submit(), timeout=PATIENCE)
+    parties.insurer.save(fhir.adjudicate(bill.claim), timeout=PATIENCE)
+    paid = valid(parties.insurer.save(fhir.pay(bill.claim), timeout=PATIENCE).value)
+    assert len(paid.item) == 256
+    assert paid.payment.amount.value == amounts(paid.total)["benefit"] > 0
+
+
+def test_a_hospital_cannot_show_one_amount_and_bill_another(
+    parties: Parties, resource: Any
+) -> None:
+    del resource["total"], resource["item"][1]
+    claim, document = parties.bill(resource).claim, json.dumps(resource).encode()
+    parties.hospital.save(harbor.submit(claim, procedure=200, billed=1200_00, document=document))
+    with pytest.raises(HarborError, match="did not follow its format"):
+        parties.insurer.save(fhir.adjudicate(claim))
+
+
+def test_a_resource_that_cannot_be_mapped_names_its_line(parties: Parties, resource: Any) -> None:
+    stranger = {**resource, "patient": {"reference": "Patient/eve"}}
+    with pytest.raises(ValueError, match="line 2: its patient is not in the directory"):
+        fhir.read(f"{json.dumps(resource)}\n{json.dumps(stranger)}", parties.directory)

@@ -1,0 +1,49 @@
+import shutil
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from clusters import PATIENCE, Cluster, eventually, running
+
+from ledgerline import AlreadySaved, Transaction, Unavailable, Unknown
+
+
+@pytest.fixture
+def own_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with running(tmp_path / "cluster", shards=1) as cluster:
+        yield cluster
+    shutil.rmtree(cluster.folder / "data")
+
+
+def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
+    own_cluster: Cluster,
+) -> None:
+    client, key, runs = own_cluster.client("m50"), "rec/r0/outage/count", 0
+
+    def increment(transaction: Transaction) -> None:
+        transaction.put(key, str(int(transaction.get(key) or 0) + 1))
+
+    def increment_and_freeze(transaction: Transaction) -> None:
+        nonlocal runs
+        runs += 1
+        increment(transaction)
+        own_cluster.signal_replicas(signal.SIGSTOP)
+
+    try:
+        with pytest.raises(Unknown) as unknown:
+            client.transact(increment_and_freeze, idempotency_key="once")
+        with pytest.raises(Unavailable):
+            client.get(key)
+    finally:
+        own_cluster.signal_replicas(signal.SIGCONT)
+    assert runs == 1
+
+    was_saved = eventually(lambda: client.outcome(unknown.value.header) is not None, Unknown)
+    assert eventually(lambda: [client.get(key)], Unavailable) == [b"1" if was_saved else None]
+    try:
+        client.transact(increment, idempotency_key="once", timeout=PATIENCE)
+        assert not was_saved
+    except AlreadySaved:
+        assert was_saved
+    assert client.get(key) == b"1"

@@ -1,0 +1,74 @@
+"""Being a good guest in a Python process: its lock, its signals and its forks."""
+
+import signal
+import subprocess
+import sys
+import threading
+
+import pytest
+from clusters import PATIENCE, Cluster, eventually
+
+from ledgerline import Client
+
+
+def script(cluster: Cluster, body: str) -> list[str]:
+    connect = f"ledgerline.Client({str(cluster.charter)!r}, {str(cluster.key('m55'))!r})"
+    return [sys.executable, "-c", f"import ledgerline\nconnect = lambda: {connect}\n{body}"]
+
+
+def test_other_threads_run_while_one_waits(client: Client, name: str) -> None:
+    key = f"once/r0/{name}/x"
+    feed = client.feed(key)
+
+    def write_once_it_waits() -> None:
+        eventually(lambda: is_waited_on() or None)
+        client.transact(lambda it: it.create(key, "x"))
+
+    def is_waited_on() -> bool:
+        try:
+            return not feed.cursor
+        except RuntimeError:
+            return True
+
+    writer = threading.Thread(target=write_once_it_waits)
+    writer.start()
+    change = feed.next(PATIENCE)
+    writer.join()
+    assert change and change.key == key
+
+
+@pytest.mark.parametrize("style", ["blocking", "aio"])
+def test_ctrl_c_interrupts_an_endless_wait(cluster: Cluster, name: str, style: str) -> None:
+    wait = {
+        "blocking": "next(feed)",
+        "aio": "asyncio.run(ledgerline.aio.Feed(feed._native).next())",
+    }[style]
+    body = f"""
+import asyncio, os, signal, threading
+signal.signal(signal.SIGINT, signal.default_int_handler)
+feed = connect().feed("once/r0/{name}/")
+threading.Timer(1, os.kill, (os.getpid(), signal.SIGINT)).start()
+{wait}
+"""
+    ended = subprocess.run(script(cluster, body), capture_output=True, timeout=PATIENCE)
+    assert ended.returncode == -signal.SIGINT
+    assert ended.stderr.endswith(b"KeyboardInterrupt\n")
+
+
+def test_a_forked_child_is_told_to_make_its_own_client(cluster: Cluster, name: str) -> None:
+    body = f"""
+import os, sys
+key, parent = "rec/r0/{name}/x", connect()
+parent.get(key)
+if os.fork() == 0:
+    try:
+        parent.get(key)
+    except RuntimeError as error:
+        connect().transact(lambda it: it.put(key, str(error)))
+    sys.exit()
+assert os.wait()[1] == 0
+print(parent.get(key))
+"""
+    assert b"does not survive a fork" in subprocess.check_output(
+        script(cluster, body), timeout=PATIENCE
+    )
