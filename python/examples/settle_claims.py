@@ -59,7 +59,7 @@ async def settle(insurer: aio.Client, claim: ClaimId) -> None:
 async def run_hospital(hospital: aio.Client) -> None:
     directory = json.loads((HERE / "directory.json").read_text())
     bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
-    payments = hospital.feed("payment", "oldest")
+    statuses = hospital.feed("status", "oldest")
     for bill in bills:
         try:
             saved = await hospital.save(bill.submit())
@@ -67,12 +67,19 @@ async def run_hospital(hospital: aio.Client) -> None:
         except AlreadyExists:
             log(f"hospital: had already submitted {bill.claim.id}")
 
-    unpaid = {bill.claim for bill in bills}
-    while unpaid:
-        claim = ClaimId.from_key((await anext(payments)).key)
-        if claim in unpaid:
-            unpaid.remove(claim)
-            print(json.dumps((await hospital.save(fhir.inquire(claim))).value))
+    waiting = {bill.claim for bill in bills}
+    while waiting:
+        changed = ClaimId.from_key((await anext(statuses)).key)
+        for claim in [claim for claim in waiting if claim.patient == changed.patient]:
+            response = (await hospital.save(fhir.inquire(claim))).value
+            if "payment" in response or is_owed_nothing(response):
+                waiting.remove(claim)
+                print(json.dumps(response))
+
+
+def is_owed_nothing(response: fhir.ClaimResponse) -> bool:
+    totals = {it["category"]["coding"][0]["code"]: it["amount"] for it in response["total"]}
+    return bool(response["outcome"] == "complete" and totals["benefit"]["value"] == 0)
 
 
 def log(message: str) -> None:

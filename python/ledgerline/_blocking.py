@@ -140,7 +140,7 @@ class Client(BaseClient):
 
 
 def _finished(value: T) -> T:
-    """A coroutine or a generator has not run yet, and its empty transaction would be saved."""
+    """A coroutine or a generator has not run yet, and would use up its idempotency key."""
     if inspect.iscoroutine(value) or inspect.isgenerator(value):
         value.close()
         raise TypeError("the function has not run to its end: for async, use ledgerline.aio")

@@ -42,7 +42,9 @@ class _Reader:
         """Reads a counter. In a transaction, this conflicts with other transactions' adds."""
         return await _wait(self._native.counter(key))
 
-    async def scan(self, prefix: str, *, limit: int, after: str | None = None) -> list[tuple[str, bytes]]:
+    async def scan(
+        self, prefix: str, *, limit: int, after: str | None = None
+    ) -> list[tuple[str, bytes]]:
         """The first records under a prefix, which ends in `/` and fixes the placement group."""
         return await _wait(self._native.scan(prefix, after, limit))
 

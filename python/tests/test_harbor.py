@@ -129,12 +129,12 @@ def test_one_item_without_a_fee_stops_the_whole_submission(parties: Parties, res
 
 def test_the_longest_claim_fits_in_one_transaction(parties: Parties, resource: Any) -> None:
     del resource["total"]
-    resource["item"] = [{**resource["item"][0], "sequence": n + 1} for n in range(256)]
+    resource["item"] = [{**resource["item"][0], "sequence": n + 1} for n in range(200)]
     bill = parties.bill(resource)
     parties.hospital.save(bill.submit(), timeout=PATIENCE)
     parties.insurer.save(fhir.adjudicate(bill.claim), timeout=PATIENCE)
     paid = valid(parties.insurer.save(fhir.pay(bill.claim), timeout=PATIENCE).value)
-    assert len(paid.item) == 256
+    assert len(paid.item) == 200
     assert paid.payment.amount.value == amounts(paid.total)["benefit"] > 0
 
 

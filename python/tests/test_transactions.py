@@ -154,10 +154,11 @@ def test_misuse_is_an_error_and_never_a_silent_loss(
     async def not_awaited(transaction: Transaction) -> None:
         transaction.put(f"rec/r0/{name}/x", "x")
 
+    escaped = client.transact(lambda it: it, idempotency_key=name).value
     with pytest.raises(RuntimeError, match="has ended"):
-        client.transact(lambda it: it).value.put(f"rec/r0/{name}/x", "x")
+        escaped.put(f"rec/r0/{name}/x", "x")
     with pytest.raises(TypeError, match="ledgerline.aio"):
-        client.transact(not_awaited)
+        client.transact(not_awaited, idempotency_key=name + "2")
     with pytest.raises(TypeError, match="ledgerline.Client"):
         put(cluster.aio_client("m50"), f"rec/r0/{name}/x", "x")  # type: ignore[arg-type]
     with pytest.raises(ValueError):

@@ -9,8 +9,11 @@ use super::resource::Resource;
 use super::{Directory, Patient};
 use crate::{ClaimId, Error, Operation, Submit};
 
-/// The most items in a Claim. Adjudicating one touches three keys, and a part holds a thousand.
-pub const ITEMS: usize = 256;
+/// The most items in a Claim. Settling one touches four keys, and a part holds a thousand.
+pub const ITEMS: usize = 200;
+
+/// Each Claim has this many ids to itself, so that two collide at their first lines or not at all.
+const ID_SPACING: u64 = 256;
 
 /// Ids stay below 2^53, so that they survive every JSON reader.
 const ID_BITS: u32 = 53;
@@ -119,10 +122,9 @@ impl Operation for Bill {
     }
 }
 
-/// A multiple of [`ITEMS`], so that two Claims' lines collide either at the first or not at all.
 fn first_id(name: &str) -> u64 {
     let id = u64::from_be_bytes(Sha256::digest(name).as_chunks().0[0]) >> (u64::BITS - ID_BITS);
-    id - id % ITEMS as u64
+    id - id % ID_SPACING
 }
 
 pub(super) fn line_ids(first: &ClaimId) -> impl Iterator<Item = ClaimId> {
