@@ -12,8 +12,9 @@ from ledgerline import Client
 
 
 def script(cluster: Cluster, body: str) -> list[str]:
-    connect = f"ledgerline.Client({str(cluster.charter)!r}, {str(cluster.key('m55'))!r})"
-    return [sys.executable, "-c", f"import ledgerline\nconnect = lambda: {connect}\n{body}"]
+    files = (str(cluster.charter), str(cluster.key("m55")))
+    connect = f"lambda module=ledgerline: module.Client{files!r}"
+    return [sys.executable, "-c", f"import ledgerline\nconnect = {connect}\n{body}"]
 
 
 def test_other_threads_run_while_one_waits(client: Client, name: str) -> None:
@@ -40,13 +41,13 @@ def test_other_threads_run_while_one_waits(client: Client, name: str) -> None:
 @pytest.mark.parametrize("style", ["blocking", "aio"])
 def test_ctrl_c_interrupts_an_endless_wait(cluster: Cluster, name: str, style: str) -> None:
     wait = {
-        "blocking": "next(feed)",
-        "aio": "asyncio.run(ledgerline.aio.Feed(feed._native).next())",
+        "blocking": "next(connect().feed(prefix))",
+        "aio": "asyncio.run(connect(ledgerline.aio).feed(prefix).next())",
     }[style]
     body = f"""
 import asyncio, os, signal, threading
 signal.signal(signal.SIGINT, signal.default_int_handler)
-feed = connect().feed("once/r0/{name}/")
+prefix = "once/r0/{name}/"
 threading.Timer(1, os.kill, (os.getpid(), signal.SIGINT)).start()
 {wait}
 """
