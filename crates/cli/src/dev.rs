@@ -126,6 +126,7 @@ async fn watch_until_stopped(
     println!("  charter       {}", cluster.charter_path().display());
     println!("  member keys   {} and so on", cluster.member_key_path(MemberId(0)).display());
     println!("  console       {}", playground.address);
+    println!("From another terminal, try `ledgerline status`, and then docs/guide.md.");
     println!("Press Ctrl-C to stop it.");
 
     let mut reported = Vec::new();

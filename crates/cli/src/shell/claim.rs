@@ -2,12 +2,12 @@
 
 use std::io;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ledgerline_client::{Key, Transaction};
 use ledgerline_harbor::{
     Adjudicate, Cents, Claim, ClaimId, ContractId, Coverage, CoverageId, Deductible, Error,
-    FeeSchedule, Operation, Pay, Payment, Procedure, Record, Response, Ruling, Submit, agree,
-    enrol,
+    FeeSchedule, HOSPITAL, Operation, Pay, Payment, Procedure, Record, Response, Ruling, Submit,
+    agree, enrol,
 };
 use serde_json::json;
 
@@ -96,6 +96,10 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
     let (clerk, payer) = (Clerk { member, saving }, member.client.name().to_owned());
     match action {
         Action::Contract { hospital: provider, fees } => {
+            let hospital = member.charter().member_named(&provider);
+            let is_hospital =
+                hospital.is_some_and(|it| member.charter().member(it).role == HOSPITAL);
+            ensure!(is_hospital, "the charter has no hospital called {provider}");
             let (id, fees) = (ContractId { payer, provider }, fees.into_iter().collect());
             let schedule = FeeSchedule { fees };
             clerk.write(id.key(), |transaction| agree(transaction, &id, &schedule)).await

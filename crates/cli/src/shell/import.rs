@@ -82,8 +82,10 @@ pub async fn run(member: &Member, Arguments { file: path, name }: Arguments) -> 
     })?)
 }
 
+/// A descriptor's name says nothing of the file behind it.
 fn name_of(path: &Path) -> Option<String> {
-    Some(path.file_name()?.to_string_lossy().into_owned()).filter(|_| !path.starts_with("/dev"))
+    let is_descriptor = path == Path::new("/dev/stdin") || path.starts_with("/dev/fd");
+    Some(path.file_name()?.to_string_lossy().into_owned()).filter(|_| !is_descriptor)
 }
 
 impl Import<'_> {

@@ -163,6 +163,9 @@ impl Member {
             }
             Violation::BadRange => used
                 .map(|table| {
+                    if table.kind.is_counter() {
+                        return "Counters cannot be scanned: `get` each by its key.".into();
+                    }
                     let group = table.group.join("}, {");
                     format!("The pattern is {}, and a prefix must name {{{group}}}.", table.pattern)
                 })

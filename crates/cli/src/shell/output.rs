@@ -48,7 +48,11 @@ pub fn printable(bytes: impl AsRef<[u8]>) -> String {
     text
 }
 
+/// For a table, where a long or binary value would only be noise.
 pub fn abridged(value: &[u8]) -> String {
+    if value.contains(&0) || str::from_utf8(value).is_err() {
+        return format!("({}, not text)", count(value.len() as u64, "byte"));
+    }
     match value.split_at_checked(SHOWN_BYTES) {
         Some((start, [_, ..])) => format!("{}... ({} bytes)", printable(start), value.len()),
         _ => printable(value),

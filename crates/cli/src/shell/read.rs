@@ -1,6 +1,7 @@
 //! `ledgerline get` and `ledgerline scan`.
 
 use std::io::{self, IsTerminal, Write};
+use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
 use futures::future::try_join_all;
@@ -55,7 +56,12 @@ struct Moment {
 
 impl Moment {
     /// `None` is the present. Only the shards under `prefixes` need to be up.
-    async fn find(&self, member: &Member, prefixes: &[String]) -> Result<Option<Snapshot>, Error> {
+    async fn find(&self, member: &Member, prefixes: &[String]) -> anyhow::Result<Option<Snapshot>> {
+        let present = member.charter().epoch_of(SystemTime::now().into());
+        if self.epoch.is_some_and(|epoch| Epoch(epoch) > present) {
+            let detail = format!("that epoch is in the future: this is epoch {present}");
+            return Err(Failure::new(Exit::NotFound, detail).into());
+        }
         let epoch = if self.snapshot {
             Some(member.sealed(&member.shards_under(prefixes)?).await?)
         } else {
@@ -71,9 +77,12 @@ pub async fn get(member: &Member, arguments: GetArguments) -> anyhow::Result<()>
     let keys: Vec<Key> = names.iter().map(|name| name.as_str().into()).collect();
     let read = async {
         let snapshot = moment.find(member, &names).await?;
-        member.patiently(async || entries(member, snapshot.as_ref(), &keys).await).await
+        anyhow::Ok(
+            member.patiently(async || entries(member, snapshot.as_ref(), &keys).await).await?,
+        )
     };
-    let entries = read.await.map_err(|error| member.explain(error, names.iter().map(|n| &**n)))?;
+    let entries =
+        read.await.map_err(|error| member.explain(error, names.iter().map(String::as_str)))?;
     let found: Vec<(Key, Entry)> = keys.into_iter().zip(entries).collect();
 
     match &found[..] {
@@ -109,7 +118,7 @@ async fn entries(
 /// Prints each page as it comes. Without a snapshot, each is a transaction of its own.
 pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<()> {
     let ScanArguments { prefix, after, limit, moment } = arguments;
-    let explain = |error| member.explain(error, [prefix.as_str()]);
+    let explain = |error: anyhow::Error| member.explain(error, [prefix.as_str()]);
     let mut range = KeyRange { after: after.map(Key::from), ..range_under(&prefix) };
     let snapshot = moment.find(member, std::slice::from_ref(&prefix)).await.map_err(explain)?;
     let mut left = limit.unwrap_or(usize::MAX);
@@ -122,7 +131,7 @@ pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<(
             Some(snapshot) => snapshot.stretch(asked.clone(), left).await,
             None => Ok(member.client.transact(read).await?.value),
         });
-        let page = page.await.map_err(explain)?;
+        let page = page.await.map_err(|error| explain(error.into()))?;
         left = if page.more { left.saturating_sub(page.rows.len()) } else { 0 };
         range.after = page.range.through;
         let rows = page.rows.into_iter();
