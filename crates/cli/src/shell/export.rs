@@ -145,6 +145,7 @@ impl Export<'_> {
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) => {
                 *epoch = member.sealed(shards).await?;
                 self.is_one_moment &= self.records == 0;
+                tracing::warn!("the snapshot is no longer kept, so the rest is from a newer one");
                 read(*epoch).await
             }
             page => page,
