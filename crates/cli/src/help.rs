@@ -10,7 +10,10 @@ use crate::shell::EXIT_CODES;
 /// Any command that is not named here is listed last.
 const GROUPS: [(&str, &[&str]); 3] = [
     ("Try it", &["demo", "dev"]),
-    ("Read and write", &["get", "scan", "put", "txn", "watch", "import", "export", "claim"]),
+    (
+        "Read and write",
+        &["get", "scan", "put", "txn", "watch", "import", "export", "claim", "fhir"],
+    ),
     ("Check", &["outcome", "receipt", "verify", "status"]),
 ];
 const LAST_GROUP: &str = "Run, measure and set up";

@@ -5,6 +5,7 @@
 mod claim;
 mod export;
 mod failure;
+mod fhir;
 mod import;
 mod member;
 mod outcome;
@@ -44,6 +45,8 @@ pub enum Command {
     Export(Invocation<export::Arguments>),
     /// Submit, adjudicate and pay Harbor's claims.
     Claim(Invocation<claim::Arguments>),
+    /// Submit FHIR Claims, and get ClaimResponses.
+    Fhir(Invocation<fhir::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),
     /// Get a transaction's receipt: its place under every touched shard's seal.
@@ -72,6 +75,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Import(invocation) => invocation.run(import::run),
         Command::Export(invocation) => invocation.run(export::run),
         Command::Claim(invocation) => invocation.run(claim::run),
+        Command::Fhir(invocation) => invocation.run(fhir::run),
         Command::Outcome(invocation) => invocation.run(outcome::outcome),
         Command::Receipt(invocation) => invocation.run(outcome::receipt),
         Command::Status(invocation) => invocation.run(status::run),

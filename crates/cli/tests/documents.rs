@@ -21,6 +21,11 @@ fn the_guide() {
 }
 
 #[test]
+fn the_fhir_page() {
+    check("docs/fhir.md");
+}
+
+#[test]
 fn only_console_blocks_are_examples() {
     let document =
         "```sh\n$ no\n```\n```console\n$ a \\\n b\nout\n$ c <<'END'\n$ d\nEND\n```\n$ no";

@@ -70,10 +70,10 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct Named {
+pub struct Named {
     /// claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER. The hospital chooses the number.
     #[arg(value_name = "CLAIM", value_parser = parse_claim)]
-    id: ClaimId,
+    pub id: ClaimId,
 }
 
 fn parse_claim(text: &str) -> Result<ClaimId, &'static str> {
@@ -161,7 +161,7 @@ impl Clerk<'_> {
     }
 }
 
-fn advised(error: Error) -> anyhow::Error {
+pub fn advised(error: Error) -> anyhow::Error {
     let (exit, advice) = match error {
         Error::Ledger(error) => return error.into(),
         Error::Missing(Coverage::NAME) | Error::NotCovered => {

@@ -1,0 +1,86 @@
+//! `ledgerline fhir`: Claim resources in, and ClaimResponse resources out.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use ledgerline_client::{Error::AlreadyExists, Transaction};
+use ledgerline_harbor::fhir::{Action, Bill, Directory, Settle};
+use ledgerline_harbor::{Error, Operation};
+use serde_json::json;
+
+use super::Member;
+use super::claim::{Named, advised};
+use super::output::{printable, say, say_json};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// As a hospital: bill each Claim in a file, exactly once. Run it again to resume.
+    Submit {
+        /// JSON or NDJSON. Nothing is submitted unless every resource in it can be mapped.
+        file: PathBuf,
+        /// What your references and codes mean on the exchange. See docs/fhir.md.
+        #[arg(long, value_name = "FILE")]
+        directory: PathBuf,
+    },
+    /// As the insurer: rule on each item, and print the ClaimResponse.
+    Adjudicate(Named),
+    /// As the insurer: pay each approved item, and print the ClaimResponse.
+    Pay(Named),
+    /// As either: print the ClaimResponse.
+    Show(Named),
+}
+
+pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::Result<()> {
+    let (action, Named { id: claim }) = match command {
+        Command::Submit { file, directory } => return submit(member, &file, &directory).await,
+        Command::Adjudicate(named) => (Action::Adjudicate, named),
+        Command::Pay(named) => (Action::Pay, named),
+        Command::Show(named) => (Action::Inquire, named),
+    };
+    let response = save(member, &Settle { claim, action }).await;
+    let response =
+        response.map_err(|error| member.explain(advised(error), ["claim", "response"]))?;
+    Ok(say_json(&response.0)?)
+}
+
+async fn submit(member: &Member, file: &Path, directory: &Path) -> anyhow::Result<()> {
+    let directory = read(directory, Directory::from_json)?;
+    for bill in read(file, |text| Bill::read_all(text, &directory))? {
+        let key = bill.id().claim_key();
+        let is_new = match save(member, &bill).await {
+            Ok(_) => true,
+            Err(Error::Ledger(AlreadyExists { .. })) => false,
+            Err(error) => {
+                let error = advised(error).context(printable(key.as_str()));
+                return Err(member.explain(error, ["claim"]));
+            }
+        };
+        if member.json {
+            say_json(&json!({ "claim": key.as_str(), "already_submitted": !is_new }))?;
+        } else {
+            let words = if is_new { "submitted" } else { "already submitted" };
+            say(format!("{}  {words}", printable(key.as_str())))?;
+        }
+    }
+    Ok(())
+}
+
+async fn save<O: Operation>(member: &Member, operation: &O) -> Result<O::Output, Error> {
+    let work = |transaction: Transaction| async move { operation.run(&transaction).await };
+    Ok(member.client.transact_with(member.options(), work).await?.value)
+}
+
+fn read<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> anyhow::Result<T>
+where
+    anyhow::Error: From<E>,
+{
+    let text = std::fs::read_to_string(path).map_err(anyhow::Error::new);
+    let parsed = text.and_then(|text| Ok(parse(&text)?));
+    parsed.with_context(|| format!("cannot use {}", path.display()))
+}
