@@ -58,7 +58,7 @@ fn a_link_needs_notice_signatures_and_a_proof_of_its_own() {
         charter().amended(amendment(proposal)).map(drop)
     };
     let too_few = CharterError::TooFewSignatures { signed: 3, needed: 4 };
-    assert_eq!(link(|it| drop(it.signatures.pop())), Err(too_few));
+    assert_eq!(link(|it| _ = it.signatures.pop()), Err(too_few));
     assert!(matches!(link(|it| it.terms.threshold = 1), Err(CharterError::Endorsement(_))));
     assert!(matches!(link(|it| it.sign(&key("s0-0"))), Err(CharterError::Endorsement(_))));
     for epoch in [6, 8 * 24 * 3_600, u64::MAX] {
