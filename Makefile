@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --workspace --locked
 # Where scripts/setup.sh puts what it installs.
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: promises fuzz build test test-python lint demo setup
+.PHONY: matrix promises fuzz build test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -37,6 +37,10 @@ test-python: build
 PROMISES ?= --shards 4 --seconds 120 --rate 200
 promises: build
 	target/release/ledgerline-promises $(PROMISES)
+
+# Every kind of liar and of fault on 96 real processes. It wants 32 idle cores, and about ten minutes.
+matrix: build
+	scripts/matrix.py $(MATRIX)
 
 # Needs a nightly toolchain and `cargo install --locked cargo-fuzz`. `make test` runs the same targets
 # on the stable one, without the guidance of coverage.

@@ -139,12 +139,17 @@ impl Saboteur {
             }
         };
         self.recover(&format!("{fault:?}")).await?;
-        let stale = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Corrupt);
-        if stale && self.has_liars && !self.relentless {
-            self.truce().await?;
-        }
         if !shards.is_empty() {
             self.outages.push(Outage { shards, span: Span::since(start), dark });
+        }
+        let stale = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Corrupt);
+        if stale && self.has_liars && !self.relentless {
+            // What is undecided can hold hot keys, but nothing excuses a call on keys of its own.
+            let start = now();
+            sleep(LONG).await;
+            self.truce().await?;
+            let span = Span::since(start);
+            self.outages.push(Outage { shards: BTreeSet::new(), span, dark: None });
         }
         Ok(())
     }

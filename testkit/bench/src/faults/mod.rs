@@ -65,7 +65,7 @@ impl<'a> Injector<'a> {
         let in_turn = async |fault: &Fault| {
             self.clock.sleep_until(fault.due_us).await;
             let (_alone, _shared, _shard);
-            if fault.kind == FaultKind::RestartAll {
+            if fault.kind.strikes_every_shard() {
                 _alone = self.everything.write().await;
             } else {
                 _shard = self.shards[&fault.victims[0].shard].lock().await;
@@ -101,6 +101,13 @@ impl<'a> Injector<'a> {
         match fault.kind {
             FaultKind::RestartAll => self.rig.charter.replicas().collect(),
             FaultKind::QuorumLoss => fault.victims.into(),
+            FaultKind::KillEach | FaultKind::PauseEach => {
+                let honest_in = |shard: ShardId| {
+                    let mut candidates = fault.victims.iter().map(|it| shard.replica(it.seat));
+                    candidates.find(|replica| !self.rig.is_liar(*replica))
+                };
+                self.rig.charter.shards().filter_map(honest_in).collect()
+            }
             _ => vec![fault.victims[0]],
         }
     }
@@ -110,11 +117,15 @@ impl<'a> Injector<'a> {
         let folder = cluster.borrow().data_dir(victim);
         let mut random = Xoshiro256PlusPlus::seed_from_u64(fault.seed);
         let kill = || cluster.borrow_mut().kill_together(&self.struck(fault));
+        if matches!(fault.kind, FaultKind::KillEach | FaultKind::PauseEach) {
+            injected.what = "a replica of every shard".into();
+        }
         match fault.kind {
-            FaultKind::Pause => {
-                cluster.borrow().pause(victim)?;
+            FaultKind::Pause | FaultKind::PauseEach => {
+                let struck = self.struck(fault);
+                struck.iter().try_for_each(|replica| cluster.borrow().pause(*replica))?;
                 sleep(fault.length).await;
-                return Ok(cluster.borrow().resume(victim)?);
+                return Ok(struck.iter().try_for_each(|it| cluster.borrow().resume(*it))?);
             }
             FaultKind::Partition => {
                 let cut = Cut::ALL[random.random_range(0..Cut::ALL.len())];
@@ -124,7 +135,7 @@ impl<'a> Injector<'a> {
                 sleep(fault.length).await;
                 return Ok(fs::write(&switch, "")?);
             }
-            FaultKind::Kill => {
+            FaultKind::Kill | FaultKind::KillEach => {
                 kill()?;
                 sleep(fault.length).await;
             }
@@ -191,7 +202,7 @@ impl<'a> Injector<'a> {
             anyhow::Ok(())
         };
         let service = async {
-            if struck.len() > 1 {
+            if matches!(fault.kind, FaultKind::RestartAll | FaultKind::QuorumLoss) {
                 try_join_all(shards.iter().map(|shard| self.await_service(*shard))).await?;
                 injected.service_back_after_ms = elapsed_ms();
             }

@@ -32,6 +32,16 @@ pub enum FaultKind {
     RestartAll,
     /// Kill two replicas of one shard, and start them again.
     QuorumLoss,
+    /// Kill one replica in every shard at once, and start them again.
+    KillEach,
+    /// Freeze one replica in every shard at once, for a while.
+    PauseEach,
+}
+
+impl FaultKind {
+    pub(crate) fn strikes_every_shard(self) -> bool {
+        matches!(self, FaultKind::RestartAll | FaultKind::KillEach | FaultKind::PauseEach)
+    }
 }
 
 impl fmt::Display for FaultKind {
