@@ -46,7 +46,12 @@ impl Credentials {
     }
 
     fn claiming(public: PublicKey, charter: Arc<Charter>, key: &SecretKey) -> Result<Self, Error> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
+        let provider = Arc::new(CryptoProvider {
+            // A dial makes a key for more than its first group, and one for P-384 costs more than
+            // all the rest of a handshake.
+            kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            ..aws_lc_rs::default_provider()
+        });
         let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.expose_seed()].concat());
         let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &public.0].concat());
         let signing_key = provider.key_provider.load_private_key(secret.into())?;

@@ -93,6 +93,8 @@ impl Endpoint {
         remote: SocketAddr,
         stage: Stage,
     ) -> Result<(), Fault> {
+        // A host that is near has refused already, and then there is no need to make keys.
+        socket.take_error()?.map_or(Ok(()), Err)?;
         let tls = match stage {
             Stage::Dialling(replica) => self.credentials.dial(replica)?.into(),
             _ => self.credentials.accept()?.into(),
