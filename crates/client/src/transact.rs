@@ -18,9 +18,9 @@ use crate::transaction::{Footprint, Reading};
 use crate::{Client, Error, Outage, Transaction};
 
 /// In shares of the timeout: until when attempts are sent, and until when the last one's outcome is
-/// waited for. What is left lets the caller hear of it in time.
+/// waited for. What is left lets the caller hear of it in time, even if its thread is busy redialling.
 const SENDING_SHARE: f64 = 0.85;
-const WAITING_SHARE: f64 = 0.98;
+const WAITING_SHARE: f64 = 0.95;
 
 /// Until when one that the replicas have aborted is retried. A contested attempt can wait long.
 const CONTESTING_SHARE: f64 = 0.6;
@@ -156,9 +156,8 @@ impl Client {
 
     /// Sends a [drafted](Self::draft) transaction, with no retry.
     pub async fn submit(&self, submission: Submission) -> Result<Saved<()>, Error> {
-        self.send(Lane::Ordinary, now() + TIMEOUT, |_, _| Ok(submission))
-            .await
-            .map_err(|setback| setback.error)
+        let sent = self.send(Lane::Ordinary, now() + TIMEOUT, |_, _| Ok(submission)).await;
+        sent.map(|(saved, _)| saved).map_err(|setback| setback.error)
     }
 
     fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
@@ -172,12 +171,14 @@ impl Client {
     }
 
     /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
+    /// Says also how long it took, unless something other than the load held it up.
     async fn send(
         &self,
         lane: Lane,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
-    ) -> Result<Saved<()>, Setback> {
+    ) -> Result<(Saved<()>, Option<Duration>), Setback> {
+        let sent_at = Instant::now();
         let start = move |session: &mut Session, now| {
             let submission = build(session, now)?;
             let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
@@ -188,8 +189,9 @@ impl Client {
         };
         let (done, submission) = self.driver_for(lane).await.run(start).await?;
         match done {
-            Ok(Done::Committed { proof: Some(proof), fast }) => {
-                Ok(Saved { value: (), proof, submission, attempts: 1, fast })
+            Ok(Done::Committed { proof: Some(proof), fast, held_up }) => {
+                let saved = Saved { value: (), proof, submission, attempts: 1, fast };
+                Ok((saved, (!held_up).then(|| sent_at.elapsed())))
             }
             Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
             _ => {
@@ -360,17 +362,16 @@ impl<'a> Run<'a> {
         };
         let is_awaited = self.places.iter().any(Place::has_followers);
         let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
-        let sent_at = Instant::now();
         let result = self.client.send(lane, self.last_deadline, build).await;
         // One that was overtaken is slow on purpose, and the express lane skips the queues.
-        if let (Ok(saved), 0, Lane::Ordinary) = (&result, overtaken, lane) {
-            self.client.admission().observe(&saved.proof.header, sent_at.elapsed());
+        if let (Ok((saved, Some(took))), 0, Lane::Ordinary) = (&result, overtaken, lane) {
+            self.client.admission().observe(&saved.proof.header, *took);
         }
         match result {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }
-            result => result,
+            result => result.map(|(saved, _)| saved),
         }
     }
 

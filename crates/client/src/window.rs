@@ -1,8 +1,8 @@
 //! How many attempts a client should have in flight, judged by how long its commits take.
 //!
 //! There is no limit until most commits are slow. Then each slow one narrows the window and each
-//! quick one widens it, until it no longer holds anything back. A dead shard completes no commits,
-//! so it does not close the window, and nor does a hot key that only a minority of them want.
+//! quick one widens it, until it no longer holds anything back. Commits that waited for a hot key
+//! or for an outage are not shown to it.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -26,6 +26,11 @@ const SMOOTHING: f64 = 0.125;
 
 /// The mean slack above which a window that holds nothing back is dropped.
 const AMPLE_SLACK: f64 = 0.5;
+
+/// A commit with this much slack met no queue at all, so whatever closed the window is over, and it
+/// grows by a multiple.
+const NO_QUEUE_SLACK: f64 = 0.75;
+const REOPENING: f64 = 2.0;
 
 pub(crate) struct Window {
     width: Option<f64>,
@@ -70,6 +75,7 @@ impl Window {
             None => (self.slack < 0.0).then_some(in_flight.max(NARROWEST)),
             Some(width) if is_idle(width) && self.slack > AMPLE_SLACK => None,
             Some(width) if is_idle(width) && slack > 0.0 => Some(width),
+            Some(width) if slack > NO_QUEUE_SLACK => Some(width * REOPENING),
             Some(width) => Some((width + GAIN * slack).max(NARROWEST)),
         };
     }
@@ -100,6 +106,16 @@ mod tests {
                 assert!(window.has_room(usize::MAX));
             }
         }
+    }
+
+    #[test]
+    fn a_few_quick_commits_let_a_backlog_through() {
+        let mut window = Window::default();
+        observe(&mut window, 0, 1, 1);
+        (0..20).for_each(|_| observe(&mut window, 0, 1_000, 1));
+        assert!(!window.has_room(4));
+        [4, 8, 16, 32].into_iter().for_each(|in_flight| observe(&mut window, 0, 5, in_flight));
+        assert!(window.has_room(60));
     }
 
     #[test]

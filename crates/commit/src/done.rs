@@ -12,6 +12,8 @@ pub enum Done {
         proof: Option<Verified<Proof>>,
         /// Whether the votes alone decided it.
         fast: bool,
+        /// It waited for another transaction or for an outage, so its time says nothing of the load.
+        held_up: bool,
     },
     /// It certainly has no effect, and never will.
     Aborted {

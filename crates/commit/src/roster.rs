@@ -104,6 +104,7 @@ struct Shard {
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
+    unreachable_at: Option<Timestamp>,
 }
 
 impl Shard {
@@ -126,11 +127,20 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
-        let (votes, answers, reads, shuffled_for, needed_at) = Default::default();
+        let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         Roster {
             shards: vec![
-                Shard { seats, votes, answers, reads, shuffled, shuffled_for, needed_at };
+                Shard {
+                    seats,
+                    votes,
+                    answers,
+                    reads,
+                    shuffled,
+                    shuffled_for,
+                    needed_at,
+                    unreachable_at
+                };
                 charter.shards().len()
             ],
             probes: BTreeMap::new(),
@@ -175,7 +185,17 @@ impl Roster {
     /// Whether `shard` seems to have the quorum that progress needs.
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
-        self.shard(shard).seats.iter().filter(|seat| !seat.is_gone()).count() >= RESPONSIVE
+        let shard = self.shard_mut(shard);
+        let reachable = shard.seats.iter().filter(|seat| !seat.is_gone()).count() >= RESPONSIVE;
+        if !reachable {
+            shard.unreachable_at = Some(now);
+        }
+        reachable
+    }
+
+    /// When `shard` was last found to lack its quorum.
+    pub fn unreachable_at(&self, shard: ShardId) -> Option<Timestamp> {
+        self.shard(shard).unreachable_at
     }
 
     fn need(&mut self, shard: ShardId, now: Timestamp) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::{Header, Key, MemberId, Part, Party, ShardId, Timestamp};
+use ledgerline_protocol::{Header, Key, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
 
 /// What an undecided transaction costs beyond its part.
 const OVERHEAD_BYTES: usize = 2 << 10;
@@ -29,6 +29,11 @@ const FREE_CHECKING_BYTES: usize = 32 << 10;
 /// Bad signatures that a party may have us verify in a second, and at once, before it goes unheard.
 const FORGERIES_PER_S: u64 = 50;
 const FORGERIES_BURST: Duration = Duration::from_secs(1);
+
+/// Good signatures that a peer's messages may have us verify in a second, and at once. An honest
+/// peer makes one in a tick, and repeats whatever matters.
+const PEER_SIGNATURES_PER_S: u64 = 500;
+const PEER_SIGNATURES_BURST: Duration = Duration::from_secs(1);
 
 /// Unknown headers that a party may have us vote on in a second, and at once. Replicas get more,
 /// because they finish transactions for everyone.
@@ -86,6 +91,29 @@ impl Debt {
     }
 }
 
+/// What a peer's signed message is about. Each has its own allowance, so that a peer which is busy
+/// with transactions is still heard on what keeps its lease and the seals going.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Position,
+    Sealing,
+    Transaction,
+}
+
+impl Topic {
+    /// `None` for a message that holds no signature, or that is ignored unless we asked for it.
+    pub fn of(message: &Peer) -> Option<Topic> {
+        match message {
+            Peer::Position(_) => Some(Topic::Position),
+            Peer::Report(_) | Peer::Seal(_) => Some(Topic::Sealing),
+            Peer::Outcome { .. } | Peer::Fallback { .. } | Peer::Propose { .. } => {
+                Some(Topic::Transaction)
+            }
+            _ => None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Budgets {
     /// The weight of every part in memory, in all and by author.
@@ -95,6 +123,7 @@ pub(crate) struct Budgets {
     work: BTreeMap<Party, Allowance>,
     checking: BTreeMap<MemberId, Allowance>,
     forgeries: BTreeMap<Party, Allowance>,
+    signatures: BTreeMap<(Seat, Topic), Allowance>,
     unknowns: BTreeMap<Party, Allowance>,
     debts: BTreeMap<MemberId, Debt>,
     /// Keys that a slow transaction held while others waited, how it held them, and when.
@@ -166,10 +195,23 @@ impl Budgets {
         self.forgeries.get(&party).is_some_and(|allowance| !allowance.is_open(now, FORGERIES_BURST))
     }
 
+    /// Whether a party has yet to make up for a forgery.
+    pub fn has_forged(&self, party: Party, now: Timestamp) -> bool {
+        self.forgeries.get(&party).is_some_and(|allowance| !allowance.is_open(now, Duration::ZERO))
+    }
+
     pub fn charge_forgeries(&mut self, party: Party, now: Timestamp, forgeries: u64) {
         if forgeries > 0 {
             self.forgeries.entry(party).or_default().spend(now, forgeries, FORGERIES_PER_S);
         }
+    }
+
+    pub fn may_be_verified(&self, peer: Seat, topic: Topic, now: Timestamp) -> bool {
+        self.signatures.get(&(peer, topic)).is_none_or(|it| it.is_open(now, PEER_SIGNATURES_BURST))
+    }
+
+    pub fn charge_signatures(&mut self, peer: Seat, topic: Topic, now: Timestamp, count: u64) {
+        self.signatures.entry((peer, topic)).or_default().spend(now, count, PEER_SIGNATURES_PER_S);
     }
 
     pub fn may_ask_for_work(&self, party: Party, now: Timestamp) -> bool {

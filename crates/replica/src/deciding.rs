@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Contradiction, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party,
-    Phase, Refusal, Relayed, Reply, Signed, Statement,
+    Refusal, Relayed, Reply, Signed, Statement,
 };
 
 use crate::record::Fact;
@@ -47,7 +47,8 @@ impl<S: Store> Replica<S> {
 
         let (justified, justification) = match votes {
             Votes::Signed(votes) => {
-                (votes.verify(header, &mut self.verifier).or(Err(Refusal::Invalid))?, Some(votes))
+                let justified = votes.verify(header, &mut self.verifier);
+                (justified.map_err(|_| self.reject_evidence(from))?, Some(votes))
             }
             Votes::Relayed(votes) => match votes.justifies(header, &self.mac_keys) {
                 Ok(justified) => (justified, None),
@@ -95,22 +96,30 @@ impl<S: Store> Replica<S> {
         self.announce_stance(header.stamp());
     }
 
-    /// Whether evidence about this transaction would be worth checking. While we are not serving,
+    /// Whether evidence about this transaction would be worth checking. While we are not listening,
     /// catching up brings the news more cheaply, except about what we already hold.
     pub(crate) fn wants_outcome(&self, header: &Header) -> bool {
         self.may_learn_of(header)
             && match self.transactions.get(&header.stamp()) {
                 Some(known) => known.outcome.is_none(),
-                None => self.phase() == Phase::Serving,
+                None => self.is_listening(),
             }
     }
 
     pub(crate) fn on_decide(&mut self, from: Address, header: &Header, evidence: &Evidence) {
-        if self.wants_outcome(header)
-            && let Ok(outcome) = evidence.verify(header, &mut self.verifier)
-        {
-            self.hear_outcome(from, header, outcome);
+        if !self.wants_outcome(header) {
+            return;
         }
+        match evidence.verify(header, &mut self.verifier) {
+            Ok(outcome) => self.hear_outcome(from, header, outcome),
+            Err(_) => _ = self.reject_evidence(from),
+        }
+    }
+
+    /// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
+    fn reject_evidence(&mut self, from: Address) -> Refusal {
+        self.budgets.charge_forgeries(from.party(), self.now, 1);
+        Refusal::Invalid
     }
 
     pub(crate) fn on_decide_relayed(&mut self, from: Address, header: &Header, evidence: &Relayed) {

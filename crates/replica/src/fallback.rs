@@ -20,6 +20,10 @@ const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a replica repeats its stance while it knows no outcome.
 const REPEAT_EVERY: Duration = Duration::from_millis(300);
 
+/// How long one peer's word that a transaction is slow goes unanswered. By then most are decided,
+/// so a liar cannot have every replica sign, broadcast and verify stances for all of them.
+const DOUBT_FOR: Duration = Duration::from_millis(100);
+
 /// The newest ack and view change of each replica, our own included.
 #[derive(Default)]
 pub(crate) struct Fallback {
@@ -29,6 +33,8 @@ pub(crate) struct Fallback {
     proposed: Option<(View, Vec<Signed>)>,
     /// When we last answered each peer's stance with ours.
     helped_at: BySeat<Timestamp>,
+    /// Whether we broadcast our stance. Until then we only listen.
+    speaks: bool,
 }
 
 fn view_and_decision(signed: &Signed) -> Option<(View, Decision)> {
@@ -75,15 +81,21 @@ impl<S: Store> Replica<S> {
     /// Starts telling our peers our stance. That alone moves no one to another view.
     pub(crate) fn suspect_split(&mut self, stamp: Stamp) {
         let has_stance = self.transactions.get(&stamp).is_some_and(|known| known.stance.is_some());
-        if has_stance && !self.fallbacks.contains_key(&stamp) {
-            self.fallbacks.insert(stamp, Box::default());
+        if has_stance {
+            self.speak_up(stamp);
+        }
+    }
+
+    fn speak_up(&mut self, stamp: Stamp) {
+        if !std::mem::replace(&mut self.fallbacks.entry(stamp).or_default().speaks, true) {
             self.announce_stance(stamp);
         }
     }
 
     /// Broadcasts our stance, to ourselves as well, if the transaction is in the fallback.
     pub(crate) fn announce_stance(&mut self, stamp: Stamp) {
-        if self.fallbacks.contains_key(&stamp) {
+        let speaks = self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks);
+        if speaks && self.transactions[&stamp].stance.is_some() {
             self.send_stance(stamp, self.me.shard.replicas().collect());
             self.alarms.set(stamp, Alarm::Fallback, self.now + REPEAT_EVERY);
         }
@@ -92,6 +104,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn repeat_stance(&mut self, stamp: Stamp) {
         let undecided = self.transactions.get(&stamp).is_some_and(|known| known.outcome.is_none());
         if undecided && self.epoch_of(stamp) > self.standing().sealed {
+            self.fallbacks.entry(stamp).or_default().speaks = true;
             self.announce_stance(stamp);
         }
     }
@@ -123,8 +136,9 @@ impl<S: Store> Replica<S> {
                 || self.budgets.charge_unknown(Party::Replica(peer), self.now));
         if joins {
             self.find_or_add(header);
-            self.suspect_split(header.stamp());
-            self.fallbacks.entry(header.stamp()).or_default();
+            if !self.fallbacks.entry(header.stamp()).or_default().speaks {
+                self.alarms.set(header.stamp(), Alarm::Fallback, self.now + DOUBT_FOR);
+            }
         }
         joins
     }
@@ -150,6 +164,9 @@ impl<S: Store> Replica<S> {
         if is_news || self.transactions[&stamp].stance.is_some_and(|ours| ours.view == view) {
             *slot = Some(signed);
         }
+        if fallback.latest().count() >= VOUCH {
+            self.speak_up(stamp);
+        }
         if let Some(contradiction) = contradiction {
             self.keep_contradiction(contradiction);
         }
@@ -163,12 +180,12 @@ impl<S: Store> Replica<S> {
     /// and the peer needs our stance, which we no longer repeat unasked. The pause between answers
     /// ends the exchange between two replicas that both know.
     fn help_to_decide(&mut self, peer: ReplicaId, stamp: Stamp) {
-        let helped_at =
-            &mut self.fallbacks.get_mut(&stamp).expect("we have joined").helped_at[peer.seat];
-        if self.now.since(*helped_at) >= REPEAT_EVERY / 2 {
-            *helped_at = self.now;
+        let fallback = self.fallbacks.get_mut(&stamp).expect("we have joined");
+        if self.now.since(fallback.helped_at[peer.seat]) >= REPEAT_EVERY / 2 {
+            fallback.helped_at[peer.seat] = self.now;
+            let hearers = if fallback.speaks { vec![peer, self.me] } else { vec![peer] };
             self.on_fetch(peer, stamp, false);
-            self.send_stance(stamp, vec![peer, self.me]);
+            self.send_stance(stamp, hearers);
         }
     }
 
@@ -259,6 +276,7 @@ impl<S: Store> Replica<S> {
         }
         let Some(proposal) = self.majority(header.stamp(), view, view_changes) else { return };
         self.events.note(Event::ProposalAcked);
+        self.fallbacks.get_mut(&header.stamp()).expect("we have joined").speaks = true;
         match stance {
             Some(stance) if stance.view == view => {
                 self.take_stance(header, Stance { acked: Some(proposal), ..stance });

@@ -12,7 +12,7 @@ use crate::alarms::{Alarm, Alarms};
 use crate::amending::Amending;
 use crate::applying::Applying;
 use crate::auditing::Walks;
-use crate::budgets::Budgets;
+use crate::budgets::{Budgets, Topic};
 use crate::catching_up::CatchingUp;
 use crate::claims::Claims;
 use crate::conduct::Conduct;
@@ -254,7 +254,9 @@ impl<S: Store> Replica<S> {
     fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
         for (from, message) in &inbox {
-            if let Message::Request(request) = message {
+            if let Message::Request(request) = message
+                && !self.budgets.has_forged(from.party(), self.now)
+            {
                 self.expect_signatures(from.party(), request);
             }
         }
@@ -276,9 +278,22 @@ impl<S: Store> Replica<S> {
             (_, Message::Request(request)) => self.on_request(from, request),
             (Address::Replica(sender), Message::Reply(reply)) => self.on_reply(sender, reply),
             (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.me.shard => {
-                self.on_peer(peer, *message);
+                self.meter_peer(peer, *message);
             }
             _ => {}
+        }
+    }
+
+    /// A liar can sign each message under a fresh root, which costs it less than it costs its peers.
+    fn meter_peer(&mut self, peer: ReplicaId, message: Peer) {
+        let Some(topic) = Topic::of(&message).filter(|_| peer != self.me) else {
+            return self.on_peer(peer, message);
+        };
+        if self.budgets.may_be_verified(peer.seat, topic, self.now) {
+            let before = self.verifier.verifications();
+            self.on_peer(peer, message);
+            let count = self.verifier.verifications() - before;
+            self.budgets.charge_signatures(peer.seat, topic, self.now, count);
         }
     }
 

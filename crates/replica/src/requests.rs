@@ -67,7 +67,7 @@ impl<S: Store> Replica<S> {
         let known = |header: &Header| self.transactions.get(&header.stamp());
         let (header, certificates) = match request {
             Request::Log { header, justification }
-                if self.may_speak_on(header)
+                if self.may_hear_of(header)
                     && known(header).is_none_or(|it| it.stance.is_none()) =>
             {
                 (header, justification.certificates(header))
@@ -91,8 +91,13 @@ impl<S: Store> Replica<S> {
 
     /// Whether we may vote on, or ack, this transaction, now or when its time comes.
     pub(crate) fn may_speak_on(&self, header: &Header) -> bool {
+        self.phase() == Phase::Serving && self.may_hear_of(header)
+    }
+
+    /// The same, but perhaps not until our lease is renewed.
+    fn may_hear_of(&self, header: &Header) -> bool {
         self.is_ours(header)
-            && self.phase() == Phase::Serving
+            && self.is_listening()
             && self.epoch_of(header.stamp()) > self.standing().sealed
             && header.ts() > self.standing().fence
             && self.amending.speaks_for(header.ts())
@@ -117,7 +122,7 @@ impl<S: Store> Replica<S> {
             Err(Refusal::Invalid)
         } else if self.epoch_of(header.stamp()) <= self.standing().sealed {
             self.answer_from_seal(from, header)
-        } else if !self.may_speak_on(header) {
+        } else if !self.may_hear_of(header) {
             Err(Refusal::NotReady)
         } else if header.ts() > self.clock + self.charter.timing().horizon() {
             Err(Refusal::TooFarAhead)

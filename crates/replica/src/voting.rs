@@ -84,6 +84,9 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn on_inquire(&mut self, from: Address, header: &Header) -> Result<(), Refusal> {
+        if !self.may_speak_on(header) {
+            return Err(Refusal::NotReady);
+        }
         let grace_is_over = self.is_past_grace(header);
         let is_suspended = self.conduct.refuses(header.author(), self.now);
         let known = self.find(header.stamp());
@@ -295,8 +298,8 @@ impl<S: Store> Replica<S> {
 
     /// Names the undecided transaction that is in this one's way, and sees that it gets finished.
     fn note_blocked(&mut self, header: &Header, blocker: Stamp) {
-        let Some(by) = self.transactions.get(&blocker).filter(|it| it.hold == Hold::Prepared)
-        else {
+        let is_undecided = |hold| matches!(hold, Hold::Prepared | Hold::Queued);
+        let Some(by) = self.transactions.get(&blocker).filter(|it| is_undecided(it.hold)) else {
             return;
         };
         let askers = &self.transactions[&header.stamp()].pending.vote_askers;

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::WITNESSES;
-use ledgerline_protocol::{Beacon, Peer, Position, ReplicaId, Seat, Signed, Statement, Timestamp};
+use ledgerline_protocol::{
+    Beacon, Peer, Phase, Position, ReplicaId, Seat, Signed, Statement, Timestamp,
+};
 
 use crate::peers::{BySeat, reached_by};
 use crate::replica::Stage;
@@ -13,6 +15,10 @@ use crate::{Replica, Store};
 /// For how long a witnessed position lets a replica sign. It is also the most that a disk can lose
 /// and still pass for current.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
+
+/// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
+/// in parts and outcomes, since having to fetch or copy them all would only add to its load.
+const BRIEF_LAPSE: Duration = Duration::from_secs(2);
 
 const BEATS_PER_LEASE: u32 = 5;
 
@@ -48,6 +54,14 @@ pub(crate) fn position_in(signed: &Signed) -> Option<Position> {
 }
 
 impl<S: Store> Replica<S> {
+    /// Whether we serve, or probably will in a moment.
+    pub(crate) fn is_listening(&self) -> bool {
+        match self.phase() {
+            Phase::Isolated => self.lease.holds(self.now - BRIEF_LAPSE),
+            phase => phase == Phase::Serving,
+        }
+    }
+
     /// The rule that every statement passes on its way out, whatever produced it.
     pub(crate) fn may_sign(&self, statement: &Statement) -> bool {
         let earliest_time = statement.time(&self.charter);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Certificate, Contradiction, Decision, Draft, Evidence, Header, Item, Justification, Key,
-    KeyRange, MemberId, Part, Query, Reason, Refusal, Reply, Request, Scan, ShardId, Signed,
-    Statement, Submission, Target, Value, Version, Write, limits,
+    Certificate, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item, Justification, Key,
+    KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal, Reply, Request, Scan,
+    SealedIds, ShardId, Signed, Statement, Submission, Target, Value, Version, Write, limits,
 };
 use ledgerline_sim::{Setup, World, ms, raw, replica};
 
@@ -164,6 +164,28 @@ fn forged_evidence_buys_only_so_many_verifications() {
         let spent = world.health(victim).verifications - before;
         assert!((1..200).contains(&spent), "{spent} verifications for {forgery:?}");
     }
+    save(&mut world, HONEST, &writing([key(0)], &Write::Delete));
+    world.settle();
+}
+
+#[test]
+fn a_liar_buys_only_so_many_verifications_with_good_signatures() {
+    let mut world = World::new(Setup::default());
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    world.corrupt(liar);
+    let before = world.health(victim).verifications;
+    for sequence in 0..3_000 {
+        let position = Position { started: world.now(), sequence };
+        let signed = world.sign(liar, Statement::Position(position));
+        world.send(liar, victim, Peer::Position(signed));
+        let report =
+            SealedIds::new([]).report(ShardId(0), Epoch(1_000 + sequence), Default::default());
+        let signed = world.sign(liar, Statement::Report(report));
+        world.send(liar, victim, Peer::Report(signed));
+    }
+    world.run_for(ms(20));
+    let spent = world.health(victim).verifications - before;
+    assert!((500..1_100).contains(&spent), "{spent} verifications");
     save(&mut world, HONEST, &writing([key(0)], &Write::Delete));
     world.settle();
 }

@@ -43,10 +43,14 @@ impl Settle {
         }
     }
 
-    /// That is when a replica without the part can be made to vote.
+    /// That is when a replica without the part can be made to vote. One whose clock is behind ours
+    /// ignores that request, so an author repeats it soon, or it would seem to have deserted.
     pub(super) fn retry_when_grace_ends(&mut self, now: Timestamp) {
-        if now < self.grace_ends + GRACE_MARGIN {
-            self.retry_at = self.retry_at.min(self.grace_ends + GRACE_MARGIN);
+        let by_our_clock = self.grace_ends + GRACE_MARGIN;
+        if now < by_our_clock {
+            self.retry_at = self.retry_at.min(by_our_clock);
+        } else if self.is_author && now < by_our_clock + self.skew {
+            self.retry_at = self.retry_at.min(by_our_clock + self.skew);
         }
     }
 

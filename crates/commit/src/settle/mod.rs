@@ -6,11 +6,12 @@ mod plan;
 mod relaying;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Decision, Evidence, Header, Justification, Mac, Part, Party, Proof, Reason, Refusal, ReplicaId,
-    Reply, Request, Seat, ShardProof, Signed, Timestamp, Timing,
+    Reply, Request, Seat, ShardProof, Signed, Timestamp, Timing, Verified,
 };
 
 use self::plan::{Basis, Plan};
@@ -38,6 +39,13 @@ struct Side {
     seats: [Heard; REPLICAS],
 }
 
+impl Side {
+    /// How many replicas have said that they could not vote at once.
+    fn obstructed(&self) -> usize {
+        self.seats.iter().filter(|heard| heard.blocked || heard.refusal.is_some()).count()
+    }
+}
+
 /// What a replica has said without signing it.
 #[derive(Clone, Copy, Default)]
 struct Heard {
@@ -58,6 +66,8 @@ pub(crate) struct Settle {
     goal: Goal,
     is_author: bool,
     grace_ends: Timestamp,
+    /// How far our clock may be ahead of the replicas'.
+    skew: Duration,
     sides: Vec<Side>,
     /// The log shard's place in `sides`.
     log_side: usize,
@@ -88,6 +98,7 @@ impl Settle {
             goal,
             is_author,
             grace_ends: header.ts() + timing.grace(),
+            skew: timing.skew(),
             sides: header.shards().map(side).collect(),
             log_side: header.shards().take_while(|shard| *shard != header.log_shard()).count(),
             started: None,
@@ -158,12 +169,10 @@ impl Settle {
             heard.voted_at = Some(turn.now);
             heard.reason = reason.filter(|_| word == ABORT_VOTE);
             let voters = side.seats.iter().filter(|heard| heard.voted_at.is_some()).count();
-            let held_up =
-                side.seats.iter().filter(|heard| heard.blocked || heard.refusal.is_some());
             if let Some(started) = self.started
                 && self.is_author
                 && voters == OVERLAP
-                && held_up.count() <= 1
+                && side.obstructed() < VOUCH
             {
                 turn.roster.votes_took(from.shard, turn.now.since(started));
             }
@@ -205,7 +214,7 @@ impl Settle {
         match self.outcome {
             Some((Decision::Abort, _)) => return Some(self.aborted()),
             Some(_) if self.goal == Goal::Outcome => {
-                return Some(Done::Committed { proof: None, fast: self.was_fast() });
+                return Some(self.committed(None, turn));
             }
             _ if turn.now >= self.retry_at => self.retry(turn),
             _ => {}
@@ -281,13 +290,23 @@ impl Settle {
     fn report(&self, proof: Proof, turn: &mut Turn) -> Done {
         self.judge_promptness(turn);
         match proof.verify(turn.verifier) {
-            Ok(proof) => Done::Committed { proof: Some(proof), fast: self.was_fast() },
+            Ok(proof) => self.committed(Some(proof), turn),
             Err(_) => Done::Unknown { header: self.header.clone() },
         }
     }
 
     fn was_fast(&self) -> bool {
         matches!(self.outcome, Some((_, Evidence::Fast(_))))
+    }
+
+    fn committed(&self, proof: Option<Verified<Proof>>, turn: &Turn) -> Done {
+        let fast = self.was_fast();
+        let is_direct = fast || matches!(self.outcome, Some((_, Evidence::Slow { view: 0, .. })));
+        let held_it_up = |side: &Side| {
+            side.obstructed() >= VOUCH
+                || turn.roster.unreachable_at(side.tally.shard) >= self.started
+        };
+        Done::Committed { proof, fast, held_up: !is_direct || self.sides.iter().any(held_it_up) }
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.

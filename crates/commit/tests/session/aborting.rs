@@ -3,6 +3,7 @@
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{Reason, Refusal, Violation};
+use ledgerline_samples::charter;
 
 use crate::script::*;
 
@@ -75,6 +76,22 @@ fn a_refused_author_reaches_a_certain_abort_just_after_the_grace() {
     script.step();
     let (reason, refusal) = (Some(Reason::Abandoned), Some(Refusal::Throttled));
     assert_eq!(script.done, [Done::Aborted { reason, refusal }]);
+}
+
+#[test]
+fn a_refused_author_asks_again_once_slower_clocks_have_passed_the_grace() {
+    let mut script = Script::author();
+    // Slow votes make for long waits between retries.
+    script.run(600);
+    (0..2).for_each(|shard| script.commits(shard, &ALL));
+    script.step();
+    script.commit_another();
+    script.refuse(0, &ALL, Refusal::Throttled);
+    script.run(210);
+    assert_eq!(script.asked(0, is_inquire), ALL);
+    script.clear();
+    script.run(charter().timing().skew_ms.into());
+    assert_eq!(script.asked(0, is_inquire), ALL);
 }
 
 #[test]

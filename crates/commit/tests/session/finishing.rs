@@ -20,7 +20,7 @@ fn anyone_may_commit_within_the_grace() {
     script.acks(&FIVE, 0, Commit);
     script.step();
     assert_eq!((script.logged(), script.announced().unwrap().0), (Some(Commit), Commit));
-    assert_eq!(script.done, [Done::Committed { proof: None, fast: false }]);
+    assert!(matches!(script.done[..], [Done::Committed { proof: None, fast: false, .. }]));
 }
 
 #[test]

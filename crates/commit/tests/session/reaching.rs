@@ -1,5 +1,6 @@
 //! Telling whether a shard has its quorum, and aiming a timestamp.
 
+use ledgerline_commit::Done;
 use ledgerline_protocol::{Health, Phase, Reply, Request, ShardId, Timestamp};
 use ledgerline_samples::{TS, charter, replica};
 
@@ -76,4 +77,30 @@ fn the_lead_starts_at_nothing_and_grows_but_stays_within_the_horizon() {
     let leads = [0, 1, 2, 3, u32::MAX].map(|attempt| session.aim(TS, attempt).since(TS));
     assert!(leads[0].is_zero() && leads.is_sorted_by(|a, b| a < b));
     assert!(leads[4] < charter().timing().horizon() / 2);
+}
+
+#[test]
+fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word() {
+    let is_held_up = |meanwhile: &dyn Fn(&mut Script)| {
+        let mut script = Script::author();
+        meanwhile(&mut script);
+        (0..2).for_each(|shard| script.commits(shard, &ALL));
+        script.step();
+        let [Done::Committed { held_up, .. }] = script.done[..] else { panic!("not saved") };
+        held_up
+    };
+    let blocked_at = |seats: &'static [u64]| {
+        move |script: &mut Script| {
+            let (id, by) = (script.header.id(), script.header.clone());
+            script.say(0, seats, |_| Reply::Blocked { id, by: by.clone() });
+        }
+    };
+    assert!(!is_held_up(&|script| script.run(500)));
+    assert!(!is_held_up(&blocked_at(&[3])));
+    assert!(is_held_up(&blocked_at(&[3, 4])));
+    assert!(is_held_up(&|script| {
+        script.run(500);
+        [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
+        assert!(!reachable(script));
+    }));
 }

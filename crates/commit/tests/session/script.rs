@@ -227,7 +227,7 @@ impl Script {
 
     /// The proof that was reported, which must verify for a stranger, and whether it came fast.
     pub fn saved(&self) -> (Proof, bool) {
-        let [Done::Committed { proof: Some(proof), fast }] = &self.done[..] else {
+        let [Done::Committed { proof: Some(proof), fast, .. }] = &self.done[..] else {
             panic!("not saved: {:?}", self.done)
         };
         (Proof::clone(proof).verify(&mut verifier()).unwrap().into_inner(), *fast)

@@ -171,3 +171,34 @@ fn attack_40_a_proposal_to_abort_is_acked_inside_the_grace() {
     assert_eq!(acks(&world, a, &header), [(0, Commit), (1, Abort)]);
     world.settle();
 }
+
+#[test]
+fn a_liar_alone_cannot_set_its_peers_talking_about_a_prompt_transaction() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    let talk = world.hold_if(move |packet| {
+        !packet.involves(l) && matches!(packet.peer(), Some(Peer::Fallback { .. }))
+    });
+    let submission = world.put(AUTHOR, KEY, "saved");
+    let header = submission.header.clone();
+    let cry_split = |world: &mut World| {
+        let statement = Statement::ViewChange { stamp: header.stamp(), view: 9, decision: Abort };
+        let signed = world.sign(l, statement);
+        for replica in honest {
+            world.send(
+                l,
+                replica,
+                Peer::Fallback { header: header.clone(), signed: signed.clone() },
+            );
+        }
+        world.run_for(ms(5));
+    };
+    world.prepare(&submission, cast());
+    cry_split(&mut world);
+    assert_saved(&world.commit(&submission));
+    cry_split(&mut world);
+    world.run_for(ms(1_000));
+    assert_eq!(world.held(talk).len(), 0);
+    world.settle();
+}

@@ -131,3 +131,23 @@ fn a_liar_cannot_talk_the_scrub_into_emptying_a_good_store() {
     assert!(honest.iter().all(|replica| world.count(*replica, Event::PageScrubbed) >= 10));
     world.settle();
 }
+
+#[test]
+fn a_replica_whose_lease_lapses_briefly_has_nothing_to_fetch_or_copy() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let lapse = drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Witnessed(_)));
+    world.run_until(|world| world.phase(r) == Some(Phase::Isolated));
+    let repairs =
+        |world: &World| [Event::PartFetched, Event::CaughtUp].map(|it| world.count(r, it));
+    let before = repairs(&world);
+    let header = save(&mut world, KEY, "saved");
+    assert_eq!(said(&world, r, &header), []);
+
+    world.lift(lapse);
+    world.run_until_sealed(header.ts());
+    world.run_for(ms(1_000));
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+    assert_eq!(repairs(&world), before);
+    world.settle();
+}
