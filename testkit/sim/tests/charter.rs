@@ -302,6 +302,8 @@ fn a_stale_replica_takes_no_hand_over_that_its_charter_is_too_old_to_judge() {
         terms.tables.push(TableTerms::new("new/{id}", Kind::Record, &["id"]))
     });
     enact(&mut world, &change);
+    // A seal from the new charter's time would hold the hand-over up by itself.
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     run_until_it_begins(&mut world, &change);
     stop_replicas_asking(&mut world);
     world.wipe(stale);
