@@ -10,7 +10,7 @@ use clap::Parser;
 use ledgerline_sim::planted::{self, Bug, repository};
 
 /// All that a build needs.
-const SOURCES: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "testkit"];
+const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
 
 /// Of the first line of a violation, so many characters are shown.
 const VIOLATION_CHARACTERS: usize = 110;
