@@ -16,6 +16,7 @@
 //! | `roster` | what experience says of each replica; it affects speed, and never safety |
 
 mod announcements;
+mod couriers;
 mod done;
 mod follower;
 mod lookup;

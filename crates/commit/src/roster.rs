@@ -12,6 +12,8 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
+use crate::couriers::Couriers;
+
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Connections lose little, so asking again early would only add to an overload.
@@ -78,6 +80,8 @@ struct Standing {
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     lateness: u8,
+    /// One of its votes has been of use.
+    has_voted: bool,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
@@ -101,6 +105,7 @@ struct Shard {
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
+    couriers: Couriers,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
@@ -128,7 +133,7 @@ impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
         let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
-        let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
+        let shuffled = std::array::from_fn(|seat| Seat::wrapping(seed / 2 + seat as u64));
         Roster {
             shards: vec![
                 Shard {
@@ -136,6 +141,7 @@ impl Roster {
                     votes,
                     answers,
                     reads,
+                    couriers: Couriers::default(),
                     shuffled,
                     shuffled_for,
                     needed_at,
@@ -179,6 +185,7 @@ impl Roster {
     /// Notes that a request to `replica` has timed out.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
         self.standing(replica).probes.get_or_insert(0);
+        self.shard_mut(replica.shard).couriers.missed(now);
         self.need(replica.shard, now);
     }
 
@@ -263,6 +270,7 @@ impl Roster {
 
     /// Notes whether waiting for `replica`'s vote paid, or would have.
     pub fn voted(&mut self, replica: ReplicaId, in_time: bool) {
+        self.standing(replica).has_voted |= in_time;
         let lateness = &mut self.standing(replica).lateness;
         *lateness = if in_time {
             lateness.saturating_sub(1)
@@ -272,7 +280,19 @@ impl Roster {
     }
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
-        self.shard_mut(shard).votes.sample(took);
+        let queued = took.saturating_sub(self.floor.unwrap_or_default());
+        let shard = self.shard_mut(shard);
+        shard.votes.sample(took);
+        shard.couriers.votes_queued(queued);
+    }
+
+    pub fn couriers(&mut self, shard: ShardId, now: Timestamp) -> Option<[Seat; 2]> {
+        let Shard { seats, shuffled, couriers, .. } = self.shard_mut(shard);
+        let is_sound = |seat: &Seat| {
+            let standing = &seats[seat.index()];
+            standing.has_voted && !standing.is_in_doubt() && standing.suspected_until <= now
+        };
+        couriers.choose(shuffled.iter().copied().filter(is_sound), now)
     }
 
     /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.

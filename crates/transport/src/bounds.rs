@@ -50,3 +50,9 @@ pub const DEAD_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a connection may be silent before it is probed.
 pub const PROBE_AFTER: Duration = Duration::from_secs(10);
+
+/// The largest message that goes by courier.
+pub const PARCEL_BYTES: usize = 32 << 10;
+
+/// No parcel is added to a connection that has this much waiting.
+pub const CARRIED_BACKLOG_BYTES: usize = 512 << 10;

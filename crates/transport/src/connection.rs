@@ -7,8 +7,10 @@ use std::time::Instant;
 use ledgerline_protocol::{Party, ReplicaId};
 use mio::net::TcpStream;
 
+use crate::endpoint::Route;
 use crate::fault::Fault;
 use crate::frame::{Frame, Inbox, Outbox};
+use crate::parcel::Wrapper;
 
 /// Never reused, so a reply cannot reach a later connection than the one that asked.
 pub(crate) type ConnectionId = u64;
@@ -36,6 +38,9 @@ pub(crate) struct Connection {
     pub tls: rustls::Connection,
     pub remote: SocketAddr,
     pub stage: Stage,
+    /// Once it is open between a member and a replica.
+    pub wrapper: Option<Wrapper>,
+    pub route: Option<Route>,
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// Whether it is in the endpoint's list of connections to read.
@@ -66,6 +71,8 @@ impl Connection {
             tls,
             remote,
             stage,
+            wrapper: None,
+            route: None,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             readable: false,

@@ -1,5 +1,6 @@
 //! All of one party's connections.
 
+mod carrying;
 mod express;
 mod governing;
 mod lifecycle;
@@ -18,6 +19,7 @@ use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
+pub(crate) use self::carrying::Route;
 use crate::account::Account;
 use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
 use crate::connection::{Connection, ConnectionId, Stage};
@@ -25,6 +27,7 @@ use crate::fault::Warnings;
 use crate::frame::Frame;
 use crate::handshakes::Handshakes;
 use crate::link::Link;
+use crate::parcel::Ticket;
 use crate::{Credentials, Rejection, TransportError, socket};
 
 const LISTENER: Token = Token(0);
@@ -64,6 +67,10 @@ pub struct Endpoint {
     listener: Option<TcpListener>,
 
     connections: HashMap<ConnectionId, Box<Connection>>,
+    tickets: HashMap<Ticket, ConnectionId>,
+    /// Who we are, if a replica, and whether we act as a courier.
+    replica: Option<ReplicaId>,
+    carries: bool,
     last_id: ConnectionId,
     handshakes: Handshakes,
     links: HashMap<ReplicaId, Link>,
@@ -92,6 +99,10 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
         let notice = governing::notice_of(&charter);
+        let replica = match charter.holder(&key.public()) {
+            Some(Party::Replica(replica)) => Some(replica),
+            _ => None,
+        };
         let charter = charter.shared_at(SystemTime::now().into()).clone();
         Ok(Endpoint {
             notice,
@@ -103,6 +114,9 @@ impl Endpoint {
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
             connections: HashMap::default(),
+            tickets: HashMap::default(),
+            replica,
+            carries: true,
             last_id: LISTENER.0 as ConnectionId,
             handshakes: Handshakes::default(),
             links: HashMap::default(),
@@ -146,23 +160,34 @@ impl Endpoint {
     /// share its write. Deadlines must not go backwards by much.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
         let frame = Frame::Message(message);
-        let account = self.accounts.get_mut(&Some(to.party()));
-        let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
-            (Address::Member { connection, .. }, _) => connection,
-            (Address::Replica(_), Some(newest)) => *newest,
-            (Address::Replica(replica), None) => return self.send_when_connected(replica, &frame),
-        };
-        let (Some(account), Some(connection)) = (account, self.connections.get_mut(&id)) else {
-            return;
-        };
+        match to {
+            Address::Member { connection: id, .. } => {
+                let is_theirs =
+                    self.connections.get(&id).is_some_and(|it| it.stage == Stage::Open(to.party()));
+                if is_theirs && !self.returns_by_courier(id, message) {
+                    self.queue(id, &frame, deadline);
+                }
+            }
+            Address::Replica(replica) => match self.link_with(replica) {
+                Some(id) => self.queue(id, &frame, deadline),
+                None => self.send_when_connected(replica, &frame),
+            },
+        }
+    }
+
+    /// The newest open connection with `replica`.
+    fn link_with(&self, replica: ReplicaId) -> Option<ConnectionId> {
+        self.accounts.get(&Some(Party::Replica(replica)))?.connections.last().copied()
+    }
+
+    fn queue(&mut self, id: ConnectionId, frame: &Frame<&Message>, deadline: Option<Instant>) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let account = self.accounts.entry(connection.stage.party()).or_default();
         let before = connection.outbox.waiting().len();
-        if connection.stage != Stage::Open(to.party())
-            || before >= CONNECTION_OUTPUT_BYTES
-            || account.output_bytes >= PARTY_OUTPUT_BYTES
-        {
+        if before >= CONNECTION_OUTPUT_BYTES || account.output_bytes >= PARTY_OUTPUT_BYTES {
             return;
         }
-        connection.outbox.push(&frame);
+        connection.outbox.push(frame);
         account.output_bytes += connection.outbox.waiting().len() - before;
         self.may_be_overfull |= account.is_heavy();
         match deadline {

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::limits::FRAME_BYTES;
-use ledgerline_protocol::{Message, decode};
+use ledgerline_protocol::{Message, Seat, decode};
 
-use crate::Rejection;
+use crate::{Parcel, Rejection};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -21,6 +21,21 @@ pub enum Frame<M = Message> {
     Goodbye(Rejection),
     /// What the dialler sends on this connection is worth waking up for.
     Express,
+    /// From a member to a courier.
+    ForPeer {
+        seat: Seat,
+        parcel: Parcel,
+    },
+    /// From a replica to a courier, who numbered its connection with the member `onward`.
+    ForMember {
+        onward: u64,
+        parcel: Parcel,
+    },
+    /// From a courier, who got it over the connection that it numbers `origin`.
+    Carried {
+        origin: u64,
+        parcel: Parcel,
+    },
 }
 
 /// Cuts a stream of bytes into frames. It holds only bytes that have really arrived, whatever a

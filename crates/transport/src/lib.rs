@@ -18,6 +18,7 @@ mod files;
 mod frame;
 mod handshakes;
 mod link;
+mod parcel;
 mod socket;
 mod tls;
 
@@ -26,4 +27,5 @@ pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
 pub use files::{FileError, read_charter, read_key};
 pub use frame::{Frame, Inbox};
+pub use parcel::Parcel;
 pub use tls::Credentials;

@@ -15,7 +15,10 @@ use crate::bounds::{ENDPOINT_BYTES, MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
 use crate::connection::{Connection, ConnectionId, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
+use crate::parcel::Wrapper;
 use crate::{Rejection, socket};
+
+const PARCEL_LABEL: &[u8] = b"EXPORTER-ledgerline-parcels";
 
 const ACCEPTS_PER_POLL: usize = 64;
 
@@ -124,6 +127,11 @@ impl Endpoint {
         } else if self.dials_express {
             connection.outbox.push(&Frame::Express);
         }
+        if self.replica.is_none() || matches!(party, Party::Member(_)) {
+            let secret = connection.tls.export_keying_material([0; 48], PARCEL_LABEL, None);
+            connection.wrapper = secret.ok().map(|secret| Wrapper::new(secret, dialled));
+            self.tickets.extend(connection.wrapper.as_ref().map(|wrapper| (wrapper.ticket, id)));
+        }
         let mut displaced = None;
         if let Party::Replica(replica) = party {
             let link = self.links.entry(replica).or_default();
@@ -171,6 +179,9 @@ impl Endpoint {
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {
         self.handshakes.end(id);
         let Some(mut connection) = self.connections.remove(&id) else { return };
+        if let Some(wrapper) = &connection.wrapper {
+            self.tickets.remove(&wrapper.ticket);
+        }
         let (stage, remote) = (connection.stage, connection.remote);
         let account = self.accounts.entry(stage.party()).or_default();
         account.connections.retain(|other| *other != id);

@@ -4,7 +4,7 @@ use std::mem;
 
 use ledgerline_protocol::{Address, Message, Party};
 
-use super::{Endpoint, Event};
+use super::{Endpoint, Event, Route};
 use crate::Rejection;
 use crate::bounds::{HANDSHAKE_CHARGE_BYTES, MESSAGE_CHARGE_BYTES, PARTY_INPUT_BYTES};
 use crate::connection::{ConnectionId, Stage};
@@ -93,10 +93,19 @@ impl Endpoint {
         for frame in frames.drain(..) {
             match (frame, stage) {
                 (Frame::Message(message), Stage::Open(party)) => {
-                    self.deliver(id, party, message)?
+                    self.deliver(id, party, message, None)?
                 }
                 (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
                 (Frame::Express, Stage::Open(Party::Member(_))) => self.make_express(id)?,
+                (Frame::ForPeer { seat, parcel }, Stage::Open(Party::Member(_))) => {
+                    self.carry_to_peer(id, seat, parcel)
+                }
+                (Frame::ForMember { onward, parcel }, Stage::Open(Party::Replica(peer))) => {
+                    self.carry_to_member(peer, onward, parcel)
+                }
+                (Frame::Carried { origin, parcel }, Stage::Open(Party::Replica(_))) => {
+                    self.receive_parcel(id, origin, parcel)
+                }
                 (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),
                 _ => return Err(Fault::Rejecting(Rejection::Malformed)),
             }
@@ -109,10 +118,17 @@ impl Endpoint {
         Ok(())
     }
 
-    fn deliver(&mut self, id: ConnectionId, party: Party, message: Message) -> Result<(), Fault> {
+    pub(super) fn deliver(
+        &mut self,
+        id: ConnectionId,
+        party: Party,
+        message: Message,
+        route: Option<Route>,
+    ) -> Result<(), Fault> {
         let from = match (party, &message) {
             (Party::Replica(replica), _) => Address::Replica(replica),
             (Party::Member(member), Message::Request(_)) => {
+                self.note_route(id, &message, route);
                 Address::Member { member, connection: id }
             }
             (Party::Member(_), _) => return Err(Fault::Rejecting(Rejection::NotARequest)),
