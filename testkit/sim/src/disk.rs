@@ -139,9 +139,16 @@ struct Contents {
     /// Every epoch that this process has pinned and not withdrawn, in rising order.
     claims: Vec<(Epoch, Moment)>,
     newly_pinned: Vec<(Epoch, Moment)>,
-    /// The rows that were silently corrupted, and what they came to hold.
-    corrupt: Vec<(Bytes, Bytes)>,
+    corrupt: Vec<Corruption>,
     error: Option<StoreError>,
+}
+
+/// A row that was silently changed.
+#[derive(Clone)]
+struct Corruption {
+    key: Bytes,
+    right: Bytes,
+    wrong: Bytes,
 }
 
 fn value_at(versions: &Versions, moment: Moment) -> Option<&[u8]> {
@@ -156,7 +163,7 @@ impl Contents {
 
     fn is_corrupt_at(&self, moment: Moment) -> bool {
         let held = |key| self.rows.get(key).and_then(|row| value_at(row, moment));
-        self.corrupt.iter().any(|(key, value)| held(key) == Some(value))
+        self.corrupt.iter().any(|row| held(&row.key) == Some(&row.wrong))
     }
 
     fn apply(&mut self, change: Change) {
@@ -240,8 +247,8 @@ impl MemoryStore {
         let Some((key, value)) = row else { return false };
         let mut bytes = value.to_vec();
         bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1 << bit);
-        *value = bytes.into();
-        corrupt.push((key.clone(), value.clone()));
+        let right = std::mem::replace(value, bytes.into());
+        corrupt.push(Corruption { key: key.clone(), right, wrong: value.clone() });
         true
     }
 
@@ -251,16 +258,21 @@ impl MemoryStore {
         (contents.flushed..=contents.written).any(|moment| contents.is_corrupt_at(moment))
     }
 
-    /// Shows `inspect` each epoch pinned since the last call, and its rows unless one is corrupt.
+    /// Shows `inspect` each epoch pinned since the last call, and its rows. One that we corrupted
+    /// ourselves is shown as it was, so that it excuses no other difference.
     pub(crate) fn inspect_new_pins(
         &self,
-        mut inspect: impl FnMut(Epoch, Option<&mut dyn Iterator<Item = (&[u8], &[u8])>>),
+        mut inspect: impl FnMut(Epoch, &mut dyn Iterator<Item = (&[u8], &[u8])>),
     ) {
         let contents = &mut *self.0.borrow_mut();
         for (epoch, moment) in std::mem::take(&mut contents.newly_pinned) {
             let rows = contents.rows.iter();
-            let mut rows = rows.filter_map(|(key, row)| Some((&**key, value_at(row, moment)?)));
-            inspect(epoch, if contents.is_corrupt_at(moment) { None } else { Some(&mut rows) });
+            let mut rows = rows.filter_map(|(key, row)| {
+                let value = value_at(row, moment)?;
+                let ours = contents.corrupt.iter().find(|it| it.key == *key && *it.wrong == *value);
+                Some((&**key, ours.map_or(value, |it| &it.right)))
+            });
+            inspect(epoch, &mut rows);
         }
     }
 

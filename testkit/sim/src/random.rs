@@ -209,7 +209,6 @@ impl Run {
         }
         if reformed.into_iter().any(|traitor| self.cannot_reform(traitor)) {
             self.coverage.add(Path::TwoFaultsForGood);
-            self.world.run_for(ms(3_000));
         } else {
             self.world.settle();
             self.resolve_unknowns();
@@ -222,9 +221,15 @@ impl Run {
     }
 
     /// A traitor that has signed a position beyond its own log has made its own disk stale, and
-    /// cannot take that back. Its shard is then owed safety, but no progress.
+    /// cannot take that back. Its shard is then owed safety, but no progress. It usually makes
+    /// progress all the same, and is then held to everything.
     fn cannot_reform(&mut self, traitor: ReplicaId) -> bool {
         self.world.run_within(ms(1_000), |world| world.phase(traitor) != Some(Phase::Starting));
-        self.world.is_faulty(traitor) && self.world.count(traitor, Event::FoundStale) > 0
+        let is_stale =
+            self.world.is_faulty(traitor) && self.world.count(traitor, Event::FoundStale) > 0;
+        let charter = self.world.charter();
+        let past_any_fence = charter.epoch_of(self.world.now() + 2 * charter.timing().horizon());
+        let has_sealed = |world: &World| world.auditor.sealed(traitor.shard) > past_any_fence;
+        is_stale && !self.world.run_within(ms(20_000), has_sealed)
     }
 }

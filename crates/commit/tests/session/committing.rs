@@ -138,6 +138,7 @@ fn a_vote_counts_only_from_its_own_signer_and_about_this_transaction() {
     script.commits(2, &ALL);
     script.run(TIMEOUT_MS);
     // Only the log shard can tell that seat 4's vote is not its own.
+    assert!(script.sent.iter().any(|(_, request)| is_log(request)));
     for (to, request) in script.sent.iter().filter(|(_, request)| is_log(request)) {
         let Request::LogRelayed { votes, .. } = request else { panic!("{request:?}") };
         assert_eq!(votes.justifies(&header, mac_keys(*to)), Err(Garbled(vec![replica(0, 4)])));

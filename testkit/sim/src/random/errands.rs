@@ -6,7 +6,7 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::{
     Answer, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, MemberId, Place, Query, Reason,
-    Scan, ShardId, Target, Timestamp, Value, Version, Write, scan_version,
+    Refusal, Scan, ShardId, Target, Timestamp, Value, Version, Write, scan_version,
 };
 
 use super::paths::Path;
@@ -334,7 +334,16 @@ impl Run {
     /// No key is left locked, and no honest member is left barred for longer than a debt lasts.
     pub(super) fn commit_afresh(&mut self) {
         self.update_every_shard(NEWCOMER).expect("nothing commits after the storm");
-        let veteran = self.dice.pick(&HONEST_MEMBERS);
+        let first = self.dice.pick(&HONEST_MEMBERS);
+        self.commit_as_veteran(first);
+        for veteran in HONEST_MEMBERS.into_iter().filter(|veteran| *veteran != first) {
+            // The last one's clock may be ahead of this one's, which is overtaken until it gets there.
+            self.world.run_for(self.world.charter().timing().horizon());
+            self.commit_as_veteran(veteran);
+        }
+    }
+
+    fn commit_as_veteran(&mut self, veteran: MemberId) {
         let mut result = self.update_every_shard(veteran);
         // To replicas, a member on a bad network looks just like one that stalls.
         if result == Err(Some(Reason::Throttled)) {
@@ -360,6 +369,10 @@ impl Run {
             let submission = self.world.build_at(member, &draft, ts);
             match self.world.commit(&submission) {
                 Done::Committed { .. } => return Ok(()),
+                // Replicas that refused a part vote that it was abandoned. A client reports the refusal.
+                Done::Aborted { refusal: Some(Refusal::Throttled), .. } => {
+                    last_reason = Some(Reason::Throttled);
+                }
                 Done::Aborted { reason, .. } => last_reason = reason.or(last_reason),
                 other => panic!("after the storm, a transaction ended in {other:?}"),
             }

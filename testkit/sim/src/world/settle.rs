@@ -51,7 +51,6 @@ impl World {
                 epoch <= self.auditor.sealed(id.shard),
                 "{id} applied {epoch}, which is unsealed"
             );
-            let Some(rows) = rows else { return };
             let mut hasher = FixedState::default().build_hasher();
             rows.filter(|(key, _)| is_shared_row(key, epoch)).for_each(|row| row.hash(&mut hasher));
             let state = hasher.finish();
