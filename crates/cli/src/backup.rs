@@ -1,14 +1,19 @@
 //! `ledgerline backup`: taking, checking and restoring copies of a replica's store.
 
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
-use ledgerline_protocol::{Charter, Report, Verifier};
+use ledgerline_gateway::json::Contents;
+use ledgerline_protocol::{Charter, Entry, Report, Verifier};
 use ledgerline_replica::{Checked, Compared, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
+use serde_json::json;
+
+use crate::charter::time;
+use crate::shell::output::{ascii_json, say};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -26,11 +31,16 @@ pub enum Arguments {
         /// One backup, or a folder of them for its newest.
         backup: PathBuf,
         /// The consortium's charter.
-        #[arg(long, value_name = "FILE")]
+        #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
         charter: PathBuf,
         /// Another member's backup of the same shard, to vouch for the values.
         #[arg(long, value_name = "DIR")]
         against: Option<PathBuf>,
+    },
+    /// Write every record and counter in a backup as NDJSON, whoever may read it.
+    Export {
+        /// One backup, or a folder of them for its newest.
+        backup: PathBuf,
     },
     /// Make a data folder from a backup. A replica started on it catches up from its peers.
     Restore {
@@ -47,29 +57,30 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Arguments::Take { data, to } => {
             let (backup, Transfer { copied_bytes, shared_bytes }) = Backup::take(&data, &to)?;
             let Report { shard, epoch, .. } = backup.contents()?.report();
-            println!(
+            say(format!(
                 "Backed up shard {} at epoch {epoch} to {}.",
                 shard.0,
                 backup.path().display()
-            );
-            println!(
+            ))?;
+            say(format!(
                 "Copied {copied_bytes} bytes, and shared {shared_bytes} with the last backup."
-            );
+            ))?;
         }
         Arguments::Check { backup, charter, against } => {
             let charter = Arc::new(read_charter(charter)?);
             let copy = check(&backup, &charter)?;
             let Some(other) = against else {
-                println!("Seals do not cover values. To check those, use --against.");
+                say("Seals do not cover values. To check those, use --against.")?;
                 return Ok(());
             };
             let Compared { same, changed } = copy.compare(&check(&other, &charter)?, &charter)?;
-            println!("The two agree on {same} keys, and {changed} have changed between them.");
+            say(format!("The two agree on {same} keys, and {changed} have changed between them."))?;
         }
+        Arguments::Export { backup } => export(&Backup::open(&backup)?.contents()?)?,
         Arguments::Restore { backup, data } => {
             let backup = Backup::open(&backup)?;
             backup.restore(&data)?;
-            println!("Restored {} to {}.", backup.path().display(), data.display());
+            say(format!("Restored {} to {}.", backup.path().display(), data.display()))?;
         }
     }
     Ok(())
@@ -80,13 +91,32 @@ fn check(path: &Path, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<Rocks
     let name = backup.path().display();
     let failed = || format!("{name} fails its check");
     let copy = backup.contents().with_context(failed)?;
-    let Checked { seals, transactions, keys, keys_under_seals } =
+    let Checked { seals, transactions, keys, keys_under_seals, keys_after_seals } =
         copy.check(&mut Verifier::new(charter.clone(), rand::random())).with_context(failed)?;
     let Report { shard, epoch, .. } = copy.report();
-    let end = UNIX_EPOCH + Duration::from_micros(charter.end_of(epoch).0);
-    let end = humantime::format_rfc3339_seconds(end);
-    println!("{name} is shard {} at epoch {epoch}, which ended at {end}.", shard.0);
-    println!("  {seals} seals form a chain, and cover its {transactions} headers.");
-    println!("  {keys_under_seals} of its {keys} keys were last written under those seals.");
+    let end = time(charter.end_of(epoch));
+    say(format!("{name} is shard {} at epoch {epoch}, which ended at {end}.", shard.0))?;
+    say(format!("  {seals} seals form a chain, and cover its {transactions} headers."))?;
+    say(format!(
+        "  Of {keys} keys, {keys_under_seals} were last written under them, and {keys_after_seals} since."
+    ))?;
     Ok(copy)
+}
+
+/// Records have the form that `ledgerline import` takes. A total is text, since it has 128 bits.
+fn export(copy: &SealedCopy<RocksStore>) -> anyhow::Result<()> {
+    let mut out = BufWriter::new(io::stdout().lock());
+    copy.visit_entries(|key, entry| {
+        let line = match entry {
+            Entry::Record { value, .. } => {
+                json!({ "key": key.as_str(), "value": Contents::from(&value) })
+            }
+            Entry::Counter { total, .. } => {
+                json!({ "key": key.as_str(), "total": total.to_string() })
+            }
+            Entry::Absent => return Ok(()),
+        };
+        anyhow::Ok(writeln!(out, "{}", ascii_json(&line))?)
+    })?;
+    Ok(out.flush()?)
 }

@@ -14,7 +14,7 @@ const GROUPS: [(&str, &[&str]); 3] = [
         "Read and write",
         &["get", "scan", "put", "txn", "watch", "import", "export", "claim", "fhir"],
     ),
-    ("Check", &["outcome", "receipt", "verify", "status"]),
+    ("Check", &["outcome", "receipt", "verify", "status", "audit"]),
 ];
 const LAST_GROUP: &str = "Run, measure and set up";
 

@@ -1,12 +1,13 @@
 //! The `ledgerline` command. Each subcommand has a file, with its `Arguments` and its `run`.
 
-mod audit;
 mod backup;
 mod bench;
+mod charter;
 mod demo;
 mod dev;
 mod gateway;
 mod help;
+mod keygen;
 mod liar;
 mod playground;
 mod replica;
@@ -68,11 +69,14 @@ enum Command {
     Gateway(gateway::Arguments),
     /// Run one replica.
     Replica(replica::Arguments),
+    /// Make a secret key, and the public half to share.
+    Keygen(keygen::Arguments),
+    /// Found a consortium, or change its charter.
+    #[command(subcommand)]
+    Charter(charter::Arguments),
     /// Back up a running replica, check a backup, or restore one.
     #[command(subcommand)]
     Backup(backup::Arguments),
-    /// Check the chain of seals, compare the replicas' data, and name any that was altered.
-    Audit(audit::Arguments),
     /// Measure a cluster under load, attack and faults, and audit what it did.
     Bench(bench::Arguments),
     /// Merge and audit the results of a benchmark that several hosts ran with --slice.
@@ -107,7 +111,10 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    start_logging(arguments.log_format);
+    // These end with an error that explains a refused connection, and need not report each retry.
+    let is_brief = matches!(arguments.command, Command::Shell(_) | Command::Charter(_));
+    let level = if is_brief { "info,ledgerline_transport::endpoint=error" } else { "info" };
+    start_logging(arguments.log_format, level);
     if let Some(parent) = arguments.die_with {
         ledgerline_cluster::die_with(parent)?;
     }
@@ -120,8 +127,9 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => verify::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
         Command::Replica(arguments) => replica::run(arguments),
+        Command::Keygen(arguments) => keygen::run(arguments),
+        Command::Charter(arguments) => charter::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
-        Command::Audit(arguments) => audit::run(arguments),
         Command::Bench(arguments) => bench::run(arguments),
         Command::BenchMerge(arguments) => bench::merge(arguments),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments),
@@ -132,8 +140,8 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 /// Logs to standard error. `LEDGERLINE_LOG=debug` shows more.
-fn start_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| "info".into());
+fn start_logging(format: LogFormat, level: &str) {
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| level.into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(io::stderr)

@@ -2,6 +2,7 @@
 //!
 //! Each is a thin layer over the one client, and its JSON has the same forms as the gateway's.
 
+mod audit;
 mod claim;
 mod export;
 mod failure;
@@ -53,6 +54,8 @@ pub enum Command {
     Receipt(Invocation<outcome::Arguments>),
     /// Show who is up in each shard, what it can still survive, and any evidence of lying.
     Status(Invocation<status::Arguments>),
+    /// Check the chain of seals, compare the replicas' data, and name any that was altered.
+    Audit(Invocation<audit::Arguments>),
 }
 
 /// One command's own arguments, and those that they all take.
@@ -78,6 +81,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Fhir(invocation) => invocation.run(fhir::run),
         Command::Outcome(invocation) => invocation.run(outcome::outcome),
         Command::Receipt(invocation) => invocation.run(outcome::receipt),
+        Command::Audit(invocation) => invocation.run(audit::run),
         Command::Status(invocation) => invocation.run(status::run),
     }
 }

@@ -5,15 +5,13 @@ mod common;
 use std::process::Output;
 
 use common::load::Load;
-use common::tampering::{find_value, flipped, tamper};
+use common::tampering::{HISTORY, find_value, flipped, tamper};
 use common::{TestCluster, assert_fails_with, eventually, ledgerline, printed_by, replica};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Address, MemberId, Message, Peer, ReplicaId, Selection, Timestamp};
 use ledgerline_replica::Change;
 use ledgerline_server::{Config, Intercept};
 use ledgerline_storage::Backup;
-
-const HISTORY: u8 = b'h';
 
 /// A cheat would turn off the scrub, which otherwise undoes its work.
 struct NoScrub;

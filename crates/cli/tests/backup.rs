@@ -7,13 +7,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 
+use borsh::BorshDeserialize;
 use common::load::Load;
-use common::tampering::{change_the_value, find_value, flipped, tamper};
+use common::tampering::{HISTORY, change_the_value, find_value, flipped, tamper};
 use common::{
     TestCluster, assert_fails_with, eventually, files_in, ledgerline, printed_by, replica,
 };
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Timing};
+use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Seal, Timing, decode, encode};
 use ledgerline_replica::Change;
 use ledgerline_storage::Backup;
 
@@ -125,6 +126,21 @@ async fn a_replica_catches_up_from_a_backup_that_is_older_than_all_history() {
     assert!(assert_catches_up(cluster, load, victim).await > 0);
 }
 
+/// Makes a store look as it does just before its newest epoch is marked as applied.
+fn leave_the_last_epoch_unfinished(store: &Path) {
+    let mut seals = Vec::new();
+    tamper(store, |key, mut row| {
+        if key[0] == HISTORY && key.ends_with(&[0; 4]) {
+            seals.push(decode::<Seal>(&row[1..]).unwrap());
+        }
+        (key == b"m").then(|| {
+            let (_, applied) = <(Option<Seal>, Epoch)>::deserialize(&mut row).unwrap();
+            let earlier = (seals.iter().nth_back(1), applied - 1);
+            Change::Put { key: key.to_vec(), value: [&encode(&earlier), row].concat() }
+        })
+    });
+}
+
 /// They would seal as empty the epochs after their backups, and so reverse saved transactions.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_of_restored_replicas_does_not_start_afresh() {
@@ -143,7 +159,6 @@ async fn a_shard_of_restored_replicas_does_not_start_afresh() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_rest() {
-    const HISTORY: u8 = b'h';
     const IN_THE_STAMP: usize = 20;
     let (cluster, load) = start(&Plan::default()).await;
     let (ours, theirs) = (take(&cluster, replica(0, 0)), take(&cluster, replica(0, 1)));
@@ -175,6 +190,11 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     for (alter, complaint) in cases {
         assert_fails_with(&altered(&|store| tamper(store, alter)), complaint);
     }
+    let said = printed_by(&altered(&leave_the_last_epoch_unfinished));
+    assert!(!said.contains("and 0 since"), "{said}");
+    printed_by(&check(&cluster, &copy, &against));
+    printed_by(&check(&cluster, &copy, &["--against", text(&ours.path)]));
+
     let rot = |store: &Path| {
         for file in files_in(store) {
             let mut bytes = fs::read(&file).unwrap();

@@ -1,5 +1,6 @@
 //! Auditing a shard: its chain of seals, and whether its replicas hold the same history and data.
 
+use std::fmt;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -56,6 +57,18 @@ impl Verdict {
     /// Whether it is certain that the replica's store was altered, or that it lied about it.
     pub fn is_damning(self) -> bool {
         !matches!(self, Verdict::Sound | Verdict::Unchecked)
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&match self {
+            Verdict::Sound => "it is sound".into(),
+            Verdict::BrokenChain(epoch) => format!("its seal of epoch {epoch} is not the chain's"),
+            Verdict::HistoryDiffers { page } => format!("its history differs on page {page}"),
+            Verdict::DataDiffers { page } => format!("its data differs on page {page}"),
+            Verdict::Unchecked => "it did not answer, or too few others agreed".into(),
+        })
     }
 }
 

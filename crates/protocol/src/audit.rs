@@ -1,4 +1,4 @@
-//! What an auditor asks of a shard's replicas, and what it may conclude. Section 10 of the protocol.
+//! What an auditor asks of a shard's replicas, and what it may conclude.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

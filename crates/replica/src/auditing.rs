@@ -1,4 +1,4 @@
-//! Answering auditors, without showing them a key or a value. Section 10 of the protocol.
+//! Answering auditors, without showing them a key or a value. Section 11 of the protocol.
 
 use std::collections::BTreeMap;
 

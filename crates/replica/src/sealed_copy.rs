@@ -14,11 +14,14 @@ use ledgerline_protocol::{
 use crate::rows::{self, History, Mark, Stored};
 use crate::{Store, StoreError};
 
-/// A store that holds exactly the state at one seal.
+/// A store that holds the state at one seal, and perhaps part of the next epoch. A busy replica is
+/// applying an epoch most of the time.
 pub struct SealedCopy<S> {
     store: S,
     seal: Seal,
     oldest: Epoch,
+    /// The newest epoch that it holds any of.
+    frontier: Epoch,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,7 +30,7 @@ pub enum Flaw {
     Store(#[from] StoreError),
     #[error("a row does not decode")]
     Undecodable,
-    #[error("the store is not exactly at a seal")]
+    #[error("the store has no seal yet, or is in the midst of catching up")]
     BetweenSeals,
     #[error("the seal of epoch {0} is missing, or is not signed by a quorum of this charter")]
     Unsealed(Epoch),
@@ -51,8 +54,10 @@ pub struct Checked {
     pub seals: u64,
     pub transactions: u64,
     pub keys: u64,
-    /// Of those, the ones whose last writer is under one of the seals. The rest are older.
+    /// Of those, the ones whose last writer is under one of the seals.
     pub keys_under_seals: u64,
+    /// And the ones that were last written in the epoch after them. The rest are older.
+    pub keys_after_seals: u64,
 }
 
 /// How two copies stand to each other.
@@ -60,16 +65,16 @@ pub struct Checked {
 pub struct Compared {
     /// Keys that hold the same in both.
     pub same: u64,
-    /// Keys that the newer says were written or deleted after the older. Its word is all there is.
+    /// Keys that one says were written or deleted after the other's seal. Its word is all there is.
     pub changed: u64,
 }
 
 impl<S: Store> SealedCopy<S> {
     pub fn open(store: S) -> Result<SealedCopy<S>, Flaw> {
         let mark: Mark = get(&store, &rows::start(rows::MARK))?.unwrap_or_default();
-        let is_exact = mark.frontier == mark.applied() && mark.copying.is_none();
-        let seal = mark.seal.filter(|_| is_exact).ok_or(Flaw::BetweenSeals)?;
-        Ok(SealedCopy { store, seal, oldest: mark.oldest.max(Epoch(1)) })
+        let is_near = mark.frontier <= mark.applied() + 1 && mark.copying.is_none();
+        let seal = mark.seal.filter(|_| is_near).ok_or(Flaw::BetweenSeals)?;
+        Ok(SealedCopy { store, seal, oldest: mark.oldest.max(Epoch(1)), frontier: mark.frontier })
     }
 
     /// What the copy says that its newest seal is about.
@@ -100,7 +105,12 @@ impl<S: Store> SealedCopy<S> {
         let mut claimed = 0_u64;
         self.visit_stored(|_, stored| {
             checked.keys += 1;
-            claimed += u64::from(charter.epoch_of(stored.stamp().ts) >= self.oldest);
+            match charter.epoch_of(stored.stamp().ts) {
+                epoch if epoch == self.frontier && epoch > newest.epoch => {
+                    checked.keys_after_seals += 1
+                }
+                epoch => claimed += u64::from(epoch >= self.oldest),
+            }
             Ok::<_, Flaw>(())
         })?;
         match claimed.abs_diff(checked.keys_under_seals) {
@@ -147,24 +157,31 @@ impl<S: Store> SealedCopy<S> {
         if diverges || newer.report().shard != report.shard {
             return Err(Flaw::Unrelated);
         }
-        let are_apart = report.epoch < newer.report().epoch;
-        let is_later = |stored: &Stored| charter.epoch_of(stored.stamp().ts) > report.epoch;
+        // Whether `copy` can have come to hold this for a key by a write that `other` has not applied.
+        let is_ahead = |copy: &Self, other: &Self, kind, held: Option<&Stored>| match held {
+            Some(stored) => charter.epoch_of(stored.stamp().ts) > other.report().epoch,
+            None => kind == Some(Kind::Record) && copy.frontier > other.report().epoch,
+        };
         let (mut compared, mut disputed) = (Compared::default(), 0);
+        let mut judge = |key: &Key, before: Option<&Stored>, after: Option<&Stored>| {
+            let kind = kind_of(charter, key);
+            let is_rewritten = kind == Some(Kind::WriteOnce) && before.and(after).is_some();
+            let has_moved =
+                is_ahead(newer, older, kind, after) || is_ahead(older, newer, kind, before);
+            if before == after {
+                compared.same += 1;
+            } else if has_moved && !is_rewritten {
+                compared.changed += 1;
+            } else {
+                disputed += 1;
+            }
+        };
         older.visit_stored(|key, before| {
-            let kind = kind_of(charter, &key);
-            *match newer.stored(&key)? {
-                Some(after) if after == before => &mut compared.same,
-                Some(after) if is_later(&after) && kind != Some(Kind::WriteOnce) => {
-                    &mut compared.changed
-                }
-                None if are_apart && kind == Some(Kind::Record) => &mut compared.changed,
-                _ => &mut disputed,
-            } += 1;
-            Ok::<_, Flaw>(())
+            newer.stored(&key).map(|after| judge(&key, Some(&before), after.as_ref()))
         })?;
         newer.visit_stored(|key, after| {
             if older.stored(&key)?.is_none() {
-                *if is_later(&after) { &mut compared.changed } else { &mut disputed } += 1;
+                judge(&key, None, Some(&after));
             }
             Ok::<_, Flaw>(())
         })?;

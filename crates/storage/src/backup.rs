@@ -15,7 +15,7 @@ use ledgerline_replica::{Flaw, Log, SealedCopy, stale_record};
 
 use crate::{DataFolder, FolderError, RocksStore, VoteLog, directory};
 
-/// The store is flushed about every 10 seconds, and not always between two epochs.
+/// For a replica that has yet to flush its store, which it does about every 10 seconds, or to catch up.
 const PATIENCE: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
@@ -33,7 +33,7 @@ pub enum BackupError {
     File(PathBuf, io::Error),
     #[error("another backup of {0} is under way")]
     Busy(PathBuf),
-    #[error("the store was never exactly at a seal. Is its replica serving?")]
+    #[error("the store has no seal, or is catching up. Is its replica serving?")]
     NeverAtSeal,
     #[error("{0} holds no backup")]
     Missing(PathBuf),
@@ -47,7 +47,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |error| BackupError::File(path.to_owned(), error)
 }
 
-/// A store as it was at one seal. Each is whole by itself, and can be deleted without the others.
+/// A store as it was at one moment. Each is whole by itself, and can be deleted without the others.
 pub struct Backup(DataFolder);
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,9 +1,15 @@
-//! Reading the two files that a party needs to take part: the charter, and its key.
+//! The two files that a party needs to take part: the charter, and its key.
 
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use ledgerline_protocol::{Charter, CharterError, SecretKey};
+
+/// Not the group, through which service managers and container platforms hand over secrets.
+const OTHERS: u32 = 0o007;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
@@ -22,7 +28,17 @@ pub fn read_charter(path: impl AsRef<Path>) -> Result<Charter, FileError> {
 
 pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
     let path = path.as_ref();
-    SecretKey::from_hex(&read(path)?).ok_or_else(|| FileError::Key(path.into()))
+    let key = SecretKey::from_hex(&read(path)?).ok_or_else(|| FileError::Key(path.into()))?;
+    if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & OTHERS != 0) {
+        tracing::warn!(path = %path.display(), "other users have access to this secret key");
+    }
+    Ok(key)
+}
+
+/// Makes a file that is its owner's alone from the start. It never replaces one.
+pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
+    let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all((hex::encode(key.expose_seed()) + "\n").as_bytes())
 }
 
 fn read(path: &Path) -> Result<String, FileError> {

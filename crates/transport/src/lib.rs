@@ -25,7 +25,7 @@ mod tls;
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
-pub use files::{FileError, read_charter, read_key};
+pub use files::{FileError, read_charter, read_key, write_key};
 pub use frame::{Frame, Inbox};
 pub use parcel::Parcel;
 pub use tls::Credentials;

@@ -1,9 +1,8 @@
 //! Where things are in a cluster's folder.
 
 use std::fmt::Display;
-use std::fs::{self, DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{ReplicaId, SecretKey};
@@ -53,9 +52,9 @@ impl Folder {
 
     pub fn write_key(&self, holder: impl Display, key: &SecretKey) -> Result<()> {
         let path = self.key(holder);
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-        let text = hex::encode(key.expose_seed()) + "\n";
-        file.and_then(|mut file| file.write_all(text.as_bytes())).map_err(at(&path))
+        // A creation that was interrupted may have left one. If it stays, the writing says so.
+        let _ = fs::remove_file(&path);
+        ledgerline_transport::write_key(&path, key).map_err(at(&path))
     }
 
     /// The process that is meant to be running as `replica`. It may have died.

@@ -102,11 +102,20 @@ fn run(script: &str, folder: &Path, variables: &[(&str, &str)]) {
 
 /// Runs all the examples of the document at `path` in the repository, in one shell.
 pub fn check(path: &str, folder: &Path, variables: &[(&str, &str)]) {
-    let document = fs::read_to_string(Path::new(ROOT).join(path)).unwrap();
-    let (examples, results) = (examples(&document), tempfile::tempdir().unwrap());
+    check_text(path, &read_document(path), folder, variables);
+}
+
+pub fn read_document(path: &str) -> String {
+    fs::read_to_string(Path::new(ROOT).join(path)).unwrap()
+}
+
+/// Like [`check`], for a document that had to be adapted. Returns all that its commands printed.
+pub fn check_text(path: &str, document: &str, folder: &Path, variables: &[(&str, &str)]) -> String {
+    let (examples, results) = (examples(document), tempfile::tempdir().unwrap());
     assert!(!examples.is_empty(), "{path} has no block marked `console`");
     run(&script(&examples, results.path()), folder, variables);
 
+    let mut printed = String::new();
     for Example { line, command, output: expected } in examples {
         let read = |name: String| fs::read_to_string(results.path().join(name)).unwrap_or_default();
         let (output, code) = (read(line.to_string()), read(format!("{line}.code")));
@@ -117,5 +126,7 @@ pub fn check(path: &str, folder: &Path, variables: &[(&str, &str)]) {
             "{path}:{line}\n$ {command}\nexited with {code}and printed:\n{output}\nin place of:\n{}",
             expected.join("\n"),
         );
+        printed += &output;
     }
+    printed
 }

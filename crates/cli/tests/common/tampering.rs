@@ -9,6 +9,9 @@ use ledgerline_storage::RocksStore;
 
 use super::eventually;
 
+/// The first byte of the rows of history. Row 0 of an epoch is its seal.
+pub const HISTORY: u8 = b'h';
+
 /// Where one of the load's first values begins. They repeat their keys.
 pub fn find_value(bytes: &[u8]) -> Option<usize> {
     const VALUE: &[u8] = b"once/r0/load-m0/00000001once/r0/";

@@ -1,0 +1,278 @@
+//! `ledgerline charter`: founding a consortium, and changing it. `docs/operating.md` is the guide.
+
+mod clauses;
+mod outline;
+mod quorum;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail, ensure};
+use ledgerline_client::Client;
+use ledgerline_protocol::{Charter, MemberId, Party, Proposal, Terms, Timestamp, limits};
+use ledgerline_storage::replace_file;
+use ledgerline_transport::{read_charter, read_key};
+
+pub use self::clauses::time;
+use crate::shell::output::say;
+
+/// A replica that takes longer to answer counts as silent.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Make a proposal from an outline and the members' public keys. It takes no secret.
+    Propose {
+        /// The whole consortium as it is to be, in TOML.
+        outline: PathBuf,
+        #[command(flatten)]
+        current: Current,
+        /// How long from now it is to take effect. A change must be signed and submitted before then.
+        #[arg(long = "in", value_name = "TIME", value_parser = humantime::parse_duration)]
+        delay: Duration,
+        /// The proposal to write.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Show what a proposal would change, and who has signed it.
+    Diff {
+        proposal: PathBuf,
+        #[command(flatten)]
+        current: Current,
+    },
+    /// Add a member's signature to a proposal's file.
+    Sign {
+        proposal: PathBuf,
+        #[command(flatten)]
+        current: Current,
+        /// The member's secret key.
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// Sign even if a shard would lose its quorum, or its replicas cannot be reached.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Turn a founding proposal that every member has signed into the charter.
+    Found {
+        /// Copies of one proposal. Their signatures are put together.
+        #[arg(required = true)]
+        proposals: Vec<PathBuf>,
+        /// The charter to write.
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Commit a change that enough members have signed, and add it to the charter's file.
+    Submit {
+        /// Copies of one proposal. Their signatures are put together.
+        #[arg(required = true)]
+        proposals: Vec<PathBuf>,
+        #[command(flatten)]
+        member: Member,
+        /// Submit even if a shard would lose its quorum.
+        #[arg(long)]
+        force: bool,
+    },
+    /// Add to the charter's file the changes that have been committed since it was written.
+    Fetch(Member),
+}
+
+#[derive(clap::Args)]
+pub struct Current {
+    /// The charter in force. Leave it out when founding.
+    #[arg(long, value_name = "FILE")]
+    charter: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct Member {
+    /// The charter in force.
+    #[arg(long, value_name = "FILE")]
+    charter: PathBuf,
+    /// Any member's secret key.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments {
+        Arguments::Propose { outline, current, delay, out } => {
+            propose(&outline, &current, delay, &out)
+        }
+        Arguments::Diff { proposal, current } => diff(&read(&proposal)?, &current),
+        Arguments::Sign { proposal, current, key, force } => {
+            sign(&proposal, &current, &key, force).await
+        }
+        Arguments::Found { proposals, out } => found(gather(&proposals)?, &out),
+        Arguments::Submit { proposals, member, force } => {
+            let (proposal, client) = (gather(&proposals)?, member.connect().await?);
+            let charter = client.newest_charter().await?;
+            if charter.chain().all(|version| *version.terms() != proposal.terms) {
+                proposal.check(&charter)?;
+                guard_quorums(&client, &charter, &proposal.terms, force).await?;
+            }
+            member.keep(&*client.amend(&proposal).await?)
+        }
+        Arguments::Fetch(member) => member.keep(&*member.connect().await?.newest_charter().await?),
+    }
+}
+
+impl Current {
+    fn read(&self) -> anyhow::Result<Option<Charter>> {
+        Ok(self.charter.as_ref().map(read_charter).transpose()?)
+    }
+
+    /// The charter whose members are to sign `terms`, provided that the terms could be adopted.
+    fn judge(&self, terms: &Terms) -> anyhow::Result<Arc<Charter>> {
+        let Some(charter) = self.read()? else {
+            ensure!(terms.succeeds.is_none(), "this changes a charter. Name that with --charter");
+            return Ok(Arc::new(Charter::new(terms.clone())?));
+        };
+        charter.admits(terms)?;
+        Ok(Arc::new(charter))
+    }
+}
+
+impl Member {
+    async fn connect(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(Arc::new(read_charter(&self.charter)?), &read_key(&self.key)?).await?)
+    }
+
+    fn keep(&self, charter: &Charter) -> anyhow::Result<()> {
+        say(title(charter.terms()))?;
+        write(&self.charter, &charter.to_toml())
+    }
+}
+
+fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> anyhow::Result<()> {
+    let begins = Timestamp::from(SystemTime::now()) + delay;
+    let mut terms = outline::read(outline, begins)?;
+    if let Some(charter) = current.read()? {
+        let days = limits::CHARTER_NOTICE_DAYS;
+        ensure!(delay <= Duration::from_hours(24 * days), "--in may be {days} days at most");
+        let Terms { consortium, version, succeeds, founded, .. } =
+            charter.successor(charter.epoch_of(begins));
+        terms = Terms { consortium, version, succeeds, founded, ..terms };
+    }
+    current.judge(&terms)?;
+    say(title(&terms))?;
+    write(out, &Proposal::new(terms).to_toml())
+}
+
+fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {
+    let charter = current.judge(&proposal.terms)?;
+    let old = current.charter.is_some().then(|| charter.terms());
+    say(title(&proposal.terms))?;
+    clauses::difference(old, &proposal.terms).into_iter().try_for_each(say)?;
+    say(signatures(proposal, &charter)?)?;
+    Ok(())
+}
+
+async fn sign(path: &Path, current: &Current, key: &Path, force: bool) -> anyhow::Result<()> {
+    let (mut proposal, key) = (read(path)?, read_key(key)?);
+    let charter = current.judge(&proposal.terms)?;
+    let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));
+    ensure!(is_member, "the key is not that of a member who may sign this");
+    if quorum::changes_a_seat(&charter, &proposal.terms) {
+        let client = Client::connect(charter.clone(), &key).await?;
+        guard_quorums(&client, &charter, &proposal.terms, force).await?;
+    }
+    proposal.sign(&key);
+    say(format!("{}\n{}", title(&proposal.terms), signatures(&proposal, &charter)?))?;
+    write(path, &proposal.to_toml())
+}
+
+/// A founder's signature is also its proof that it holds its key, so no one is left out.
+fn found(proposal: Proposal, out: &Path) -> anyhow::Result<()> {
+    let charter = Charter::new(proposal.terms.clone())?;
+    let signers = proposal.signers(&charter)?;
+    let members = (0..=u16::MAX).take(charter.terms().members.len()).map(MemberId);
+    let missing: Vec<_> = members.filter(|member| !signers.contains(member)).collect();
+    ensure!(missing.is_empty(), "it still lacks the signatures of {}", names(&charter, &missing));
+    ensure!(!out.exists(), "{} exists already", out.display());
+    say(title(charter.terms()))?;
+    write(out, &charter.to_toml())
+}
+
+async fn guard_quorums(
+    client: &Client,
+    charter: &Charter,
+    terms: &Terms,
+    force: bool,
+) -> anyhow::Result<()> {
+    if !quorum::changes_a_seat(charter, terms) {
+        return Ok(());
+    }
+    let warnings = quorum::warnings(charter, terms, &client.status(PATIENCE).await);
+    if !warnings.is_empty() && !force {
+        bail!("{}. Mend or replace that first, or use --force", warnings.join("; "));
+    }
+    warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    Ok(())
+}
+
+/// Members read the fingerprint to each other, to be sure that they have the same terms.
+fn title(terms: &Terms) -> String {
+    let begins = time(terms.begins().max(terms.founded));
+    format!(
+        "Version {}, in force from {begins}, has the fingerprint {}.",
+        terms.version,
+        terms.digest()
+    )
+}
+
+fn signatures(proposal: &Proposal, charter: &Charter) -> anyhow::Result<String> {
+    let (signers, terms) = (proposal.signers(charter)?, charter.terms());
+    let needed = if proposal.terms.succeeds.is_some() {
+        terms.threshold.into()
+    } else {
+        terms.members.len()
+    };
+    let names = if signers.is_empty() { "no one".into() } else { names(charter, &signers) };
+    Ok(format!("Signed by {names}: {} of the {needed} that it takes.", signers.len()))
+}
+
+fn names(charter: &Charter, members: &[MemberId]) -> String {
+    Vec::from_iter(members.iter().map(|member| charter.member(*member).name.as_str())).join(", ")
+}
+
+fn read(path: &Path) -> anyhow::Result<Proposal> {
+    let read = || anyhow::Ok(Proposal::from_toml(&fs::read_to_string(path)?)?);
+    read().with_context(|| format!("cannot read the proposal {}", path.display()))
+}
+
+fn gather(paths: &[PathBuf]) -> anyhow::Result<Proposal> {
+    let (first, others) = paths.split_first().context("name a proposal")?;
+    let mut all = read(first)?;
+    for path in others {
+        let copy = read(path)?;
+        ensure!(
+            copy.terms == all.terms,
+            "{} has other terms than {}",
+            path.display(),
+            first.display()
+        );
+        for signature in copy.signatures {
+            if !all.signatures.iter().any(|other| other.key == signature.key) {
+                all.signatures.push(signature);
+            }
+        }
+    }
+    Ok(all)
+}
+
+/// All at once, since a replica may be about to start from this file.
+fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
+        anyhow::Ok(replace_file(
+            folder,
+            name.to_str().context("its name is not text")?,
+            text.as_bytes(),
+        )?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

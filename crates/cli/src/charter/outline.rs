@@ -1,0 +1,107 @@
+//! A consortium as people write it down, with the names of files in place of keys.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, bail};
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms, Timestamp, Timing,
+};
+use serde::Deserialize;
+
+use crate::keygen::read_public_key;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Outline {
+    threshold: u16,
+    /// A charter knows a region only by its shards, so a slip in one would go unseen without this.
+    regions: Vec<String>,
+    #[serde(default)]
+    expelled: Vec<String>,
+    #[serde(default)]
+    timing: Timing,
+    /// Whether Harbor's tables come before `tables`.
+    #[serde(default)]
+    harbor: bool,
+    #[serde(default)]
+    tables: Vec<TableTerms>,
+    members: Vec<Member>,
+    shards: Vec<Shard>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Member {
+    name: String,
+    role: String,
+    key: PathBuf,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Shard {
+    region: String,
+    /// It is not an array, which would silently drop a seventh.
+    replicas: Vec<Replica>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Replica {
+    operator: String,
+    address: String,
+    key: PathBuf,
+}
+
+/// The terms on which the outline in `path` would found a new consortium.
+pub fn read(path: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
+    let read = || -> anyhow::Result<Terms> {
+        let outline: Outline = toml::from_str(&fs::read_to_string(path)?)?;
+        outline.check_regions()?;
+        outline.into_terms(path.parent().unwrap_or(path), founded)
+    };
+    read().with_context(|| path.display().to_string())
+}
+
+impl Outline {
+    fn check_regions(&self) -> anyhow::Result<()> {
+        let has_shard = |region: &String| self.shards.iter().any(|shard| shard.region == *region);
+        if let Some(region) = self.regions.iter().find(|region| !has_shard(region)) {
+            bail!("region {region} has no shard, so its records would have nowhere to go");
+        }
+        if let Some(shard) = self.shards.iter().find(|it| !self.regions.contains(&it.region)) {
+            bail!("a shard is in {}, which is not one of the regions", shard.region);
+        }
+        Ok(())
+    }
+
+    fn into_terms(self, folder: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
+        let member = |Member { name, role, key }| {
+            anyhow::Ok(MemberTerms { name, role, key: read_public_key(&folder.join(key))? })
+        };
+        let replica = |Replica { operator, address, key }| {
+            anyhow::Ok(ReplicaTerms { operator, address, key: read_public_key(&folder.join(key))? })
+        };
+        let shard = |(number, Shard { region, replicas })| {
+            let replicas: Vec<_> = replicas.into_iter().map(replica).collect::<Result<_, _>>()?;
+            let wrong =
+                |all: Vec<_>| anyhow!("shard {number} has {} replicas, not {REPLICAS}", all.len());
+            anyhow::Ok(ShardTerms { region, replicas: replicas.try_into().map_err(wrong)? })
+        };
+        let harbor = if self.harbor { ledgerline_harbor::tables() } else { Vec::new() };
+        Ok(Terms {
+            consortium: ConsortiumId(rand::random()),
+            version: 1,
+            threshold: self.threshold,
+            expelled: self.expelled,
+            succeeds: None,
+            founded,
+            timing: self.timing,
+            tables: [harbor, self.tables].concat(),
+            shards: self.shards.into_iter().enumerate().map(shard).collect::<Result<_, _>>()?,
+            members: self.members.into_iter().map(member).collect::<Result<_, _>>()?,
+        })
+    }
+}

@@ -1,0 +1,62 @@
+//! The operator's guide, command by command, with each member's keys in a folder of its own.
+
+mod common;
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use common::examples::{check_text, read_document};
+use common::{TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::Proposal;
+
+const GUIDE: &str = "docs/operating.md";
+
+/// It founds a consortium of its own, so it needs only ports, which an idle cluster reserves.
+#[test]
+fn the_guide_works_and_no_secret_leaves_its_file() {
+    let (idle, folder) = (TestCluster::create(&Plan::new(2, 8)), tempfile::tempdir().unwrap());
+    let mut guide = read_document(GUIDE);
+    for (port, replica) in (7001..).zip(idle.replicas()) {
+        let free = &idle.charter().replica(replica).address;
+        guide = guide.replace(&format!("127.0.0.1:{port}"), free);
+    }
+    let printed = check_text(GUIDE, &guide, folder.path(), &[]);
+
+    let is_key = |file: &PathBuf| file.extension() == Some("key".as_ref());
+    let (keys, others): (Vec<_>, Vec<_>) = files_in(folder.path()).into_iter().partition(is_key);
+    let text = |file| String::from_utf8_lossy(&fs::read(file).unwrap_or_default()).into_owned();
+    let elsewhere: Vec<String> = others.into_iter().map(text).chain([printed]).collect();
+    assert!(keys.len() >= 12);
+    for key in keys {
+        assert_eq!(fs::metadata(&key).unwrap().permissions().mode() & 0o777, 0o600);
+        let secret = fs::read_to_string(&key).unwrap();
+        assert!(!elsewhere.iter().any(|text| text.contains(secret.trim())), "{key:?} has leaked");
+    }
+}
+
+#[test]
+fn whoever_writes_a_proposal_cannot_hide_a_clause_or_alter_it_once_signed() {
+    let cluster = TestCluster::create(&Plan::default());
+    let file = cluster.dir().join("proposal.toml");
+    let diff = |proposal: &Proposal| {
+        fs::write(&file, proposal.to_toml()).unwrap();
+        ledgerline(["charter", "diff", file.to_str().unwrap()])
+    };
+    let mut proposal = Proposal::new(cluster.charter().terms().clone());
+    proposal.terms.shards[0].replicas[0].address += "\r\x1b[2K\n";
+    assert!(printed_by(&diff(&proposal)).contains("\\r\\u{1b}[2K\\n, with key"));
+
+    proposal.sign(cluster.member_key(ledgerline_protocol::MemberId(0)));
+    assert!(printed_by(&diff(&proposal)).contains("Signed by m0: 1 of the 8"));
+    proposal.terms.threshold = 1;
+    assert_fails_with(&diff(&proposal), "is bad");
+}
+
+#[test]
+fn the_service_runs_a_command_that_exists() {
+    let unit = read_document("deploy/ledgerline-replica@.service").replace("\\\n", " ");
+    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    assert_fails_with(&ledgerline(command.split_whitespace().skip(1)), "cannot read /etc/");
+}
