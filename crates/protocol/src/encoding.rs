@@ -15,7 +15,10 @@ pub struct DecodeError(#[from] io::Error);
 
 /// The canonical encoding, used on the wire, on disk and in proof files.
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(value).expect("encoding into memory cannot fail")
+    // Counting first is cheaper than the kilobyte that Borsh would allocate for every small value.
+    let mut bytes = Vec::with_capacity(borsh::object_length(value).expect("counting cannot fail"));
+    value.serialize(&mut bytes).expect("encoding into memory cannot fail");
+    bytes
 }
 
 /// Fails on anything that [`encode`] would not have produced, trailing bytes included, and on more

@@ -40,10 +40,12 @@ pub struct Hasher(Sha256);
 
 impl Hasher {
     /// Starts a hash that cannot collide with one of any other `domain`.
+    #[inline]
     pub fn new(domain: &'static str) -> Self {
         Hasher(Sha256::new()).with(domain)
     }
 
+    #[inline]
     pub fn with(mut self, value: &(impl BorshSerialize + ?Sized)) -> Self {
         self.add(value);
         self
@@ -53,6 +55,7 @@ impl Hasher {
         value.serialize(self).expect("hashing cannot fail");
     }
 
+    #[inline]
     pub fn finish(self) -> Digest {
         Digest(self.0.finalize().into())
     }
@@ -60,8 +63,13 @@ impl Hasher {
 
 impl std::io::Write for Hasher {
     fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
         self.0.update(bytes);
-        Ok(bytes.len())
+        Ok(())
     }
 
     fn flush(&mut self) -> std::io::Result<()> {

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::limits;
+
 /// A table's name and the segments that its pattern asks for, joined by `/`. Any text can be a
 /// `Key`; [`Charter::locate`](crate::Charter::locate) says whether it is a valid one.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
@@ -26,7 +28,16 @@ impl Key {
 
 impl BorshDeserialize for Key {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        String::deserialize_reader(reader).map(Key::from)
+        let length = u32::deserialize_reader(reader)?;
+        let mut room = [0; limits::KEY_BYTES];
+        let Some(bytes) = room.get_mut(..length as usize) else {
+            // Too long to be valid, but it is for the rules to say so.
+            let whole = &mut io::Cursor::new(length.to_le_bytes()).chain(reader);
+            return String::deserialize_reader(whole).map(Key::from);
+        };
+        reader.read_exact(bytes)?;
+        let text = str::from_utf8(bytes);
+        text.map(Key::from).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }
 

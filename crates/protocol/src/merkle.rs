@@ -51,8 +51,9 @@ impl Tree {
 
     pub fn path(&self, index: usize) -> Path {
         let levels = self.levels.iter().enumerate();
-        let siblings = levels.filter_map(|(height, level)| level.get((index >> height) ^ 1));
-        Path { index: index as u32, siblings: siblings.copied().collect() }
+        let mut siblings = Vec::with_capacity(self.levels.len() - 1);
+        siblings.extend(levels.filter_map(|(height, level)| level.get((index >> height) ^ 1)));
+        Path { index: index as u32, siblings }
     }
 }
 

@@ -6,6 +6,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::{
     Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, ReplicaId, Seat,
@@ -48,21 +49,19 @@ impl fmt::Display for TransactionId {
 
 /// A transaction's place in the serial order: by `ts`, and then by id.
 #[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct Stamp {
     pub ts: Timestamp,
     pub id: TransactionId,
+}
+
+/// The id is a hash already, and half of it is too much for anyone to make collide.
+impl std::hash::Hash for Stamp {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u64(self.ts.0);
+        state.write_u128(u128::from_le_bytes(self.id.0.0.as_chunks().0[0]));
+    }
 }
 
 /// All that other shards, regions and members learn of a transaction. Cheap to clone.
@@ -74,8 +73,36 @@ struct HeaderFields {
     consortium: ConsortiumId,
     author: MemberId,
     ts: Timestamp,
-    parts: Vec<(ShardId, Digest)>,
+    parts: PartDigests,
     nets: Digest,
+}
+
+/// Encoded as a list. Most are short enough to lie within the header, and need no allocation.
+#[derive(Debug, PartialEq, Eq)]
+struct PartDigests(SmallVec<[(ShardId, Digest); 3]>);
+
+impl Deref for PartDigests {
+    type Target = [(ShardId, Digest)];
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl BorshSerialize for PartDigests {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.as_slice().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for PartDigests {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut parts = SmallVec::new();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            parts.push(BorshDeserialize::deserialize_reader(reader)?);
+        }
+        Ok(PartDigests(parts))
+    }
 }
 
 impl Header {
@@ -86,6 +113,7 @@ impl Header {
         parts: Vec<(ShardId, Digest)>,
         nets: Digest,
     ) -> Header {
+        let parts = PartDigests(parts.into());
         Header::hashed(HeaderFields { consortium, author, ts, parts, nets })
     }
 
