@@ -1,10 +1,11 @@
 //! Timers for single transactions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use foldhash::HashMap;
 use ledgerline_protocol::{Stamp, Timestamp};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Alarm {
     /// Stop waiting for a version that it read, and vote.
     Vote,
@@ -19,7 +20,7 @@ pub(crate) enum Alarm {
 
 #[derive(Default)]
 pub(crate) struct Alarms {
-    times: BTreeMap<(Stamp, Alarm), Timestamp>,
+    times: HashMap<(Stamp, Alarm), Timestamp>,
     queue: BTreeSet<(Timestamp, Stamp, Alarm)>,
 }
 

@@ -1,8 +1,8 @@
 //! Limits on what one party can make a replica hold, do or wait for.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use ledgerline_protocol::{Header, Key, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
 
 /// What an undecided transaction costs beyond its part.
@@ -93,7 +93,7 @@ impl Debt {
 
 /// What a peer's signed message is about. Each has its own allowance, so that a peer which is busy
 /// with transactions is still heard on what keeps its lease and the seals going.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Topic {
     Position,
     Sealing,
@@ -118,16 +118,16 @@ impl Topic {
 pub(crate) struct Budgets {
     /// The weight of every part in memory, in all and by author.
     held_bytes: usize,
-    held_by: BTreeMap<MemberId, usize>,
-    undecided_bytes: BTreeMap<(MemberId, ShardId), usize>,
-    work: BTreeMap<Party, Allowance>,
-    checking: BTreeMap<MemberId, Allowance>,
-    forgeries: BTreeMap<Party, Allowance>,
-    signatures: BTreeMap<(Seat, Topic), Allowance>,
-    unknowns: BTreeMap<Party, Allowance>,
-    debts: BTreeMap<MemberId, Debt>,
+    held_by: HashMap<MemberId, usize>,
+    undecided_bytes: HashMap<(MemberId, ShardId), usize>,
+    work: HashMap<Party, Allowance>,
+    checking: HashMap<MemberId, Allowance>,
+    forgeries: HashMap<Party, Allowance>,
+    signatures: HashMap<(Seat, Topic), Allowance>,
+    unknowns: HashMap<Party, Allowance>,
+    debts: HashMap<MemberId, Debt>,
     /// Keys that a slow transaction held while others waited, how it held them, and when.
-    sore: BTreeMap<(Key, u8), Timestamp>,
+    sore: HashMap<(Key, u8), Timestamp>,
 }
 
 /// The shards whose health decides how long a transaction stays undecided here.
@@ -137,7 +137,8 @@ fn accounts(header: &Header, here: ShardId) -> impl Iterator<Item = (MemberId, S
     shards.map(|shard| (header.author(), shard))
 }
 
-fn weight(part: &Part) -> usize {
+/// What a part counts for, in bytes.
+pub(crate) fn weight(part: &Part) -> usize {
     part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES
 }
 
@@ -146,9 +147,8 @@ fn sore_spots(part: &Part) -> impl Iterator<Item = (Key, u8)> {
 }
 
 impl Budgets {
-    /// Charges an author for a part, if there is room for it.
-    pub fn charge(&mut self, header: &Header, here: ShardId, part: &Part) -> bool {
-        let bytes = weight(part);
+    /// Charges an author for a part of this [`weight`], if there is room for it.
+    pub fn charge(&mut self, header: &Header, here: ShardId, bytes: usize) -> bool {
         let own = self.held_by.get(&header.author()).unwrap_or(&0) + bytes;
         let free = HELD_BYTES.saturating_sub(self.held_bytes + bytes);
         let is_full = |account| self.undecided_bytes.get(&account) >= Some(&UNDECIDED_BYTES);
@@ -161,22 +161,20 @@ impl Budgets {
         true
     }
 
-    pub fn refund(&mut self, header: &Header, here: ShardId, part: &Part) {
-        let bytes = weight(part) + OVERHEAD_BYTES;
+    pub fn refund(&mut self, header: &Header, here: ShardId, bytes: usize) {
         for account in accounts(header, here) {
-            *self.undecided_bytes.get_mut(&account).expect("it was charged") -= bytes;
+            *self.undecided_bytes.get_mut(&account).expect("it was charged") -=
+                bytes + OVERHEAD_BYTES;
         }
     }
 
     /// A part has come into memory.
-    pub fn hold(&mut self, header: &Header, part: &Part) {
-        let bytes = weight(part);
+    pub fn hold(&mut self, header: &Header, bytes: usize) {
         self.held_bytes += bytes;
         *self.held_by.entry(header.author()).or_default() += bytes;
     }
 
-    pub fn release(&mut self, header: &Header, part: &Part) {
-        let bytes = weight(part);
+    pub fn release(&mut self, header: &Header, bytes: usize) {
         self.held_bytes -= bytes;
         *self.held_by.get_mut(&header.author()).expect("it was held") -= bytes;
     }

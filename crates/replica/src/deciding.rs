@@ -48,7 +48,7 @@ impl<S: Store> Replica<S> {
         let (justified, justification) = match votes {
             Votes::Signed(votes) => {
                 let justified = votes.verify(header, &mut self.verifier);
-                (justified.map_err(|_| self.reject_evidence(from))?, Some(votes))
+                (justified.map_err(|_| self.reject_evidence(from))?, Some(Box::new(votes)))
             }
             Votes::Relayed(votes) => match votes.justifies(header, &self.mac_keys) {
                 Ok(justified) => (justified, None),

@@ -5,16 +5,25 @@ use std::ops::Range;
 
 use borsh::BorshSerialize;
 use ledgerline_protocol::{
-    Address, Epoch, Message, Peer, ReplicaId, Reply, Signed, Signer, Statement,
+    Address, Epoch, Mac, Message, Peer, Reason, ReplicaId, Reply, Signed, Signer, Statement,
 };
 
 use crate::Log;
 use crate::record::Record;
 
+/// The most messages that a tick makes room for beforehand, and about what each adds to the log.
+const EXPECTED_MESSAGES: usize = 1_024;
+const RECORD_BYTES: usize = 512;
+
 type Messages = Vec<(Address, Message)>;
 
-/// Makes the messages that carry a statement, once it has been signed.
-type Envelope = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
+/// Where a statement goes, once it has been signed.
+enum Envelope {
+    Reply { to: Address, reason: Option<Reason>, macs: Vec<Mac> },
+    Peers(Telling),
+}
+
+type Telling = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
 
 /// The result of one [`step`](crate::Replica::step).
 #[derive(Default)]
@@ -71,6 +80,15 @@ impl Effects {
         Ok(durable)
     }
 
+    /// Makes room for what so many messages usually lead to, since growing copies it all each time.
+    pub(crate) fn expect(&mut self, messages: usize) {
+        let messages = messages.min(EXPECTED_MESSAGES);
+        self.immediate.reserve(messages);
+        self.records.reserve(messages);
+        self.encoded.reserve(messages * RECORD_BYTES);
+        self.after_sync.statements.reserve(messages);
+    }
+
     pub(crate) fn log(&mut self, needed_through: Epoch, record: &Record) {
         let start = self.encoded.len();
         record.serialize(&mut self.encoded).expect("encoding into memory cannot fail");
@@ -106,12 +124,10 @@ impl Effects {
         &mut self,
         to: Address,
         statement: Statement,
-        reply: impl FnOnce(Signed) -> Reply + Send + 'static,
+        reason: Option<Reason>,
+        macs: Vec<Mac>,
     ) {
-        let envelope = move |signed, messages: &mut Messages| {
-            messages.push((to, Message::Reply(reply(signed))));
-        };
-        self.after_sync.statements.push((statement, Box::new(envelope)));
+        self.after_sync.statements.push((statement, Envelope::Reply { to, reason, macs }));
     }
 
     pub(crate) fn tell_signed(
@@ -120,12 +136,12 @@ impl Effects {
         statement: Statement,
         message: impl FnOnce(Signed) -> Peer + Send + 'static,
     ) {
-        let envelope = move |signed, messages: &mut Messages| {
+        let telling = move |signed, messages: &mut Messages| {
             let message = from_peer(message(signed));
             messages
                 .extend(peers.into_iter().map(|peer| (Address::Replica(peer), message.clone())));
         };
-        self.after_sync.statements.push((statement, Box::new(envelope)));
+        self.after_sync.statements.push((statement, Envelope::Peers(Box::new(telling))));
     }
 
     /// Drops the statements that may not be signed, and says whether there were any.
@@ -145,9 +161,15 @@ impl Durable {
     /// Signs all of the tick's statements under one root.
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
         let mut messages = self.unsigned;
-        let (statements, envelopes): (Vec<_>, Vec<_>) = self.statements.into_iter().unzip();
-        for (signed, envelope) in signer.sign(statements).into_iter().zip(envelopes) {
-            envelope(signed, &mut messages);
+        messages.reserve(self.statements.len());
+        let statements = self.statements.iter().map(|(statement, _)| *statement).collect();
+        for (signed, (_, envelope)) in signer.sign(statements).into_iter().zip(self.statements) {
+            match envelope {
+                Envelope::Reply { to, reason, macs } => {
+                    messages.push((to, Reply::Signed { signed, reason, macs }.into()));
+                }
+                Envelope::Peers(telling) => telling(signed, &mut messages),
+            }
         }
         messages
     }

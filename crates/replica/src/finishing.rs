@@ -217,10 +217,8 @@ impl<S: Store> Replica<S> {
     /// Gives an author back what a transaction took of its budget.
     pub(crate) fn discharge(&mut self, stamp: Stamp) {
         let transaction = self.transactions.get_mut(&stamp).expect("only a known one is charged");
-        if let (true, Some(part)) =
-            (std::mem::take(&mut transaction.pending.charged), &transaction.part)
-        {
-            self.budgets.refund(&transaction.header, self.me.shard, part);
+        if std::mem::take(&mut transaction.pending.charged) {
+            self.budgets.refund(&transaction.header, self.me.shard, transaction.weight);
         }
     }
 }

@@ -30,7 +30,8 @@ impl Pace {
     }
 
     pub fn observe(&mut self, author: MemberId, took: Duration, now: Timestamp) {
-        self.latest.retain(|(member, at, _)| *member != author && now.since(*at) < VOICE_LIFE);
+        let heard_after = now - VOICE_LIFE;
+        self.latest.retain(|(member, at, _)| *member != author && *at > heard_after);
         if self.latest.len() == VOICES {
             self.latest.pop_front();
         }

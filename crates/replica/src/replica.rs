@@ -253,6 +253,7 @@ impl<S: Store> Replica<S> {
 
     fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
+        self.effects.expect(inbox.len());
         for (from, message) in &inbox {
             if let Message::Request(request) = message
                 && !self.budgets.has_forged(from.party(), self.now)

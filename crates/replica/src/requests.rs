@@ -150,11 +150,7 @@ impl<S: Store> Replica<S> {
         let (decision, reason) = vote.into_parts();
         let statement = Statement::Vote { stamp: header.stamp(), decision };
         let macs = self.mac_keys.macs(header, &statement);
-        self.effects.reply_signed(to, statement, move |signed| Reply::Signed {
-            signed,
-            reason,
-            macs,
-        });
+        self.effects.reply_signed(to, statement, reason, macs);
     }
 
     /// Sends an ack or an outcome, if there is one.
@@ -167,10 +163,6 @@ impl<S: Store> Replica<S> {
         let Some(statement) = statement else { return };
         let is_ack = matches!(statement, Statement::Ack { .. });
         let macs = if is_ack { self.mac_keys.macs(header, &statement) } else { Vec::new() };
-        self.effects.reply_signed(to, statement, |signed| Reply::Signed {
-            signed,
-            reason: None,
-            macs,
-        });
+        self.effects.reply_signed(to, statement, None, macs);
     }
 }

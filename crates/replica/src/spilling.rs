@@ -9,7 +9,7 @@ use ledgerline_protocol::{Decision, Epoch, Stamp};
 
 use crate::claims::Hold;
 use crate::transaction::Transaction;
-use crate::{Change, Event, Replica, Store, rows};
+use crate::{Change, Event, Replica, Store, budgets, rows};
 
 /// Closed epochs that may wait in memory for their seals.
 const EPOCHS_IN_MEMORY: u64 = 3;
@@ -96,11 +96,12 @@ impl<S: Store> Replica<S> {
     fn bring_back(&mut self, transactions: Vec<Transaction>) {
         self.events.note(Event::Restored);
         self.delete_spilled(&transactions);
-        for transaction in transactions {
+        for mut transaction in transactions {
             let (stamp, hold) = (transaction.header.stamp(), transaction.due_hold());
             debug_assert_ne!(hold, Hold::Prepared, "what is prepared is never spilled");
             if let Some(part) = &transaction.part {
-                self.budgets.hold(&transaction.header, part);
+                transaction.weight = budgets::weight(part);
+                self.budgets.hold(&transaction.header, transaction.weight);
             }
             self.transactions.get_or_add(stamp, || transaction);
             self.set_hold(stamp, hold);

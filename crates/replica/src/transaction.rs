@@ -8,14 +8,18 @@ use ledgerline_protocol::{
     Address, Decision, Epoch, Header, Justification, Justified, Part, Reason, ReplicaId, Stamp,
     Statement, Timestamp, View,
 };
+use smallvec::SmallVec;
 
 use crate::blaming::Testimony;
 use crate::claims::Hold;
 use crate::record::{Fact, Name, Record};
-use crate::{Replica, Store};
+use crate::{Replica, Store, budgets};
 
 /// The most connections that wait for one answer. Anyone beyond them asks again.
 const ASKERS: usize = 8;
+
+/// Nearly always just the author.
+type Askers = SmallVec<[Address; 1]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Vote {
@@ -67,6 +71,9 @@ pub(crate) struct Transaction {
     pub handed_over: bool,
     pub stance: Option<Stance>,
     pub outcome: Option<Decision>,
+    /// Its part's [`budgets::weight`].
+    #[borsh(skip)]
+    pub weight: usize,
     /// Whether its author has told us the outcome.
     #[borsh(skip)]
     pub announced: bool,
@@ -80,11 +87,11 @@ pub(crate) struct Transaction {
 #[derive(Default)]
 pub(crate) struct Pending {
     /// Who is waiting for our vote, and for our ack.
-    pub vote_askers: Vec<Address>,
-    pub ack_askers: Vec<Address>,
+    pub vote_askers: Askers,
+    pub ack_askers: Askers,
     /// The first justified decision that we were shown, and its votes if they were signed.
     pub justified: Option<Justified>,
-    pub justification: Option<Justification>,
+    pub justification: Option<Box<Justification>>,
     /// Whether its author's budget is paying for it.
     pub charged: bool,
     /// Whether we have asked our peers for a version that it read.
@@ -100,7 +107,7 @@ pub(crate) struct Pending {
     pub blocking_since: Option<Timestamp>,
 }
 
-pub(crate) fn add_asker(askers: &mut Vec<Address>, asker: Address) {
+pub(crate) fn add_asker(askers: &mut Askers, asker: Address) {
     if askers.len() < ASKERS && !askers.contains(&asker) {
         askers.push(asker);
     }
@@ -116,6 +123,7 @@ impl Transaction {
             handed_over: false,
             stance: None,
             outcome: None,
+            weight: 0,
             announced: false,
             hold: Hold::None,
             pending: Pending::default(),
@@ -178,8 +186,11 @@ impl<S: Store> Replica<S> {
 
     /// Gives a transaction its part, unless it has it.
     pub(crate) fn keep_part(&mut self, header: &Header, part: Arc<Part>) {
-        if self.find_or_add(header).part.replace(part.clone()).is_none() {
-            self.budgets.hold(header, &part);
+        let transaction = self.find_or_add(header);
+        if transaction.part.is_none() {
+            let weight = budgets::weight(&part);
+            (transaction.part, transaction.weight) = (Some(part), weight);
+            self.budgets.hold(header, weight);
         }
     }
 
@@ -245,8 +256,8 @@ impl<S: Store> Replica<S> {
         self.unsettled.remove(&stamp);
         self.fallbacks.remove(&stamp);
         let transaction = self.transactions.remove(&stamp).expect("only a known one is evicted");
-        if let Some(part) = &transaction.part {
-            self.budgets.release(&transaction.header, part);
+        if transaction.part.is_some() {
+            self.budgets.release(&transaction.header, transaction.weight);
         }
         transaction
     }

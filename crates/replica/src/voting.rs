@@ -13,7 +13,7 @@ use crate::amending::CHANGE_WORK_BYTES;
 use crate::claims::{Hold, Obstacle};
 use crate::record::Fact;
 use crate::transaction::{Vote, add_asker};
-use crate::{Event, Replica, Store};
+use crate::{Event, Replica, Store, budgets};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
@@ -70,7 +70,7 @@ impl<S: Store> Replica<S> {
                     self.events.note(Event::MemberSuspended);
                 }
                 if !self.conduct.admit(header.author(), self.now)
-                    || !self.budgets.charge(header, self.me.shard, &part)
+                    || !self.budgets.charge(header, self.me.shard, budgets::weight(&part))
                 {
                     return Err(Refusal::Throttled);
                 }

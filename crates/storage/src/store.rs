@@ -46,6 +46,8 @@ self_cell::self_cell!(
 pub struct RocksStore {
     database: Arc<Database>,
     pins: BTreeMap<Epoch, Pinned>,
+    /// For reading the newest state, kept so that each read need not allocate its own.
+    of_newest: ReadOptions,
     flusher: Flusher,
 }
 
@@ -68,7 +70,12 @@ impl RocksStore {
         let shared = Arc::clone(&database);
         let flusher =
             Flusher::start(move || shared.attempt(DB::flush).is_some()).map_err(failed)?;
-        Ok(RocksStore { database, pins: BTreeMap::new(), flusher })
+        Ok(RocksStore {
+            database,
+            pins: BTreeMap::new(),
+            of_newest: ReadOptions::default(),
+            flusher,
+        })
     }
 
     /// Removes a store that is not open, however damaged. A crash leaves all of it or none.
@@ -93,7 +100,9 @@ impl RocksStore {
 
 impl Store for RocksStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
-        self.database.attempt(|rocks| rocks.get_opt(key, &self.read_options(at)))?
+        let of_snapshot = at.map(|_| self.read_options(at));
+        let options = of_snapshot.as_ref().unwrap_or(&self.of_newest);
+        self.database.attempt(|rocks| rocks.get_opt(key, options))?
     }
 
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
