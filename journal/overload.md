@@ -65,3 +65,17 @@ lost a race of its own. Now the queue itself rests after a loss.
 | with rests | 42,000; 27,000 | 119; 52 | 11 ms; 31 ms |
 
 We had hoped for more updates, and got only less waste. Their rate follows the time of a round trip, which is to say how busy the cores were.
+
+## Honest members that stayed out
+
+Two seeds in a sweep, 11467 and 14731 at the time, ended with an honest member that could not commit after the storm. In both it had been
+suspended for what a bad network did, which is allowed for a few seconds. The traces showed three faults behind that.
+
+- A replica heard an announcement only while it held the transaction. A member that came back and announced everything from the seals
+  kept its strikes, and was suspended by its next transaction. For the same reason its appeals went unheard. A late announcement now takes back
+  the strike that it drew, and one for a refused transaction is an appeal. It earns nothing else, for it might be made up.
+- A refused author asked for votes once, when the grace ended by its own clock. Replicas whose clocks were behind ignored that, so the
+  author was a second late, and the replicas that had not refused it struck it. The suspension passed from one half of the shard to the other.
+  The author now asks again after the skew.
+- A replica forgot that it had refused a part as soon as the suspension ended. It then called the transaction abandoned, and could
+  testify that the part had been withheld. It now remembers the latest timestamp that it refused.

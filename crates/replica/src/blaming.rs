@@ -52,11 +52,17 @@ impl<S: Store> Replica<S> {
     /// Notes an author's word on its own transaction, whether or not the evidence is any good: it
     /// may be a liar that spoiled it.
     pub(crate) fn hear_announcement(&mut self, from: Address, header: &Header) {
-        if from.party() == Party::Member(header.author())
-            && let Some(known) = self.transactions.get_mut(&header.stamp())
-            && !std::mem::replace(&mut known.announced, true)
-        {
-            self.conduct.announced(header.author(), header.stamp(), self.now);
+        let (author, stamp) = (header.author(), header.stamp());
+        if from.party() != Party::Member(author) {
+            return;
+        }
+        match self.transactions.get_mut(&stamp) {
+            Some(known) if known.announced => {}
+            Some(known) => {
+                known.announced = true;
+                self.conduct.announced(author, stamp, self.now);
+            }
+            None => self.conduct.announced_unknown(author, stamp, self.now),
         }
     }
 

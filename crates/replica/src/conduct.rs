@@ -64,9 +64,22 @@ struct Record {
     suspended_until: Timestamp,
     /// While it is on probation, when it may send its next transaction.
     next_trial: Option<Timestamp>,
+    /// The latest timestamp among the transactions that we have refused it.
+    refused_through: Timestamp,
 }
 
 impl Record {
+    fn refuses(&self, now: Timestamp) -> bool {
+        now < self.next_trial.unwrap_or(self.suspended_until)
+    }
+
+    fn hear_appeal(&mut self, stamp: Stamp, now: Timestamp) {
+        if stamp.ts > self.suspended_at {
+            self.suspended_until = self.suspended_until.min(now + SUSPENSION_ON_APPEAL);
+            self.next_trial = self.next_trial.map(|at| at.min(now + SUSPENSION_ON_APPEAL));
+        }
+    }
+
     fn counting(&self, now: Timestamp) -> impl Iterator<Item = Timestamp> + Clone {
         self.strikes.iter().filter(move |it| it.counts_from <= now).map(|it| it.prepared_at)
     }
@@ -119,8 +132,8 @@ impl Conduct {
     /// A member has told us the outcome of one of its own transactions.
     pub fn announced(&mut self, member: MemberId, stamp: Stamp, now: Timestamp) {
         let Some(record) = self.0.get_mut(&member) else { return };
+        record.hear_appeal(stamp, now);
         if stamp.ts > record.suspended_at {
-            record.suspended_until = record.suspended_until.min(now + SUSPENSION_ON_APPEAL);
             record.next_trial = None;
         }
         record.strikes.retain(|it| (it.stamp, it.offence) != (stamp, Offence::Deserted));
@@ -128,6 +141,17 @@ impl Conduct {
         record.announcements = (record.announcements + 1) % ANNOUNCEMENTS_PER_STRIKE;
         if record.announcements == 0 {
             record.strikes.pop_front();
+        }
+    }
+
+    /// The same for a transaction that we do not hold, because it is sealed or we refused it. It
+    /// may as well be made up, so it earns credit only in place of a strike that it drew.
+    pub fn announced_unknown(&mut self, member: MemberId, stamp: Stamp, now: Timestamp) {
+        let Some(record) = self.0.get_mut(&member) else { return };
+        if record.strikes.iter().any(|it| (it.stamp, it.offence) == (stamp, Offence::Deserted)) {
+            self.announced(member, stamp, now);
+        } else if stamp.ts <= record.refused_through {
+            record.hear_appeal(stamp, now);
         }
     }
 
@@ -148,18 +172,19 @@ impl Conduct {
         true
     }
 
-    pub fn refuses(&self, member: MemberId, now: Timestamp) -> bool {
-        self.0
-            .get(&member)
-            .is_some_and(|record| now < record.next_trial.unwrap_or(record.suspended_until))
+    /// Whether it may be our own doing that we lack a part. That outlasts the refusing.
+    pub fn may_have_refused(&self, member: MemberId, ts: Timestamp, now: Timestamp) -> bool {
+        self.0.get(&member).is_some_and(|it| it.refuses(now) || ts <= it.refused_through)
     }
 
     /// Whether a member may send a transaction now, which if it is on probation is its trial.
-    pub fn admit(&mut self, member: MemberId, now: Timestamp) -> bool {
-        if self.refuses(member, now) {
+    pub fn admit(&mut self, member: MemberId, ts: Timestamp, now: Timestamp) -> bool {
+        let Some(record) = self.0.get_mut(&member) else { return true };
+        if record.refuses(now) {
+            record.refused_through = record.refused_through.max(ts);
             return false;
         }
-        if let Some(next_trial) = self.0.get_mut(&member).and_then(|it| it.next_trial.as_mut()) {
+        if let Some(next_trial) = &mut record.next_trial {
             *next_trial = now + TRIALS_APART;
         }
         true

@@ -69,7 +69,7 @@ impl<S: Store> Replica<S> {
                 if self.conduct.review(header.author(), self.now) {
                     self.events.note(Event::MemberSuspended);
                 }
-                if !self.conduct.admit(header.author(), self.now)
+                if !self.conduct.admit(header.author(), header.ts(), self.now)
                     || !self.budgets.charge(header, self.me.shard, budgets::weight(&part))
                 {
                     return Err(Refusal::Throttled);
@@ -88,7 +88,7 @@ impl<S: Store> Replica<S> {
             return Err(Refusal::NotReady);
         }
         let grace_is_over = self.is_past_grace(header);
-        let is_suspended = self.conduct.refuses(header.author(), self.now);
+        let was_refused = self.conduct.may_have_refused(header.author(), header.ts(), self.now);
         let known = self.find(header.stamp());
         let ack = known.as_ref().and_then(|known| known.stance?.ack(header.stamp()));
         let abandoned = grace_is_over
@@ -97,7 +97,7 @@ impl<S: Store> Replica<S> {
                 .is_none_or(|it| it.part.is_none() && it.vote.is_none() && it.outcome.is_none());
         if known.is_none() && !abandoned {
             // A finisher holds a missing part against its author, so not one that we have refused.
-            let testifies = matches!(from, Address::Replica(_)) && !is_suspended;
+            let testifies = matches!(from, Address::Replica(_)) && !was_refused;
             return if testifies { Err(Refusal::NotKept) } else { Ok(()) };
         }
         if known.is_none() && !self.budgets.charge_unknown(from.party(), self.now) {
@@ -105,7 +105,7 @@ impl<S: Store> Replica<S> {
         }
         if abandoned {
             self.events.note(Event::Abandoned);
-            let reason = if is_suspended { Reason::Throttled } else { Reason::Abandoned };
+            let reason = if was_refused { Reason::Throttled } else { Reason::Abandoned };
             self.cast(header, Vote::Abort(reason));
         }
         self.answer_with_vote(from, header);

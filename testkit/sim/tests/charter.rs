@@ -117,9 +117,8 @@ fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
     world.settle();
 }
 
-/// Attack 9.
 #[test]
-fn a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp() {
+fn attack_09_a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp() {
     let mut world = World::new(Setup::default());
     let [liar, retired, honest, ..] = cast();
     let before = Stamp { ts: world.now(), ..Stamp::default() };
@@ -148,9 +147,8 @@ fn a_retired_key_and_a_liar_make_no_evidence_for_a_current_timestamp() {
     assert_eq!(world.outcome(&forged.header), Some(Abort));
 }
 
-/// Attack 38.
 #[test]
-fn a_replacement_takes_no_hand_over_while_the_old_replica_may_still_vote() {
+fn attack_38_a_replacement_takes_no_hand_over_while_the_old_replica_may_still_vote() {
     let mut world = World::new(Setup::default());
     let [seat, peer, ..] = cast();
     let mut terms = world.next_terms(world.now() + ms(10_000));
@@ -167,9 +165,8 @@ fn a_replacement_takes_no_hand_over_while_the_old_replica_may_still_vote() {
     proof_in(write(&mut world, AUTHOR, KEY));
 }
 
-/// Attack 38.
 #[test]
-fn a_signed_charter_that_is_submitted_after_its_epoch_or_just_before_it_does_nothing() {
+fn attack_38_a_signed_charter_that_is_submitted_after_its_epoch_or_just_before_it_does_nothing() {
     let mut world = World::new(Setup::default());
     let change = expulsion(&world);
     world.run_for(change.terms.begins().since(world.now()) - ms(2_500));

@@ -1,7 +1,7 @@
 //! Who is suspended for leaving transactions to the replicas, and who must never be.
 
 use ledgerline_adversary::Misbehaviour;
-use ledgerline_commit::Done;
+use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::{
     Address, MemberId, Reason, Refusal, Reply, Request, Subject, Submission,
 };
@@ -92,6 +92,68 @@ fn a_crash_with_much_in_flight_is_forgiven() {
     assert!(total(&world, Event::FinisherStarted) >= 200);
     assert_eq!(total(&world, Event::MemberSuspended), 0);
     world.settle();
+}
+
+/// Leaves `count` transactions to the replicas, too far apart for probation to refuse any.
+fn desert(world: &mut World, member: MemberId, count: u32) -> Vec<Submission> {
+    let desert_one = |number| {
+        let orphan = fresh(world, member, number);
+        world.misbehave(&orphan, Misbehaviour::StallEarly);
+        world.run_for(ms(600));
+        orphan
+    };
+    (0..count).map(desert_one).collect()
+}
+
+/// Has a member that was cut off for too long come back, and be suspended for the first time.
+fn suspend(world: &mut World, member: MemberId) {
+    desert(world, member, 4);
+    world.run_for(ms(2_000));
+    let refused = fresh(world, member, 100);
+    world.prepare(&refused, seats(0));
+    assert_eq!(total(world, Event::MemberSuspended), 6);
+}
+
+#[test]
+fn outcomes_that_are_announced_only_after_their_seal_take_back_their_strikes() {
+    let (mut world, _) = one_shard();
+    let orphans = desert(&mut world, HONEST, 4);
+    world.settle();
+    for orphan in &orphans {
+        world.finish(HONEST, &orphan.header, Goal::Outcome);
+    }
+    world.run_for(ms(10));
+    world.run(HONEST, draft([], [(X, put("back"))]));
+    assert_eq!(total(&world, Event::MemberSuspended), 0);
+}
+
+#[test]
+fn a_refused_transaction_is_an_appeal_even_if_its_author_learns_the_outcome_from_the_seal() {
+    let (mut world, all) = one_shard();
+    desert(&mut world, HONEST, 55);
+    let appeal = fresh(&mut world, HONEST, 100);
+    world.prepare(&appeal, all);
+    world.run_until_sealed(appeal.header.ts());
+    world.finish(HONEST, &appeal.header, Goal::Outcome);
+    world.run_for(ms(8_100));
+    world.run(HONEST, draft([], [(X, put("back"))]));
+}
+
+#[test]
+fn a_replica_is_no_witness_against_a_part_that_it_refused_as_a_suspension_ended() {
+    let (mut world, [witness, finisher, ..]) = one_shard();
+    suspend(&mut world, HONEST);
+    world.run_for(ms(3_950));
+    let refused = fresh(&mut world, HONEST, 101);
+    let replies = world.ask(raw(HONEST), witness, prepare(&refused));
+    assert_eq!(refusal(&replies), Some(Refusal::Throttled));
+
+    world.take_over(finisher);
+    world.run_for(ms(50));
+    assert_eq!(refusal(&world.ask(finisher, witness, inquire(&refused.header))), None);
+    world.run_for(ms(1_000));
+    let replies = world.ask(raw(HONEST), witness, inquire(&refused.header));
+    assert!(matches!(replies[0], Reply::Signed { reason: Some(Reason::Throttled), .. }));
 }
 
 #[test]
