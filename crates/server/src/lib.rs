@@ -1,5 +1,5 @@
 //! The replica process: one thread that drives the replica's state machine with a real network, a
-//! real disk and a real clock.
+//! real disk and a real clock. While it is busy, a second thread reads and writes its connections.
 //!
 //! There is no orderly shutdown. A replica must survive losing power at any moment, so it is
 //! stopped by killing it, and the path that a crash takes is the one that every start exercises.

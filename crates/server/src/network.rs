@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, panic, thread};
 
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
 use ledgerline_transport::{Endpoint, Event, TransportError};
 
 use crate::{Config, Intercept};
+
+pub(crate) type Messages = Vec<(Address, Message)>;
 
 pub(crate) struct Network<I> {
     me: ReplicaId,
@@ -14,6 +17,8 @@ pub(crate) struct Network<I> {
     intercept: I,
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
+    /// At most one tick's worth, which is not even encoded yet.
+    outgoing: Messages,
 }
 
 impl<I: Intercept> Network<I> {
@@ -25,7 +30,7 @@ impl<I: Intercept> Network<I> {
             config.listen.as_ref().unwrap_or(&own.expect("the key is this replica's").address);
         let address = endpoint.listen(address)?;
         tracing::info!(replica = %me, %address, "listening");
-        Ok(Network { me, endpoint, intercept, arrived: Vec::new() })
+        Ok(Network { me, endpoint, intercept, arrived: Vec::new(), outgoing: Vec::new() })
     }
 
     /// Waits until something arrives, or until `wake` at the latest.
@@ -70,17 +75,93 @@ impl<I: Intercept> Network<I> {
         }
     }
 
-    pub fn send(&mut self, now: Timestamp, messages: Vec<(Address, Message)>) {
+    pub fn send(&mut self, now: Timestamp, messages: Messages) {
         for (to, message) in self.intercept.outbound(now, messages) {
             if to == Address::Replica(self.me) {
                 self.arrived.push(Event::Message(to, message));
             } else {
-                self.endpoint.send(to, &message);
+                self.outgoing.push((to, message));
             }
         }
     }
 
     pub fn flush(&mut self) {
-        self.endpoint.flush();
+        write(&mut self.endpoint, &mut self.outgoing);
+    }
+
+    /// Does `work`, while a second thread flushes and then reads what has arrived.
+    pub fn exchange_during<T>(&mut self, work: impl FnOnce() -> T) -> Result<T, TransportError> {
+        let Network { endpoint, arrived, outgoing, .. } = self;
+        let exchanged: io::Result<T> = thread::scope(|scope| {
+            let exchange =
+                thread::Builder::new().name("exchange".into()).spawn_scoped(scope, || {
+                    write(endpoint, outgoing);
+                    endpoint.poll(Some(Duration::ZERO), arrived)
+                })?;
+            let result = work();
+            exchange.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?;
+            Ok(result)
+        });
+        Ok(exchanged?)
+    }
+}
+
+fn write(endpoint: &mut Endpoint, outgoing: &mut Messages) {
+    for (to, message) in outgoing.drain(..) {
+        endpoint.send(to, &message);
+    }
+    endpoint.flush();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use ledgerline_protocol::Request;
+    use ledgerline_samples::{charter, key, replica, terms};
+
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(0);
+
+    /// A replica's network, and the endpoint of a member that knows where to find it.
+    fn both_ends() -> (Network<()>, Endpoint) {
+        let mut endpoint = Endpoint::new(charter().clone(), &key("s0-0")).unwrap();
+        let mut terms = terms();
+        terms.shards[0].replicas[0].address = endpoint.listen("127.0.0.1:0").unwrap().to_string();
+        let member = Endpoint::new(Arc::new(Charter::new(terms).unwrap()), &key("m0")).unwrap();
+        let (arrived, outgoing) = Default::default();
+        (Network { me: replica(0, 0), endpoint, intercept: (), arrived, outgoing }, member)
+    }
+
+    fn until(mut is_done: impl FnMut() -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_done() {
+            assert!(Instant::now() < deadline, "it never happened");
+        }
+    }
+
+    #[test]
+    fn messages_come_and_go_while_the_replica_works() {
+        let (mut network, mut member) = both_ends();
+        let mut events = Vec::new();
+        let mut has_heard = |member: &mut Endpoint| {
+            member.poll(Some(Duration::from_millis(1)), &mut events).unwrap();
+            events.iter().any(|event| matches!(event, Event::Message(..)))
+        };
+        let message = Message::Request(Request::Health { tag: 7 });
+        member.send(Address::Replica(replica(0, 0)), &message);
+        member.flush();
+        let mut delivered = Vec::new();
+        until(|| {
+            assert!(!network.exchange_during(|| has_heard(&mut member)).unwrap());
+            network.deliver(NOW, |from, message| delivered.push((from, message)));
+            !delivered.is_empty()
+        });
+        assert_eq!(delivered[0].1, message);
+
+        // This work cannot end until the echo has been written.
+        network.send(NOW, delivered);
+        network.exchange_during(|| until(|| has_heard(&mut member))).unwrap();
     }
 }

@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use crate::clock::Clock;
 use crate::disk::{Disk, longest_chain};
 use crate::metrics::Metrics;
-use crate::network::Network;
+use crate::network::{Messages, Network};
 use crate::read_log::ReadLog;
 use crate::{Config, Intercept, ServerError};
 
@@ -28,6 +28,9 @@ const SHORTEST_REST: Duration = Duration::from_millis(2);
 /// The most extra ticks in a round. Anyone can claim to be express, so this is what that can cost.
 const EXPRESS_TICKS: usize = 6;
 
+/// From this many messages in a tick, a second thread for the network saves more than it costs.
+const OVERLAP_FROM: usize = 64;
+
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
@@ -36,7 +39,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     config.charter = longest_chain(&config.data_dir, config.charter)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
     // The port comes first, so that a clash is reported now and not after a long replay.
-    let network = Network::listen(&config, me, intercept)?;
+    let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
     disk.keep_charter(&config.charter)?;
     let lost_reads = Counter::default();
@@ -50,7 +53,6 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mut server = Server {
         config,
         mac_keys,
-        network,
         disk,
         signer,
         metrics,
@@ -59,7 +61,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     };
     loop {
         let began = Instant::now();
-        match server.serve()? {
+        match server.serve(&mut network)? {
             Restart::ClockSteppedBack(by) => {
                 tracing::warn!(?by, "the clock has stepped back; restarting from the disk");
             }
@@ -70,10 +72,9 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
 }
 
 /// What lasts as long as the process.
-struct Server<I> {
+struct Server {
     config: Config,
     mac_keys: Arc<MacKeys>,
-    network: Network<I>,
     disk: Disk,
     signer: Signer,
     metrics: Option<Metrics>,
@@ -86,6 +87,19 @@ struct Life {
     replica: Replica<RocksStore>,
     log: VoteLog,
     clock: Clock,
+    /// That of the last round.
+    writing: Writing,
+}
+
+/// When a tick writes to the network.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Writing {
+    /// Before the sync and after it, so that reads do not wait for the disk.
+    Twice,
+    /// After the sync, for a machine that is short of processors.
+    Once,
+    /// During the next tick, for a replica that is busy on a machine that is not.
+    Overlapped,
 }
 
 /// Why the replica must be started again from its disk.
@@ -94,13 +108,13 @@ enum Restart {
     StoreDamaged(String),
 }
 
-impl<I: Intercept> Server<I> {
-    fn serve(&mut self) -> Result<Restart, ServerError> {
+impl Server {
+    fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Restart, ServerError> {
         let mut life = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
         let mut logged: Option<Phase> = None;
         loop {
-            if let Some(restart) = self.round(&mut life)? {
+            if let Some(restart) = self.round(network, &mut life)? {
                 return Ok(restart);
             }
             if logged != Some(life.replica.phase()) {
@@ -117,17 +131,32 @@ impl<I: Intercept> Server<I> {
             Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
         let log = self.disk.replay_log(&mut recovery)?;
         let mut clock = Clock::default();
-        Ok(Life { replica: recovery.start(clock.now()), log, clock })
+        Ok(Life { replica: recovery.start(clock.now()), log, clock, writing: Writing::Twice })
     }
 
     /// One tick for all that has arrived. Then, for as long as the cadence lets other messages
     /// gather, a small one whenever something comes by express.
-    fn round(&mut self, life: &mut Life) -> Result<Option<Restart>, ServerError> {
-        let before = life.clock.now();
-        self.network.wait(before, life.replica.next_wake().min(before + LONGEST_WAIT))?;
-        let began = Instant::now();
-        let next_round = self.cadence.next_round(began, self.network.arrived());
-        let mut restart = self.tick(life, next_round > began + SHORTEST_REST)?;
+    fn round(
+        &mut self,
+        network: &mut Network<impl Intercept>,
+        life: &mut Life,
+    ) -> Result<Option<Restart>, ServerError> {
+        if life.writing != Writing::Overlapped || network.arrived() < OVERLAP_FROM {
+            network.flush();
+            let before = life.clock.now();
+            network.wait(before, life.replica.next_wake().min(before + LONGEST_WAIT))?;
+        }
+        let (began, arrived) = (Instant::now(), network.arrived());
+        let next_round = self.cadence.next_round(began, arrived);
+        life.writing = match arrived {
+            _ if next_round > began + SHORTEST_REST => Writing::Once,
+            _ if arrived >= OVERLAP_FROM => Writing::Overlapped,
+            _ => Writing::Twice,
+        };
+        let mut restart = self.tick(network, life, life.writing)?;
+        if life.writing == Writing::Overlapped {
+            return Ok(restart);
+        }
 
         let mut express_ticks = 0;
         while let Some(rest) = next_round.checked_duration_since(Instant::now())
@@ -135,48 +164,74 @@ impl<I: Intercept> Server<I> {
         {
             if express_ticks == EXPRESS_TICKS || rest < SHORTEST_REST {
                 std::thread::sleep(rest);
-            } else if self.network.wait_express(rest - SHORTEST_REST / 2)? {
+            } else if network.wait_express(rest - SHORTEST_REST / 2)? {
                 express_ticks += 1;
-                restart = self.tick(life, true)?;
+                restart = self.tick(network, life, Writing::Once)?;
             }
         }
         Ok(restart)
     }
 
-    /// Syncs once and signs once. If it is `thrifty`, it also writes to each connection only once,
-    /// and so keeps reads waiting for the sync.
-    fn tick(&mut self, life: &mut Life, thrifty: bool) -> Result<Option<Restart>, ServerError> {
-        let Life { replica, log, clock } = life;
-        let (began, now) = (Instant::now(), clock.now());
-        if let Some(by) = clock.stepped_back() {
+    fn tick(
+        &mut self,
+        network: &mut Network<impl Intercept>,
+        life: &mut Life,
+        writing: Writing,
+    ) -> Result<Option<Restart>, ServerError> {
+        let (began, now) = (Instant::now(), life.clock.now());
+        if let Some(by) = life.clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
+        if life.replica.is_retired(now) {
+            return Err(ServerError::Retired(life.replica.charter().at(now).version()));
+        }
+        network.govern(life.replica.charter(), now)?;
+        network.deliver(now, |from, message| life.replica.receive(from, message));
 
-        if replica.is_retired(now) {
-            return Err(ServerError::Retired(replica.charter().at(now).version()));
-        }
-        self.network.govern(replica.charter(), now)?;
-        self.network.deliver(now, |from, message| replica.receive(from, message));
-        let mut effects = match replica.step(now) {
-            Ok(effects) => effects,
-            Err(StoreError::Damaged(damage)) => return Ok(Some(Restart::StoreDamaged(damage))),
-            Err(failure) => return Err(ServerError::Store(failure)),
+        let mut held = Vec::new();
+        let worked = match writing {
+            Writing::Twice => self.work(life, now, |early| {
+                network.send(now, early);
+                network.flush();
+            }),
+            Writing::Once => self.work(life, now, |early| held = early),
+            Writing::Overlapped => {
+                network.exchange_during(|| self.work(life, now, |early| held = early))?
+            }
         };
-        self.keep_charter(replica.charter())?;
-        self.log_reads(now, replica);
-        self.network.send(now, effects.take_immediate());
-        if !thrifty {
-            self.network.flush();
+        let (late, sync) = match worked {
+            Err(ServerError::Store(StoreError::Damaged(damage))) => {
+                return Ok(Some(Restart::StoreDamaged(damage)));
+            }
+            worked => worked?,
+        };
+        held.extend(late);
+        network.send(now, held);
+        if writing != Writing::Overlapped {
+            network.flush();
         }
-        let syncing = (self.metrics.is_some() && effects.will_sync()).then(Instant::now);
-        let durable = effects.persist(log).map_err(ServerError::Log)?;
-        let sync = syncing.map(|began| began.elapsed());
-        self.network.send(now, durable.sign(&self.signer));
-        self.network.flush();
         if let Some(metrics) = &mut self.metrics {
-            metrics.tick_ended(began, sync, || replica.health());
+            metrics.tick_ended(began, sync, || life.replica.health());
         }
         Ok(None)
+    }
+
+    /// Steps, syncs and signs, once each. What need not wait for the disk goes to `early`. Returns
+    /// the other messages, and how long the sync took if anyone is watching.
+    fn work(
+        &mut self,
+        life: &mut Life,
+        now: Timestamp,
+        early: impl FnOnce(Messages),
+    ) -> Result<(Messages, Option<Duration>), ServerError> {
+        let mut effects = life.replica.step(now).map_err(ServerError::Store)?;
+        self.keep_charter(life.replica.charter())?;
+        self.log_reads(now, &mut life.replica);
+        early(effects.take_immediate());
+        let syncing = (self.metrics.is_some() && effects.will_sync()).then(Instant::now);
+        let durable = effects.persist(&mut life.log).map_err(ServerError::Log)?;
+        let sync = syncing.map(|began| began.elapsed());
+        Ok((durable.sign(&self.signer), sync))
     }
 
     fn keep_charter(&mut self, charter: &Arc<Charter>) -> Result<(), ServerError> {
