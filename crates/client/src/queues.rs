@@ -9,6 +9,9 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Key, Timestamp};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
+use tokio::time::{Instant, timeout_at};
+
+use crate::{Error, Outage};
 
 /// After a lost race a queue rests for a random time, up to a bound that doubles from the first to
 /// the last. Otherwise each transaction in it would lose a race of its own before its time was up.
@@ -23,6 +26,8 @@ pub(crate) struct Queues(Mutex<HashMap<Key, Queue>>);
 struct Queue {
     places: usize,
     turn: Arc<Turn<Luck>>,
+    /// What the first in line is waiting out for all of them, if anything.
+    outage: Option<Outage>,
 }
 
 /// How the queue has fared against other clients since it last won.
@@ -56,15 +61,23 @@ impl Queues {
 
     /// Waits until it is first in the queue of each of `keys`. They must be sorted, and the caller
     /// must hold no other place, so that waits form no cycle.
-    pub async fn reach_front(&self, keys: Vec<Key>) -> Vec<Place<'_>> {
-        let mut places = Vec::new();
+    pub async fn reach_front(
+        &self,
+        keys: Vec<Key>,
+        patience: Duration,
+    ) -> Result<Vec<Place<'_>>, Error> {
+        let (mut places, give_up) = (Vec::new(), Instant::now() + patience);
         for key in keys {
             let turn = self.join(&key);
             let mut place = Place { queues: self, key, turn: None };
-            place.turn = Some(turn.lock_owned().await);
+            let Ok(turn) = timeout_at(give_up, turn.lock_owned()).await else {
+                let outage = self.lock()[&place.key].outage;
+                return Err(outage.map_or(Error::Conflict, Error::Unavailable));
+            };
+            place.turn = Some(turn);
             places.push(place);
         }
-        places
+        Ok(places)
     }
 
     fn join(&self, key: &Key) -> Arc<Turn<Luck>> {
@@ -76,13 +89,24 @@ impl Queues {
 }
 
 impl Place<'_> {
+    pub fn key(&self) -> &Key {
+        &self.key
+    }
+
+    /// Tells those who give up behind it why they could not be served.
+    pub fn waits_out(&self, outage: Option<Outage>) {
+        self.queues.lock().entry(self.key.clone()).and_modify(|queue| queue.outage = outage);
+    }
+
     pub fn won(&mut self) {
+        self.waits_out(None);
         if let Some(luck) = &mut self.turn {
             **luck = Luck::default();
         }
     }
 
     pub fn lost(&mut self, now: Timestamp) {
+        self.waits_out(None);
         if self.has_followers()
             && let Some(luck) = &mut self.turn
         {
@@ -121,9 +145,12 @@ mod tests {
     async fn turns_come_in_order_and_an_empty_queue_is_forgotten() {
         let queues = Queues::default();
         let wait = |keys: &[&str]| {
-            Box::pin(queues.reach_front(keys.iter().copied().map(Key::from).collect()))
+            Box::pin(queues.reach_front(
+                keys.iter().copied().map(Key::from).collect(),
+                Duration::from_secs(60),
+            ))
         };
-        let first = wait(&["b"]).await;
+        let first = wait(&["b"]).await.unwrap();
         let (mut impatient, mut second, mut third) =
             (wait(&["b"]), wait(&["a", "b"]), wait(&["b"]));
         assert!(poll!(&mut impatient).is_pending() && poll!(&mut second).is_pending());
@@ -132,8 +159,8 @@ mod tests {
 
         drop((impatient, first));
         assert!(poll!(&mut third).is_pending());
-        drop(second.await);
-        drop(third.await);
+        drop(second.await.unwrap());
+        drop(third.await.unwrap());
         assert!(queues.lock().is_empty());
     }
 }

@@ -408,8 +408,8 @@ impl<'a> Run<'a> {
             Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::Overloaded) => {
                 return Err(error);
             }
-            Error::Unavailable(_) => {
-                self.places.clear();
+            Error::Unavailable(outage) => {
+                self.make_way(outage, footprint);
                 OUTAGE_PAUSE
             }
             _ => return Err(error),
@@ -426,11 +426,29 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
+    /// Lets those behind it go first, unless they must meet the same outage. Then each would only
+    /// spend an attempt to find that out, and another to queue again, for as long as it lasted.
+    fn make_way(&mut self, outage: Outage, footprint: &Footprint) {
+        let shard_of = |key: &Key| self.client.charter().locate(key).ok().map(|it| it.shard);
+        let is_shared = |place: &Place| match outage {
+            Outage::NoQuorum(shard) => shard_of(place.key()) == Some(shard),
+            _ => {
+                let mut keys = footprint.seen.keys().chain(footprint.writes.keys());
+                footprint.scans.is_empty() && keys.all(|key| shard_of(key) == shard_of(place.key()))
+            }
+        };
+        if self.places.iter().all(is_shared) {
+            self.places.iter().for_each(|place| place.waits_out(Some(outage)));
+        } else {
+            self.places.clear();
+        }
+    }
+
     async fn queue_up(&mut self, footprint: &Footprint) -> Result<(), Error> {
         if self.places.is_empty() {
-            let front = self.client.queues().reach_front(footprint.updates().cloned().collect());
-            let places = tokio::time::timeout(self.deadline.since(now()), front).await;
-            self.places = places.map_err(|_| Error::Conflict)?;
+            let (keys, patience) =
+                (footprint.updates().cloned().collect(), self.deadline.since(now()));
+            self.places = self.client.queues().reach_front(keys, patience).await?;
         }
         let rests_until = self.places.iter().map(Place::rests_until).max().unwrap_or_default();
         if rests_until >= self.deadline {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use ledgerline_client::{
     Charter, Kind, MemberId, Outage, Outcome, SecretKey, ShardId, TableTerms, Violation,
 };
@@ -145,6 +146,32 @@ async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() 
 
     cluster.restart(replica(1, 0)).unwrap();
     write(&client, patient(), both).await.unwrap();
+}
+
+#[tokio::test]
+async fn the_first_in_line_for_a_record_waits_out_its_shards_outage_for_all() {
+    let mut cluster = start(2);
+    let client = cluster.client(0).await;
+    put(&client, "rec/r1/g/x", "before").await;
+    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
+    // By the time that this is saved, the client has seen the two connections close.
+    put(&client, "rec/r0/g/x", "before").await;
+
+    let update = |transaction: Transaction| async move {
+        transaction.get("rec/r1/g/x").await?;
+        transaction.put("rec/r1/g/x", "after");
+        Ok::<_, Error>(())
+    };
+    let outage = async {
+        let brief = Options { timeout: Duration::from_secs(2), ..Options::default() };
+        let error = client.transact_with(brief, update).await.unwrap_err();
+        assert_eq!(error, Error::Unavailable(Outage::NoQuorum(ShardId(1))));
+        cluster.restart(replica(1, 0)).unwrap();
+    };
+    let (saved, ()) =
+        tokio::join!(biased; join_all((0..100).map(|_| run(&client, update))), outage);
+    let attempts: u32 = saved.into_iter().map(|saved| saved.unwrap().attempts).sum();
+    assert!(attempts < 4 * 100, "{attempts}");
 }
 
 #[tokio::test]
