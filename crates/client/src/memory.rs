@@ -91,10 +91,15 @@ impl Memory {
         is_trusted.then(|| Entry::Record { stamp: *stamp, value: value.clone() })
     }
 
+    /// The version of `key` that is remembered, trusted or not.
+    pub fn stamp(&self, key: &Key) -> Option<Stamp> {
+        self.lock().get(key).map(|remembered| remembered.stamp)
+    }
+
     /// Whether a newer version of `key` is known than the one in `entry`.
     pub fn outdates(&self, key: &Key, entry: &Entry) -> bool {
         let Entry::Record { stamp, .. } = entry else { return false };
-        self.lock().get(key).is_some_and(|remembered| remembered.stamp > *stamp)
+        self.stamp(key).is_some_and(|remembered| remembered > *stamp)
     }
 
     /// Takes in what replicas have just vouched for, or a vote has just confirmed.

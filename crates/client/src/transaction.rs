@@ -269,9 +269,13 @@ impl Transaction {
                 entry
             }
             None => {
+                let known = memory.stamp(&key);
                 let entry =
                     self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
-                memory.confirm(&key, &entry);
+                // An answer that our own write has overtaken does not show the memory to be stale.
+                if memory.stamp(&key) == known {
+                    memory.confirm(&key, &entry);
+                }
                 entry
             }
         };

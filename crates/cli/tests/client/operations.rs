@@ -1,5 +1,6 @@
 //! Each operation, alone and over the transaction's own writes.
 
+use futures::FutureExt;
 use ledgerline_client::{KeyRange, limits};
 use ledgerline_protocol::Verifier;
 
@@ -122,4 +123,27 @@ async fn a_transaction_that_is_dropped_after_it_was_sent_is_still_finished() {
         .await;
     until("it is applied", async || read(&client, "rec/r0/g/x").await.filter(|x| x == "second"))
         .await;
+}
+
+#[tokio::test]
+async fn a_read_that_our_own_write_overtakes_does_not_discredit_the_memory() {
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    let overtaken = |transaction: Transaction| async move {
+        let mut slow = std::pin::pin!(transaction.get("rec/r0/g/x"));
+        assert!(futures::poll!(&mut slow).is_pending());
+        read(client, "rec/r0/g/x").await;
+        put(client, "rec/r0/g/x", "new").await;
+        slow.await?;
+        transaction.put("rec/r0/g/y", "unsent");
+        Ok::<_, Error>(())
+    };
+    client.draft(overtaken).await.unwrap();
+
+    let recall = |transaction: Transaction| async move {
+        let at_once = transaction.get("rec/r0/g/x").now_or_never();
+        assert_eq!(at_once, Some(Ok(Some("new".into()))));
+        Ok(())
+    };
+    run(client, recall).await.unwrap();
 }
