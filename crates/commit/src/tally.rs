@@ -67,7 +67,8 @@ pub(crate) struct Tally {
 
 impl Tally {
     pub fn new(shard: ShardId, stamp: Stamp) -> Tally {
-        let (claims, spoiled, counts_suspects, offered, receipt) = Default::default();
+        let claims = Vec::with_capacity(REPLICAS);
+        let (spoiled, counts_suspects, offered, receipt) = Default::default();
         Tally { shard, stamp, claims, spoiled, counts_suspects, offered, receipt }
     }
 
@@ -180,14 +181,18 @@ impl Tally {
 
     /// The `size` signatures on `word` that are cheapest to verify.
     fn pick(&self, word: Word, size: usize, verifier: &Verifier) -> Vec<&Signature> {
-        let mut claims: Vec<&Claim> = self.counted().filter(|claim| claim.word == word).collect();
-        if claims.len() > size {
-            claims.sort_by_cached_key(|claim| {
-                let distrusted = verifier.distrusts(self.sender(claim.signature.seat));
-                (!verifier.knows(self.shard, self.stamp.ts, &claim.signature), distrusted)
+        let mut picked = Vec::with_capacity(REPLICAS);
+        picked.extend(
+            self.counted().filter(|claim| claim.word == word).map(|claim| &claim.signature),
+        );
+        if picked.len() > size {
+            picked.sort_by_cached_key(|signature| {
+                let distrusted = verifier.distrusts(self.sender(signature.seat));
+                (!verifier.knows(self.shard, self.stamp.ts, signature), distrusted)
             });
         }
-        claims.into_iter().take(size).map(|claim| &claim.signature).collect()
+        picked.truncate(size);
+        picked
     }
 
     /// Queues for the verifier's next batch what [`certify`](Self::certify) will check.

@@ -1,10 +1,12 @@
 //! Checking signatures: a cache of roots, and batches for the rest.
 
+use std::collections::VecDeque;
 use std::ops::Deref;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 
+use crate::merkle::Path;
 use crate::{
     Charter, Digest, Ed25519, Party, PublicKey, ReplicaId, ShardId, Signature, Signed, SignedRoot,
     Timestamp,
@@ -12,6 +14,9 @@ use crate::{
 
 /// Roots in each of the cache's two generations. A root is seldom seen again after a few ticks.
 const GENERATION_ROOTS: usize = 1_024;
+
+/// Paths that are remembered: those of one proof, which is checked just after its pieces.
+const RECENT_PATHS: usize = 24;
 
 /// For how many batches a party's signatures are kept apart after it spoiled one.
 const QUARANTINE_BATCHES: u64 = 10_000;
@@ -77,6 +82,8 @@ pub struct Verifier {
     young: HashSet<Root>,
     old: HashSet<Root>,
     expected: HashMap<Root, Party>,
+    /// Statements, each with a root, its count, and a path that was found to lead there.
+    followed: VecDeque<(Digest, Digest, u32, Path)>,
     /// Who passed on a bad signature, and until which batch they are kept out of batches. It is the
     /// sender and not the signer, because anyone can put garbage under another's name.
     quarantined: HashMap<Party, u64>,
@@ -99,6 +106,7 @@ impl Verifier {
             young: HashSet::default(),
             old: HashSet::default(),
             expected: HashMap::default(),
+            followed: VecDeque::new(),
             quarantined: HashMap::default(),
             batches: 0,
             verifications: 0,
@@ -183,12 +191,25 @@ impl Verifier {
         statement: Digest,
         signature: &Signature,
     ) -> Result<(), Invalid> {
-        let Signature { batch, path, .. } = signature;
         let valid = self.charter.has_shard(shard)
-            && path.leads(statement, batch.root, batch.count)
+            && self.is_under_root(statement, signature)
             && (self.knows(shard, about, signature)
                 || self.verify_roots([self.root(shard, about, signature)].into_iter()));
         valid.then_some(()).ok_or(Invalid::Signature)
+    }
+
+    fn is_under_root(&mut self, statement: Digest, signature: &Signature) -> bool {
+        let Signature { batch: SignedRoot { root, count, .. }, path, .. } = signature;
+        let claim = (&statement, root, count, path);
+        if self.followed.iter().any(|known| (&known.0, &known.1, &known.2, &known.3) == claim) {
+            return true;
+        }
+        let leads = path.leads(statement, *root, *count);
+        if leads {
+            self.followed.truncate(RECENT_PATHS - 1);
+            self.followed.push_front((statement, *root, *count, path.clone()));
+        }
+        leads
     }
 
     /// Checks that a replica of `shard` signed this.
