@@ -264,6 +264,8 @@ struct Run<'a> {
     /// Aborts in a row that were put down to a stale read.
     stale: u32,
     taken: BTreeMap<Key, Entry>,
+    /// Why it has run out of time, if it does so before its next attempt is sent.
+    delayed_by: Outage,
     /// Since a conflict, it is first among this client's transactions that update these keys.
     places: Vec<Place<'a>>,
 }
@@ -287,6 +289,7 @@ impl<'a> Run<'a> {
             overtaken: 0,
             stale: 0,
             taken: BTreeMap::new(),
+            delayed_by: Outage::TimedOut,
             places: Vec::new(),
         }
     }
@@ -315,7 +318,7 @@ impl<'a> Run<'a> {
 
     async fn save(&mut self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
         if now() >= self.deadline {
-            return Err(Error::from(Outage::TimedOut).into());
+            return Err(Error::from(self.delayed_by).into());
         }
         let lost = || Setback { error: Error::Conflict, reason: None, source: Source::Sibling };
         if self.places.is_empty() {
@@ -380,6 +383,7 @@ impl<'a> Run<'a> {
         let Setback { error, reason, source } = setback;
         let aborted = source == Source::Votes;
         self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
+        self.delayed_by = if let Error::Unavailable(why) = error { why } else { Outage::TimedOut };
         let least = match error {
             Error::Conflict if source == Source::Sibling => {
                 self.conflicts += 1;
