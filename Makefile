@@ -3,9 +3,12 @@
 CARGO_FLAGS := --release --workspace --locked
 
 # Where scripts/setup.sh puts what it installs.
+# Only once, for some dependencies are built again whenever PATH changes.
+ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
+endif
 
-.PHONY: matrix promises fuzz build test test-python lint demo setup
+.PHONY: planted matrix promises fuzz build test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -20,7 +23,7 @@ lint:
 
 test: lint build
 	scripts/test-tools.sh
-	cargo test $(CARGO_FLAGS) --no-fail-fast
+	scripts/test-rust.sh $(CARGO_FLAGS)
 	$(MAKE) test-python
 	target/release/ledgerline-promises
 
