@@ -174,6 +174,10 @@ impl Budgets {
         *self.held_by.entry(header.author()).or_default() += bytes;
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
     pub fn release(&mut self, header: &Header, bytes: usize) {
         self.held_bytes -= bytes;
         *self.held_by.get_mut(&header.author()).expect("it was held") -= bytes;

@@ -45,6 +45,8 @@ events! {
     FallbackView2 "fallback_view_2_or_later",
     /// Took a first decision from peers' fallback messages.
     DecisionAdopted "decision_adopted",
+    /// Answered the fallback message of a peer that did not know the outcome yet.
+    PeerHelped "peer_helped",
     ProposalAcked "proposal_acked",
     ContradictionKept "contradiction_kept",
     ReportMismatch "report_mismatch",

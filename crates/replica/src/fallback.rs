@@ -15,6 +15,8 @@ use crate::{Event, Replica, Store};
 
 /// How long view 0 is given once it is known to be slow. Each later view gets twice as long.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_millis(50);
+/// Or this many times what deciding usually takes, if that is longer.
+const FIRST_VIEW_USUALS: u32 = 2;
 const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How often a replica repeats its stance while it knows no outcome.
@@ -170,19 +172,21 @@ impl<S: Store> Replica<S> {
         if let Some(contradiction) = contradiction {
             self.keep_contradiction(contradiction);
         }
-        if self.transactions[&stamp].outcome.is_some() && peer != self.me {
+        let known = &self.transactions[&stamp];
+        if known.outcome.is_some() && peer != self.me && !known.known_to[peer.seat] {
             self.help_to_decide(peer, stamp);
         }
         self.advance_fallback(header);
     }
 
     /// We know the outcome and a peer may not. If no other replica knows it, our word is not enough,
-    /// and the peer needs our stance, which we no longer repeat unasked. The pause between answers
-    /// ends the exchange between two replicas that both know.
+    /// and the peer needs our stance, which we no longer repeat unasked. The outcome goes first, so
+    /// that a peer that knows it too does not answer in turn.
     fn help_to_decide(&mut self, peer: ReplicaId, stamp: Stamp) {
         let fallback = self.fallbacks.get_mut(&stamp).expect("we have joined");
         if self.now.since(fallback.helped_at[peer.seat]) >= REPEAT_EVERY / 2 {
             fallback.helped_at[peer.seat] = self.now;
+            self.events.note(Event::PeerHelped);
             let hearers = if fallback.speaks { vec![peer, self.me] } else { vec![peer] };
             self.on_fetch(peer, stamp, false);
             self.send_stance(stamp, hearers);
@@ -215,7 +219,8 @@ impl<S: Store> Replica<S> {
             return self.enter_view(header, view, stance.decision(), None);
         }
         if undecided && gathered >= Some(stance.view) {
-            let timeout = FIRST_VIEW_TIMEOUT * (1 << stance.view.min(16));
+            let first = FIRST_VIEW_TIMEOUT.max(self.finishing.usual() * FIRST_VIEW_USUALS);
+            let timeout = first * (1 << stance.view.min(16));
             self.alarms.set(stamp, Alarm::NextView, self.now + timeout.min(LONGEST_VIEW_TIMEOUT));
         }
         self.propose_if_leader(header, stance.view);

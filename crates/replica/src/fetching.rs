@@ -86,8 +86,11 @@ impl<S: Store> Replica<S> {
     pub(crate) fn on_outcome(&mut self, peer: ReplicaId, header: &Header, outcome: Signed) {
         let stamp = header.stamp();
         let Statement::Outcome { stamp: about, decision } = outcome.statement else { return };
-        let undecided = self.transactions.get(&stamp).is_none_or(|known| known.outcome.is_none());
-        if about != stamp || !undecided {
+        if about != stamp {
+            return;
+        }
+        if let Some(known) = self.find(stamp).filter(|known| known.outcome.is_some()) {
+            known.known_to[peer.seat] = true;
             return;
         }
         if self.fallbacks.contains_key(&stamp) {

@@ -21,6 +21,11 @@ impl<S: Store> Recovery<S> {
         Recovery(replica)
     }
 
+    /// Sets how much its transactions may take in memory before old ones are moved to the store.
+    pub fn spill_beyond(&mut self, bytes: usize) {
+        self.0.spill_beyond_bytes = bytes;
+    }
+
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {

@@ -27,6 +27,7 @@ use crate::reading::{Disclosure, ParkedReads};
 use crate::record::{Record, Standing};
 use crate::scrubbing::Scrubbing;
 use crate::sealing::Sealing;
+use crate::spilling::SPILL_BEYOND_BYTES;
 use crate::starting::Starting;
 use crate::transactions::Transactions;
 use crate::witnessing::Lease;
@@ -89,6 +90,7 @@ pub struct Replica<S> {
     pub(crate) applying: Option<Applying>,
     /// Every closed epoch through this one has been looked at for spilling.
     pub(crate) swept_through: Epoch,
+    pub(crate) spill_beyond_bytes: usize,
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
     pub(crate) scrubbing: Scrubbing,
@@ -141,6 +143,7 @@ impl<S: Store> Replica<S> {
             sealing: Sealing::default(),
             applying: None,
             swept_through: Epoch(0),
+            spill_beyond_bytes: SPILL_BEYOND_BYTES,
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),
             scrubbing: Scrubbing::default(),

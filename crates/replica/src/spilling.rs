@@ -14,6 +14,13 @@ use crate::{Change, Event, Replica, Store, budgets, rows};
 /// Closed epochs that may wait in memory for their seals.
 const EPOCHS_IN_MEMORY: u64 = 3;
 
+/// More may, while they take no more than this. Once anything is spilled, every look at a key costs
+/// a seek in the store, which a replica that has a backlog to clear after an outage can least afford.
+pub(crate) const SPILL_BEYOND_BYTES: usize = 160 << 20;
+
+/// What a transaction takes in memory beyond its part.
+const TRANSACTION_BYTES: usize = 1 << 10;
+
 /// Transactions moved at a time.
 const BATCH: usize = 512;
 
@@ -38,10 +45,11 @@ fn undo(change: Change) -> Change {
 }
 
 impl<S: Store> Replica<S> {
-    /// Spills a batch if seals are held up, and says whether there may be more to spill.
+    /// Spills a batch if seals are held up and memory is short, and says whether there may be more to spill.
     pub(crate) fn spill(&mut self) -> bool {
         let (first, last) = (self.ledger.applied() + 1 + EPOCHS_IN_MEMORY, self.standing().closed);
-        if last < first || last <= self.swept_through {
+        let bytes = self.budgets.held_bytes() + self.transactions.len() * TRANSACTION_BYTES;
+        if last < first || last <= self.swept_through || bytes < self.spill_beyond_bytes {
             return false;
         }
         let is_idle = |stamp: &Stamp| !self.unsettled.contains(stamp) && !self.due.contains(stamp);

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 
 use crate::blaming::Testimony;
 use crate::claims::Hold;
+use crate::peers::BySeat;
 use crate::record::{Fact, Name, Record};
 use crate::{Replica, Store, budgets};
 
@@ -77,6 +78,9 @@ pub(crate) struct Transaction {
     /// Whether its author has told us the outcome.
     #[borsh(skip)]
     pub announced: bool,
+    /// The peers that have told us the outcome, and so need no help in reaching it.
+    #[borsh(skip)]
+    pub known_to: BySeat<bool>,
     #[borsh(skip)]
     pub hold: Hold,
     #[borsh(skip)]
@@ -125,6 +129,7 @@ impl Transaction {
             outcome: None,
             weight: 0,
             announced: false,
+            known_to: BySeat::default(),
             hold: Hold::None,
             pending: Pending::default(),
         }

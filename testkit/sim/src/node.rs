@@ -106,6 +106,8 @@ impl Node {
     pub fn start(&mut self, now: Timestamp, verifier: Verifier, seed: u64) {
         assert!(self.process.is_none(), "{} is running already", self.id);
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
+        // No simulation is large enough to spill for want of memory.
+        recovery.spill_beyond(0);
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {
             recovery.log_is_damaged();

@@ -202,3 +202,25 @@ fn a_liar_alone_cannot_set_its_peers_talking_about_a_prompt_transaction() {
     assert_eq!(world.held(talk).len(), 0);
     world.settle();
 }
+
+#[test]
+fn replicas_that_all_know_the_outcome_stop_talking_however_slow_their_links() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    stop_seals(&mut world);
+    world.rule(|packet| match packet.peer() {
+        Some(Peer::Fallback { .. } | Peer::Outcome { .. }) => ledgerline_sim::Fate::Delay(ms(200)),
+        _ => ledgerline_sim::Fate::Pass,
+    });
+    split(&mut world, honest[2]);
+    world.run_until(|world| are_settled(world, &honest));
+    world.run_for(ms(2_000));
+
+    let talk = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fallback { .. })));
+    let echoes = world.count(honest[0], ledgerline_replica::Event::PeerHelped);
+    world.run_for(ms(2_000));
+    assert_eq!(world.count(honest[0], ledgerline_replica::Event::PeerHelped), echoes);
+    assert_eq!(world.held(talk).len(), 0);
+    world.settle();
+}
