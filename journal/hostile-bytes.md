@@ -1,4 +1,4 @@
-# Reading the protocol as an attacker
+# What hostile bytes can do to the decoders
 
 **A frame's size did not bound its cost.** An empty item is 6 bytes on the wire and about a hundred in memory. A 10 MB
 part made of them took 203 MB and 274 ms to decode, before any rule could refuse it, and any member can send one. A cap on

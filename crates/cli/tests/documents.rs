@@ -50,3 +50,8 @@ fn output_matches_only_as_it_is_shown() {
         assert!(!lines_match(patterns, lines), "{patterns:?} {lines:?}");
     }
 }
+
+#[test]
+fn the_readme() {
+    check("README.md");
+}

@@ -1,0 +1,49 @@
+# The journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers, what we chose, and what we got wrong.
+
+**The baseline** is `5b92dd3`, tagged `baseline`: the first commit that settled claims on 16 shards and audited the result.
+
+## The job and the protocol
+
+- [The main job, and its target](main-job.md)
+- [Where the protocol departs from Basil](departures-from-basil.md)
+- [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
+- [The store holds only what is sealed](sealed-store.md)
+- [What Harbor's tables must enforce](harbor-rules.md)
+- [Changing the charter](changing-the-charter.md)
+- [A feed that is cut on demand](change-feed.md)
+- [Backup, audit and formats](backup-and-audit.md)
+
+## Speed, in the order in which the bottleneck moved
+
+- [Replicas check MACs, and only clients check signatures](relaying-macs.md)
+- [What a signature costs to verify](verifying.md)
+- [What the disk costs, and what was done about it](store-costs.md)
+- [Reading less, and taking turns at a hot record](remembering-records.md)
+- [The benchmark across hosts](fleet.md)
+
+## Liars, overload and faults
+
+- [Liars that stay alive, and scripts that can fail](adversaries.md)
+- [Abusing the budgets](abusing-the-budgets.md)
+- [Overload, desertion and a contested record](overload.md)
+- [Reading the protocol as an attacker](protocol-review.md)
+- [What hostile bytes can do to the decoders](hostile-bytes.md)
+
+## The parts
+
+- [The transport: one thread, rounds, and a share for each party](transport.md)
+- [The vote log and the store](storage.md)
+- [What a client waits for, and what it does about a hot record](client.md)
+- [The gateway and the console](gateway.md)
+- [The shell: resuming an import, and what else was decided](shell.md)
+- [Python over the one client](python.md)
+- [FHIR Claims on Harbor's records](fhir.md)
+
+## Testing and measuring
+
+- [A simulator that assumes the worst, and what it found](simulator.md)
+- [Checking histories](checking-histories.md)
+- [A local cluster that leaves nothing behind](local-cluster.md)
+- [The benchmark's generators, audit and attackers](benchmark.md)
