@@ -10,6 +10,7 @@ docs/benchmark.md says what each row must show.
 
 import argparse
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -76,12 +77,23 @@ def were_injected(result, flags):
         yield f"never injected: {', '.join(sorted(left_out))}"
 
 
+def clocks():
+    """The time, and the processor time used so far by programs that this one did not start."""
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    busy = (user + nice + system + irq + softirq + steal) / os.sysconf("SC_CLK_TCK")
+    times = os.times()
+    return times.elapsed, busy - times.children_user - times.children_system
+
+
 def bench(binary, flags):
     """The benchmark's result, or None and why there is none."""
     words = [str(word) for flag, value in flags.items() for word in (f"--{flag}", value)]
+    began, used_before = clocks()
     run = subprocess.run([binary, "bench", "--json", *words], capture_output=True, text=True)
+    ended, used = clocks()
     try:
-        return json.loads(run.stdout.splitlines()[-1]), None
+        result = json.loads(run.stdout.splitlines()[-1])
+        return {**result, "cores_used_by_others": (used - used_before) / (ended - began)}, None
     except (IndexError, ValueError):
         return None, f"no result: {run.stderr.strip()[-300:]}"
 
@@ -105,6 +117,7 @@ COLUMNS = {
     "faults": lambda result: result["faults_injected"],
     "rejoin": lambda result: milliseconds(longest(result, "serving_after_ms")),
     "service": lambda result: milliseconds(longest(result, "service_back_after_ms")),
+    "others": lambda result: f"{result['cores_used_by_others']:.1f}",
 }
 
 

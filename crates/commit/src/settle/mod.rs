@@ -326,8 +326,12 @@ impl Settle {
 
     /// A denial is the most telling reason, because no retry can cure it.
     fn aborted(&self) -> Done {
-        let reasons =
-            self.sides.iter().flat_map(|side| vouched(side.seats.map(|seat| seat.reason)));
+        // With a liar's vote, one throttling replica's is enough, so the others may not have voted.
+        let reason = |heard: Heard| match (heard.voted_at, heard.refusal) {
+            (None, Some(Refusal::Throttled)) => Some(Reason::Throttled),
+            _ => heard.reason,
+        };
+        let reasons = self.sides.iter().flat_map(|side| vouched(side.seats.map(reason)));
         let refusal = |heard: Heard| {
             heard.refusal.filter(|_| {
                 heard.voted_at.is_none()

@@ -95,6 +95,17 @@ fn a_refused_author_asks_again_once_slower_clocks_have_passed_the_grace() {
 }
 
 #[test]
+fn throttling_is_reported_although_a_liar_supplied_the_second_abort_vote() {
+    let mut script = Script::author();
+    script.refuse(0, &[0, 1], Refusal::Throttled);
+    script.aborts(0, &[0], Reason::Throttled);
+    script.aborts(0, &[5], Reason::Overtaken);
+    script.acks(&FIVE, 0, Abort);
+    script.step();
+    assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Throttled), refusal: None }]);
+}
+
+#[test]
 fn an_abort_that_is_only_justified_is_reported_as_unknown() {
     let mut script = Script::author();
     script.aborts(1 - script.log_shard(), &[0, 1, 2], Reason::StaleRead);
