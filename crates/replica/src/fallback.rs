@@ -15,8 +15,6 @@ use crate::{Event, Replica, Store};
 
 /// How long view 0 is given once it is known to be slow. Each later view gets twice as long.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_millis(50);
-/// Or this many times what deciding usually takes, if that is longer.
-const FIRST_VIEW_USUALS: u32 = 2;
 const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How often a replica repeats its stance while it knows no outcome.
@@ -25,6 +23,10 @@ const REPEAT_EVERY: Duration = Duration::from_millis(300);
 /// How long one peer's word that a transaction is slow goes unanswered. By then most are decided,
 /// so a liar cannot have every replica sign, broadcast and verify stances for all of them.
 const DOUBT_FOR: Duration = Duration::from_millis(100);
+
+/// Under load none of these waits is less than so many of the times that a transaction usually
+/// takes. A view that ends before it could have succeeded only adds to the load.
+const LEAST_WAIT_PACES: u32 = 2;
 
 /// The newest ack and view change of each replica, our own included.
 #[derive(Default)]
@@ -80,6 +82,10 @@ impl Fallback {
 }
 
 impl<S: Store> Replica<S> {
+    fn paced(&self, wait: Duration) -> Duration {
+        wait.max(self.finishing.usual() * LEAST_WAIT_PACES)
+    }
+
     /// Starts telling our peers our stance. That alone moves no one to another view.
     pub(crate) fn suspect_split(&mut self, stamp: Stamp) {
         let has_stance = self.transactions.get(&stamp).is_some_and(|known| known.stance.is_some());
@@ -99,7 +105,7 @@ impl<S: Store> Replica<S> {
         let speaks = self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks);
         if speaks && self.transactions[&stamp].stance.is_some() {
             self.send_stance(stamp, self.me.shard.replicas().collect());
-            self.alarms.set(stamp, Alarm::Fallback, self.now + REPEAT_EVERY);
+            self.alarms.set(stamp, Alarm::Fallback, self.now + self.paced(REPEAT_EVERY));
         }
     }
 
@@ -139,7 +145,7 @@ impl<S: Store> Replica<S> {
         if joins {
             self.find_or_add(header);
             if !self.fallbacks.entry(header.stamp()).or_default().speaks {
-                self.alarms.set(header.stamp(), Alarm::Fallback, self.now + DOUBT_FOR);
+                self.alarms.set(header.stamp(), Alarm::Fallback, self.now + self.paced(DOUBT_FOR));
             }
         }
         joins
@@ -219,8 +225,7 @@ impl<S: Store> Replica<S> {
             return self.enter_view(header, view, stance.decision(), None);
         }
         if undecided && gathered >= Some(stance.view) {
-            let first = FIRST_VIEW_TIMEOUT.max(self.finishing.usual() * FIRST_VIEW_USUALS);
-            let timeout = first * (1 << stance.view.min(16));
+            let timeout = self.paced(FIRST_VIEW_TIMEOUT) * (1 << stance.view.min(16));
             self.alarms.set(stamp, Alarm::NextView, self.now + timeout.min(LONGEST_VIEW_TIMEOUT));
         }
         self.propose_if_leader(header, stance.view);

@@ -90,6 +90,8 @@ pub struct Replica<S> {
     pub(crate) applying: Option<Applying>,
     /// Every closed epoch through this one has been looked at for spilling.
     pub(crate) swept_through: Epoch,
+    /// How far a sweep has got, if one is under way.
+    pub(crate) sweep_reached: Option<Stamp>,
     pub(crate) spill_beyond_bytes: usize,
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
@@ -143,6 +145,7 @@ impl<S: Store> Replica<S> {
             sealing: Sealing::default(),
             applying: None,
             swept_through: Epoch(0),
+            sweep_reached: None,
             spill_beyond_bytes: SPILL_BEYOND_BYTES,
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),

@@ -52,12 +52,16 @@ impl<S: Store> Replica<S> {
         if last < first || last <= self.swept_through || bytes < self.spill_beyond_bytes {
             return false;
         }
-        let is_idle = |stamp: &Stamp| !self.unsettled.contains(stamp) && !self.due.contains(stamp);
-        let old = self.transactions.range(self.stamps(first, last)).map(|(stamp, _)| *stamp);
-        let stamps: Vec<Stamp> = old.filter(is_idle).take(BATCH).collect();
-        // Waiting for an empty batch would spill again, in every tick, whatever had been asked about.
+        // A sweep never turns back, or it would spill in every tick whatever had been asked about.
+        let Range { start, end } = self.stamps(first, last);
+        let start =
+            self.sweep_reached.take().filter(|it| (start..end).contains(it)).unwrap_or(start);
+        let old = self.transactions.range(start..end).map(|(stamp, _)| *stamp);
+        let stamps: Vec<Stamp> = old.filter(|stamp| self.is_idle(stamp)).take(BATCH).collect();
         if stamps.len() < BATCH {
             self.swept_through = last;
+        } else {
+            self.sweep_reached = stamps.last().copied();
         }
         if stamps.is_empty() {
             return false;
@@ -75,6 +79,14 @@ impl<S: Store> Replica<S> {
         self.ledger.write(batch);
         self.wake_by(self.now);
         true
+    }
+
+    /// Spilling one that is in the fallback would forget what our peers have said of it.
+    fn is_idle(&self, stamp: &Stamp) -> bool {
+        let is_disputed = self.fallbacks.contains_key(stamp)
+            && self.transactions[stamp].stance.is_some()
+            && self.transactions[stamp].outcome.is_none();
+        !is_disputed && !self.unsettled.contains(stamp) && !self.due.contains(stamp)
     }
 
     fn may_be_spilled(&self, epoch: Epoch) -> bool {
