@@ -89,6 +89,11 @@ impl<S: Store> Replica<S> {
     }
 
     fn close_through(&mut self, epoch: Epoch) {
+        // Now the seal is waiting for them, and under load their turns would be seconds away.
+        let closing = self.stamps(self.standing().closed + 1, epoch);
+        for stamp in Vec::from_iter(self.unsettled.range(closing).copied()) {
+            self.hasten(stamp, None);
+        }
         self.standing_mut().closed = epoch;
         self.claims.rest();
         // Its waiters are refused. A waiter always comes after what it waits for.
