@@ -276,7 +276,7 @@ impl Driver {
             Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let outcomes_by = patience.map(|patience| std::time::Instant::now() + patience);
         for (replica, request) in step.requests {
-            let couriers = patience.and_then(|_| self.session.couriers(replica.shard, now));
+            let couriers = patience.and_then(|_| self.session.couriers(replica, now));
             dispatch(self.endpoint.get_mut(), replica, request, couriers, outcomes_by);
         }
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);

@@ -11,22 +11,22 @@ use ledgerline_protocol::{Seat, Timestamp};
 /// After a loss, messages go directly for this long, so that what is sent again arrives.
 const REST: Duration = Duration::from_millis(300);
 
-/// Votes that take this much longer than the network does count against the courier.
-const SLOW_VOTES: Duration = Duration::from_millis(90);
+/// A slow transaction may have cost its author a strike, so it takes this many quick ones to make up
+/// for it, which is more than the strike does. A second before then dismisses the courier.
+const SLOWNESS: u32 = 16;
 
-/// What a loss, and a slow round of votes, add to a courier's faults. It is replaced at a loss's worth.
-const LOSS: u32 = 8;
-const SLOWNESS: u32 = 1;
+/// Slowness is often no fault of the courier's, so a loss counts as this many dismissals for it.
+const LOSS: u32 = 64;
 
 #[derive(Clone, Default)]
 pub(crate) struct Couriers {
     chosen: Option<Seat>,
-    /// The present courier's, less one for each quick round.
-    recent_faults: u32,
+    /// How many quick transactions the present courier still owes.
+    owed: u32,
     dismissals: [u32; REPLICAS],
     rests_until: Timestamp,
-    /// How many replicas were found silent at one moment.
-    missed: (Timestamp, usize),
+    /// Which replicas were found silent at one moment.
+    missed: (Timestamp, [bool; REPLICAS]),
 }
 
 impl Couriers {
@@ -50,30 +50,31 @@ impl Couriers {
     }
 
     /// One silent replica may be the liar, and more are the courier's doing.
-    pub fn missed(&mut self, now: Timestamp) {
-        self.missed = (now, if self.missed.0 == now { self.missed.1 + 1 } else { 1 });
-        if self.missed.1 == VOUCH {
+    pub fn missed(&mut self, seat: Seat, now: Timestamp) {
+        if self.missed.0 != now {
+            self.missed = (now, [false; REPLICAS]);
+        }
+        let is_news = !std::mem::replace(&mut self.missed.1[seat.index()], true);
+        if is_news && self.missed.1.iter().filter(|missed| **missed).count() == VOUCH {
             self.rests_until = now + REST;
-            self.fault(LOSS);
+            self.dismiss(LOSS);
         }
     }
 
-    /// Notes by how much a quorum's votes took longer than the network does.
-    pub fn votes_queued(&mut self, queued: Duration) {
-        if queued > SLOW_VOTES {
-            self.fault(SLOWNESS);
-        } else {
-            self.recent_faults = self.recent_faults.saturating_sub(1);
+    /// Notes that a transaction of ours is decided, and whether replicas may hold its time against us.
+    pub fn decided(&mut self, was_slow: bool) {
+        match self.owed {
+            _ if !was_slow => self.owed = self.owed.saturating_sub(1),
+            0 => self.owed = SLOWNESS,
+            _ => self.dismiss(1),
         }
     }
 
-    fn fault(&mut self, weight: u32) {
-        self.recent_faults += weight;
-        if self.recent_faults >= LOSS {
-            self.recent_faults = 0;
-            if let Some(dismissed) = self.chosen.take() {
-                self.dismissals[dismissed.index()] += 1;
-            }
+    fn dismiss(&mut self, weight: u32) {
+        self.owed = 0;
+        if let Some(dismissed) = self.chosen.take() {
+            let dismissals = &mut self.dismissals[dismissed.index()];
+            *dismissals = dismissals.saturating_add(weight);
         }
     }
 }
@@ -90,19 +91,36 @@ mod tests {
     fn a_courier_that_loses_messages_is_replaced_after_a_spell_of_sending_directly() {
         let mut couriers = Couriers::default();
         assert_eq!(first(&mut couriers, 1), Some(0));
-        couriers.missed(Timestamp(2_000));
+        // However many requests one replica ignores, it cannot unseat the courier.
+        for _ in 0..10 {
+            couriers.missed(Seat::wrapping(3), Timestamp(2_000));
+        }
         assert_eq!(first(&mut couriers, 2), Some(0));
-        couriers.missed(Timestamp(2_000));
+        couriers.missed(Seat::wrapping(4), Timestamp(2_000));
         assert_eq!([2, 400].map(|now_ms| first(&mut couriers, now_ms)), [None, Some(1)]);
     }
 
     #[test]
-    fn a_courier_that_keeps_delaying_them_is_replaced_too() {
+    fn a_courier_cannot_hide_delays_among_quick_transactions() {
         let mut couriers = Couriers::default();
-        for _ in 0..LOSS {
-            assert_eq!(first(&mut couriers, 1), Some(0));
-            couriers.votes_queued(2 * SLOW_VOTES);
+        for (quick, courier) in [(SLOWNESS, 0), (SLOWNESS - 1, 0), (0, 1)] {
+            first(&mut couriers, 1);
+            couriers.decided(true);
+            (0..quick).for_each(|_| couriers.decided(false));
+            assert_eq!(first(&mut couriers, 1), Some(courier));
         }
-        assert_eq!(first(&mut couriers, 1), Some(1));
+    }
+
+    #[test]
+    fn general_slowness_does_not_bring_back_a_courier_that_lost_messages() {
+        let mut couriers = Couriers::default();
+        first(&mut couriers, 1);
+        for seat in [3, 4] {
+            couriers.missed(Seat::wrapping(seat), Timestamp(2_000));
+        }
+        for _ in 0..500 {
+            assert_ne!(first(&mut couriers, 400), Some(0));
+            couriers.decided(true);
+        }
     }
 }

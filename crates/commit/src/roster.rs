@@ -185,8 +185,13 @@ impl Roster {
     /// Notes that a request to `replica` has timed out.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
         self.standing(replica).probes.get_or_insert(0);
-        self.shard_mut(replica.shard).couriers.missed(now);
+        self.did_without(replica, now);
         self.need(replica.shard, now);
+    }
+
+    /// Notes that `replica` is silent on a request that is not worth repeating.
+    pub fn did_without(&mut self, replica: ReplicaId, now: Timestamp) {
+        self.shard_mut(replica.shard).couriers.missed(replica.seat, now);
     }
 
     /// Whether `shard` seems to have the quorum that progress needs.
@@ -280,14 +285,19 @@ impl Roster {
     }
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
-        let queued = took.saturating_sub(self.floor.unwrap_or_default());
-        let shard = self.shard_mut(shard);
-        shard.votes.sample(took);
-        shard.couriers.votes_queued(queued);
+        self.shard_mut(shard).votes.sample(took);
     }
 
-    pub fn couriers(&mut self, shard: ShardId, now: Timestamp) -> Option<[Seat; 2]> {
-        let Shard { seats, shuffled, couriers, .. } = self.shard_mut(shard);
+    pub fn decided(&mut self, shard: ShardId, was_slow: bool) {
+        self.shard_mut(shard).couriers.decided(was_slow);
+    }
+
+    /// There are none for a replica that has just missed a request, so what is sent again goes directly.
+    pub fn couriers(&mut self, to: ReplicaId, now: Timestamp) -> Option<[Seat; 2]> {
+        let Shard { seats, shuffled, couriers, .. } = self.shard_mut(to.shard);
+        if seats[to.seat.index()].is_in_doubt() {
+            return None;
+        }
         let is_sound = |seat: &Seat| {
             let standing = &seats[seat.index()];
             standing.has_voted && !standing.is_in_doubt() && standing.suspected_until <= now

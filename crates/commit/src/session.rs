@@ -313,10 +313,10 @@ impl Session {
         self.charter.has_shard(shard) && self.roster.reachable(shard, now)
     }
 
-    /// The replicas that may carry requests to the rest of `shard`, if any may just now. The second
+    /// The replicas that may carry a request `to` their peer, if any may just now. The second
     /// is for a copy of each outcome.
-    pub fn couriers(&mut self, shard: ShardId, now: Timestamp) -> Option<[Seat; 2]> {
-        self.roster.couriers(shard, now)
+    pub fn couriers(&mut self, to: ReplicaId, now: Timestamp) -> Option<[Seat; 2]> {
+        self.roster.couriers(to, now)
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.

@@ -3,7 +3,6 @@
 //! `cargo run --release -p ledgerline-transport --example cost`
 
 #[path = "../tests/common/mod.rs"]
-#[expect(dead_code, reason = "the tests use the rest")]
 mod common;
 
 use std::time::{Duration, Instant};

@@ -86,13 +86,16 @@ impl Cadence {
 
     /// Notes a round that `began` with so many `messages`, and says when the next may begin.
     pub fn next_round(&mut self, began: Instant, messages: usize) -> Instant {
+        self.space(began, messages, || RUN_QUEUE.with_borrow_mut(|queue| queue.usual_wait(began)))
+    }
+
+    fn space(&mut self, began: Instant, messages: usize, wait: impl Fn() -> Duration) -> Instant {
         self.messages = self.messages.saturating_add(messages as u32);
         let elapsed = began.duration_since(self.sampled);
         if elapsed >= SAMPLE_EVERY {
             let per_s = f64::from(std::mem::take(&mut self.messages)) / elapsed.as_secs_f64();
             self.by_rate = smoothed(self.by_rate, PERIOD_PER_RATE.mul_f64(per_s));
-            let wait = RUN_QUEUE.with_borrow_mut(|queue| queue.usual_wait(began));
-            let pressure = wait.saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
+            let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
         began + self.by_wait.min(self.by_rate)
@@ -101,5 +104,35 @@ impl Cadence {
     /// How long it is worth delaying a message to save a write, however few there are.
     pub fn patience(&self) -> Duration {
         self.by_wait
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONGEST: Duration = Duration::from_millis(20);
+
+    /// The period after two seconds of so many messages a second, and such a wait for a processor.
+    fn settled(cadence: &mut Cadence, per_s: usize, wait: Duration) -> Duration {
+        let start = cadence.sampled;
+        let rounds = (1..=200).map(|round| start + round * Duration::from_millis(10));
+        let periods = rounds.map(|began| cadence.space(began, per_s / 100, || wait) - began);
+        periods.fold(Duration::ZERO, |_, period| period)
+    }
+
+    #[test]
+    fn rounds_are_spaced_out_only_while_processors_are_short() {
+        let mut cadence = Cadence::new(LONGEST);
+        let waits = [FREE_WAIT, FREE_WAIT + SATURATED_WAIT / 2, 100 * SATURATED_WAIT, FREE_WAIT];
+        let periods = waits.map(|wait| settled(&mut cadence, 50_000, wait));
+        assert_eq!(periods, [Duration::ZERO, LONGEST / 2, LONGEST, Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_few_messages_are_not_left_to_gather_but_outcomes_may_still_wait() {
+        let mut cadence = Cadence::new(LONGEST);
+        assert!(settled(&mut cadence, 100, 100 * SATURATED_WAIT) <= 101 * PERIOD_PER_RATE);
+        assert_eq!(cadence.patience(), LONGEST);
     }
 }

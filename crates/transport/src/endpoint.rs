@@ -19,6 +19,7 @@ use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
+use self::carrying::Departed;
 pub(crate) use self::carrying::Route;
 use crate::account::Account;
 use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
@@ -68,6 +69,8 @@ pub struct Endpoint {
 
     connections: HashMap<ConnectionId, Box<Connection>>,
     tickets: HashMap<Ticket, ConnectionId>,
+    /// Oldest first.
+    departed: VecDeque<Departed>,
     /// Who we are, if a replica, and whether we act as a courier.
     replica: Option<ReplicaId>,
     carries: bool,
@@ -115,6 +118,7 @@ impl Endpoint {
             listener: None,
             connections: HashMap::default(),
             tickets: HashMap::default(),
+            departed: VecDeque::new(),
             replica,
             carries: true,
             last_id: LISTENER.0 as ConnectionId,
@@ -169,7 +173,10 @@ impl Endpoint {
                 }
             }
             Address::Replica(replica) => match self.link_with(replica) {
-                Some(id) => self.queue(id, &frame, deadline),
+                Some(id) => {
+                    self.recall_parcels(id, message);
+                    self.queue(id, &frame, deadline);
+                }
                 None => self.send_when_connected(replica, &frame),
             },
         }

@@ -36,6 +36,11 @@ pub enum Frame<M = Message> {
         origin: u64,
         parcel: Parcel,
     },
+    /// From a member: its parcels up to this number no longer say which way its votes return.
+    Recall(u64),
+    /// From a replica that has sent parcels, to learn when they have been read.
+    Mark(u64),
+    Echo(u64),
 }
 
 /// Cuts a stream of bytes into frames. It holds only bytes that have really arrived, whatever a

@@ -21,6 +21,7 @@ mod link;
 mod parcel;
 mod socket;
 mod tls;
+mod window;
 
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event};

@@ -11,6 +11,10 @@ use std::hash::Hasher;
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip128::{Hasher128, SipHasher24};
 
+use crate::bounds::PARCELS_REMEMBERED;
+
+const REMEMBERED: u64 = PARCELS_REMEMBERED as u64;
+
 /// Names a connection to both of its ends.
 pub type Ticket = u128;
 
@@ -29,8 +33,16 @@ pub(crate) struct Wrapper {
     sealing_key: [u8; 16],
     opening_key: [u8; 16],
     sealed: u64,
-    /// The highest number opened, and a bit for it and for each of those just below that has been.
-    opened: (u64, u128),
+    /// The highest number opened, and a ring of bits for it and those just below it that have been.
+    highest: u64,
+    opened: [u64; PARCELS_REMEMBERED / 64],
+    /// Parcels up to this number are too old to say which way replies go.
+    superseded: u64,
+}
+
+/// The word and the bit for a number in the ring.
+fn place(number: u64) -> (usize, u64) {
+    ((number % REMEMBERED / 64) as usize, 1 << (number % 64))
 }
 
 fn mac(key: &[u8; 16], number: u64, contents: &[u8]) -> u128 {
@@ -50,7 +62,9 @@ impl Wrapper {
             sealing_key,
             opening_key,
             sealed: 0,
-            opened: (0, 1),
+            highest: 0,
+            opened: [0; _],
+            superseded: 0,
         }
     }
 
@@ -66,12 +80,30 @@ impl Wrapper {
         if mac(&self.opening_key, parcel.number, &parcel.contents) ^ parcel.mac != 0 {
             return false;
         }
-        let shifted = |bits: u128, by: u64| bits.unbounded_shl(by.try_into().unwrap_or(u32::MAX));
-        let (highest, seen) = self.opened;
-        let newest = highest.max(parcel.number);
-        let (seen, this) = (shifted(seen, newest - highest), shifted(1, newest - parcel.number));
-        self.opened = (newest, seen | this);
-        this & !seen != 0
+        if self.highest.saturating_sub(parcel.number) >= REMEMBERED {
+            return false;
+        }
+        for behind in 0..parcel.number.saturating_sub(self.highest).min(REMEMBERED) {
+            let (word, bit) = place(parcel.number - behind);
+            self.opened[word] &= !bit;
+        }
+        self.highest = self.highest.max(parcel.number);
+        let (word, bit) = place(parcel.number);
+        let is_fresh = self.opened[word] & bit == 0;
+        self.opened[word] |= bit;
+        is_fresh
+    }
+
+    /// Notes that nothing up to `number` may set the way back any more, and says if that is news.
+    pub fn supersede(&mut self, number: u64) -> bool {
+        let is_news = number > self.superseded;
+        self.superseded = self.superseded.max(number);
+        is_news
+    }
+
+    /// The number of our last parcel, unless that has been recalled already.
+    pub fn recall(&mut self) -> Option<u64> {
+        self.supersede(self.sealed).then_some(self.sealed)
     }
 }
 
@@ -97,9 +129,9 @@ mod tests {
     #[test]
     fn each_parcel_opens_once_in_whatever_order() {
         let (mut member, mut replica) = ends();
-        let parcels: Vec<Parcel> = (0..300).map(|_| member.seal(Vec::new())).collect();
-        let opened =
-            [5, 2, 5, 2, 0, 132, 5, 4, 6, 299, 132, 298].map(|it| replica.opens(&parcels[it]));
+        let parcels: Vec<Parcel> = (0..9_000).map(|_| member.seal(Vec::new())).collect();
+        let opened = [5, 2, 5, 2, 0, 4_100, 5, 4, 6, 8_999, 4_100, 8_196]
+            .map(|it| replica.opens(&parcels[it]));
         let fresh = [true, true, false, false, true, true, false, false, true, true, false, true];
         assert_eq!(opened, fresh);
     }

@@ -24,13 +24,6 @@ fn bulky(tag: u64, bytes: usize) -> Message {
     Message::Request(Request::Read { tag, query, full: true })
 }
 
-/// Returns the member's address at the server.
-fn introduce(server: &mut Node, member: &mut Node, tag: u64) -> Address {
-    member.tell_server(&health(tag));
-    run(&mut [server, member], |nodes| nodes[0].sender_of(&health(tag)).is_some());
-    server.sender_of(&health(tag)).unwrap()
-}
-
 fn assert_rejected(server: &mut Node, mut dialler: Node, rejection: Rejection) {
     dialler.tell_server(&health(404));
     run(&mut [server, &mut dialler], |nodes| nodes[1].saw(Event::Rejected(replica(0), rejection)));

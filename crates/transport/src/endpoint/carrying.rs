@@ -7,17 +7,24 @@ use ledgerline_protocol::{
 };
 
 use super::Endpoint;
-use crate::bounds::{CARRIED_BACKLOG_BYTES, MESSAGE_CHARGE_BYTES, PARCEL_BYTES};
-use crate::connection::{ConnectionId, Stage};
+use crate::bounds::{DEPARTED_CONNECTIONS, MESSAGE_CHARGE_BYTES, PARCEL_BYTES};
+use crate::connection::{Connection, ConnectionId, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
-use crate::parcel::Parcel;
+use crate::parcel::{Parcel, Wrapper};
 
 /// The way back to a member: our link with its courier, and the courier's connection with it.
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
     link: ConnectionId,
     onward: ConnectionId,
+}
+
+/// What is kept of a member's closed connection. A client that ends has just sent its last outcomes.
+pub(super) struct Departed {
+    id: ConnectionId,
+    member: Party,
+    wrapper: Box<Wrapper>,
 }
 
 /// Votes and acks return by the way that the last request for one came.
@@ -53,43 +60,87 @@ impl Endpoint {
         }
     }
 
+    fn wrapper(&mut self, id: ConnectionId) -> Option<&mut Wrapper> {
+        self.connections.get_mut(&id)?.wrapper.as_deref_mut()
+    }
+
     fn wrap(&mut self, id: ConnectionId, message: &Message) -> Option<Parcel> {
-        let wrapper = self.connections.get_mut(&id)?.wrapper.as_mut()?;
+        let wrapper = self.wrapper(id)?;
         Some(encode(message)).filter(|it| it.len() <= PARCEL_BYTES).map(|it| wrapper.seal(it))
+    }
+
+    /// Goes before a request that is sent directly. Otherwise a courier that has been dismissed could
+    /// win the replies back, again and again, with parcels that it had kept.
+    pub(super) fn recall_parcels(&mut self, id: ConnectionId, message: &Message) {
+        if asks_for_a_signature(message)
+            && let Some(number) = self.wrapper(id).and_then(Wrapper::recall)
+        {
+            self.queue(id, &Frame::Recall(number), None);
+        }
+    }
+
+    pub(super) fn recalled(&mut self, id: ConnectionId, number: u64) {
+        if let Some(wrapper) = self.wrapper(id) {
+            wrapper.supersede(number);
+        }
+    }
+
+    pub(super) fn note_direct(&mut self, id: ConnectionId, party: Party, message: &Message) {
+        if matches!(party, Party::Member(_))
+            && asks_for_a_signature(message)
+            && let Some(connection) = self.connections.get_mut(&id)
+        {
+            connection.route = None;
+        }
     }
 
     /// Sends a vote or an ack back through the courier that brought the request, if one did.
     pub(super) fn returns_by_courier(&mut self, id: ConnectionId, message: &Message) -> bool {
-        let route = self.connections.get(&id).and_then(|connection| connection.route);
-        let route = route.filter(|route| {
-            matches!(message, Message::Reply(Reply::Signed { .. })) && self.has_room(route.link)
-        });
-        let Some((Route { link, onward }, parcel)) =
-            route.and_then(|it| Some((it, self.wrap(id, message)?)))
-        else {
-            return false;
-        };
-        self.queue(link, &Frame::ForMember { onward, parcel }, None);
-        true
+        if matches!(message, Message::Reply(Reply::Signed { .. }))
+            && let Some(connection) = self.connections.get(&id)
+            && let (Stage::Open(member), Some(route)) = (connection.stage, connection.route)
+            && let Some(parcel) = self.wrap(id, message)
+            && self.admit(route.link, member, &parcel)
+        {
+            self.queue(route.link, &Frame::ForMember { onward: route.onward, parcel }, None);
+            return true;
+        }
+        false
     }
 
-    /// Parcels must never crowd out what peers have to say to each other.
-    fn has_room(&self, link: ConnectionId) -> bool {
-        self.connections
-            .get(&link)
-            .is_some_and(|it| it.outbox.waiting().len() < CARRIED_BACKLOG_BYTES)
+    /// Whether `link` has room for a parcel that is sent on behalf of `party`.
+    fn admit(&mut self, link: ConnectionId, party: Party, parcel: &Parcel) -> bool {
+        let Some(connection) = self.connections.get_mut(&link) else { return false };
+        let mark = connection.window.mark(Instant::now);
+        let has_room = connection.window.admit(party, parcel.contents.len() + MESSAGE_CHARGE_BYTES);
+        if let Some(mark) = mark {
+            self.queue(link, &Frame::Mark(mark), None);
+        }
+        has_room
     }
 
-    fn carry(&mut self, to: Option<ConnectionId>, origin: ConnectionId, parcel: Parcel) {
-        let is_carried = self.carries && parcel.contents.len() <= PARCEL_BYTES;
-        if let Some(to) = to.filter(|to| is_carried && self.has_room(*to)) {
+    pub(super) fn echoed(&mut self, id: ConnectionId, mark: u64) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.window.echoed(mark);
+        }
+    }
+
+    fn carry(&mut self, from: Party, to: ConnectionId, origin: ConnectionId, parcel: Parcel) {
+        if self.carries && parcel.contents.len() <= PARCEL_BYTES && self.admit(to, from, &parcel) {
             self.queue(to, &Frame::Carried { origin, parcel }, None);
         }
     }
 
-    pub(super) fn carry_to_peer(&mut self, from: ConnectionId, seat: Seat, parcel: Parcel) {
-        let peer = self.replica.and_then(|me| self.link_with(me.shard.replica(seat)));
-        self.carry(peer, from, parcel);
+    pub(super) fn carry_to_peer(
+        &mut self,
+        origin: ConnectionId,
+        member: Party,
+        seat: Seat,
+        parcel: Parcel,
+    ) {
+        if let Some(peer) = self.replica.and_then(|me| self.link_with(me.shard.replica(seat))) {
+            self.carry(member, peer, origin, parcel);
+        }
     }
 
     pub(super) fn carry_to_member(
@@ -100,40 +151,61 @@ impl Endpoint {
     ) {
         let is_peer = self.replica.is_some_and(|me| me.shard == peer.shard);
         let stage = self.connections.get(&onward).map(|connection| connection.stage);
-        let is_member = matches!(stage, Some(Stage::Open(Party::Member(_))));
-        self.carry((is_peer && is_member).then_some(onward), 0, parcel);
+        if is_peer && matches!(stage, Some(Stage::Open(Party::Member(_)))) {
+            self.carry(Party::Replica(peer), onward, 0, parcel);
+        }
     }
 
     /// Takes a parcel as if it had come over the connection that it belongs to. A bad one is dropped
     /// without blame, since the courier cannot check what it carries.
     pub(super) fn receive_parcel(
         &mut self,
+        courier: ReplicaId,
         link: ConnectionId,
         origin: ConnectionId,
         parcel: Parcel,
     ) {
         let Some(&id) = self.tickets.get(&parcel.ticket) else { return };
-        let connection = self.connections.get_mut(&id).expect("a ticket goes with its connection");
-        let (Stage::Open(party), Some(wrapper)) = (connection.stage, &mut connection.wrapper)
-        else {
-            return;
+        let (sender, wrapper, route) = match self.connections.get_mut(&id).map(Box::as_mut) {
+            Some(Connection {
+                stage: Stage::Open(party), wrapper: Some(wrapper), route, ..
+            }) => (*party, wrapper, Some(route)),
+            _ => match self.departed.iter_mut().rfind(|departed| departed.id == id) {
+                Some(Departed { member, wrapper, .. }) => (*member, wrapper, None),
+                None => return,
+            },
         };
-        let account = self.accounts.entry(Some(party)).or_default();
-        if !account.may_read(self.round) || !wrapper.opens(&parcel) {
+        let replica_end = if let Party::Replica(it) = sender { Some(it) } else { self.replica };
+        let account = self.accounts.entry(Some(sender)).or_default();
+        if replica_end.is_none_or(|replica| replica.shard != courier.shard)
+            || !account.may_read(self.round)
+            || !wrapper.opens(&parcel)
+        {
             return;
         }
         account.charge(parcel.contents.len() + MESSAGE_CHARGE_BYTES);
-        if let Ok(message) = decode(&parcel.contents) {
-            let _: Result<(), Fault> =
-                self.deliver(id, party, message, Some(Route { link, onward: origin }));
+        let Ok(message) = decode(&parcel.contents) else { return };
+        if let (Party::Member(_), Some(route)) = (sender, route)
+            && asks_for_a_signature(&message)
+            && wrapper.supersede(parcel.number)
+        {
+            *route = Some(Route { link, onward: origin });
+        }
+        let _: Result<(), Fault> = self.deliver(id, sender, message);
+    }
+
+    pub(super) fn depart(&mut self, id: ConnectionId, party: Party, wrapper: Box<Wrapper>) {
+        if let Party::Member(_) = party {
+            self.departed.push_back(Departed { id, member: party, wrapper });
+            self.forget_departed(DEPARTED_CONNECTIONS);
+        } else {
+            self.tickets.remove(&wrapper.ticket);
         }
     }
 
-    pub(super) fn note_route(&mut self, id: ConnectionId, message: &Message, route: Option<Route>) {
-        if asks_for_a_signature(message)
-            && let Some(connection) = self.connections.get_mut(&id)
-        {
-            connection.route = route;
+    pub(super) fn forget_departed(&mut self, kept: usize) {
+        for departed in self.departed.drain(..self.departed.len().saturating_sub(kept)) {
+            self.tickets.remove(&departed.wrapper.ticket);
         }
     }
 }

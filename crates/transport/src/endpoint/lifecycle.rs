@@ -129,7 +129,7 @@ impl Endpoint {
         }
         if self.replica.is_none() || matches!(party, Party::Member(_)) {
             let secret = connection.tls.export_keying_material([0; 48], PARCEL_LABEL, None);
-            connection.wrapper = secret.ok().map(|secret| Wrapper::new(secret, dialled));
+            connection.wrapper = secret.ok().map(|secret| Wrapper::new(secret, dialled).into());
             self.tickets.extend(connection.wrapper.as_ref().map(|wrapper| (wrapper.ticket, id)));
         }
         let mut displaced = None;
@@ -179,8 +179,8 @@ impl Endpoint {
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {
         self.handshakes.end(id);
         let Some(mut connection) = self.connections.remove(&id) else { return };
-        if let Some(wrapper) = &connection.wrapper {
-            self.tickets.remove(&wrapper.ticket);
+        if let (Some(wrapper), Stage::Open(party)) = (connection.wrapper.take(), connection.stage) {
+            self.depart(id, party, wrapper);
         }
         let (stage, remote) = (connection.stage, connection.remote);
         let account = self.accounts.entry(stage.party()).or_default();

@@ -4,7 +4,7 @@ use std::mem;
 
 use ledgerline_protocol::{Address, Message, Party};
 
-use super::{Endpoint, Event, Route};
+use super::{Endpoint, Event};
 use crate::Rejection;
 use crate::bounds::{HANDSHAKE_CHARGE_BYTES, MESSAGE_CHARGE_BYTES, PARTY_INPUT_BYTES};
 use crate::connection::{ConnectionId, Stage};
@@ -93,19 +93,25 @@ impl Endpoint {
         for frame in frames.drain(..) {
             match (frame, stage) {
                 (Frame::Message(message), Stage::Open(party)) => {
-                    self.deliver(id, party, message, None)?
+                    self.note_direct(id, party, &message);
+                    self.deliver(id, party, message)?
                 }
                 (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
                 (Frame::Express, Stage::Open(Party::Member(_))) => self.make_express(id)?,
-                (Frame::ForPeer { seat, parcel }, Stage::Open(Party::Member(_))) => {
-                    self.carry_to_peer(id, seat, parcel)
+                (Frame::ForPeer { seat, parcel }, Stage::Open(member @ Party::Member(_))) => {
+                    self.carry_to_peer(id, member, seat, parcel)
                 }
                 (Frame::ForMember { onward, parcel }, Stage::Open(Party::Replica(peer))) => {
                     self.carry_to_member(peer, onward, parcel)
                 }
-                (Frame::Carried { origin, parcel }, Stage::Open(Party::Replica(_))) => {
-                    self.receive_parcel(id, origin, parcel)
+                (Frame::Carried { origin, parcel }, Stage::Open(Party::Replica(courier))) => {
+                    self.receive_parcel(courier, id, origin, parcel)
                 }
+                (Frame::Recall(number), Stage::Open(Party::Member(_))) => self.recalled(id, number),
+                (Frame::Mark(mark), Stage::Open(Party::Replica(_))) => {
+                    self.queue(id, &Frame::Echo(mark), None)
+                }
+                (Frame::Echo(mark), Stage::Open(_)) => self.echoed(id, mark),
                 (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),
                 _ => return Err(Fault::Rejecting(Rejection::Malformed)),
             }
@@ -123,12 +129,10 @@ impl Endpoint {
         id: ConnectionId,
         party: Party,
         message: Message,
-        route: Option<Route>,
     ) -> Result<(), Fault> {
         let from = match (party, &message) {
             (Party::Replica(replica), _) => Address::Replica(replica),
             (Party::Member(member), Message::Request(_)) => {
-                self.note_route(id, &message, route);
                 Address::Member { member, connection: id }
             }
             (Party::Member(_), _) => return Err(Fault::Rejecting(Rejection::NotARequest)),

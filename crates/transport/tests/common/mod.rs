@@ -1,5 +1,7 @@
 //! A consortium of one shard, and endpoints of its parties on loopback.
 
+#![allow(dead_code, reason = "each test file is its own crate, and uses only some of this")]
+
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
@@ -11,6 +13,8 @@ use ledgerline_protocol::{
 };
 use ledgerline_transport::{Credentials, Endpoint, Event, Frame};
 use rustls::{ClientConnection, StreamOwned};
+
+pub type Stream = StreamOwned<ClientConnection, TcpStream>;
 
 pub const MEMBERS: u8 = 30;
 
@@ -59,7 +63,11 @@ pub fn health(tag: u64) -> Message {
 }
 
 pub fn framed(message: &Message) -> Vec<u8> {
-    let body = encode(&Frame::Message(message));
+    prefixed(&Frame::Message(message))
+}
+
+pub fn prefixed(frame: &Frame<&Message>) -> Vec<u8> {
+    let body = encode(frame);
     [&(body.len() as u32).to_le_bytes()[..], &body].concat()
 }
 
@@ -129,10 +137,16 @@ impl Node {
     }
 
     /// An authenticated connection to this server, that can carry any bytes.
-    pub fn raw_member(&mut self, number: u8) -> StreamOwned<ClientConnection, TcpStream> {
+    pub fn raw_member(&mut self, number: u8) -> Stream {
+        self.raw(&member_key(number), replica(0))
+    }
+
+    /// The same for the holder of any `key`, where this endpoint is that of `replica`.
+    pub fn raw(&mut self, key: &SecretKey, replica: ReplicaId) -> Stream {
         let charter = Arc::new(Charter::new(self.terms.clone()).unwrap());
-        let tls = Credentials::new(charter, &member_key(number)).unwrap().dial(replica(0)).unwrap();
-        let mut stream = StreamOwned::new(tls, TcpStream::connect(self.address()).unwrap());
+        let socket = TcpStream::connect(&charter.replica(replica).address).unwrap();
+        let tls = Credentials::new(charter, key).unwrap().dial(replica).unwrap();
+        let mut stream = StreamOwned::new(tls, socket);
         stream.sock.set_read_timeout(Some(PATIENCE)).unwrap();
         self.serve(|| stream.flush().unwrap());
         stream
@@ -154,4 +168,11 @@ pub fn mute_listener() -> (TcpListener, String) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (listener, address)
+}
+
+/// Returns the member's address at the server.
+pub fn introduce(server: &mut Node, member: &mut Node, tag: u64) -> Address {
+    member.tell_server(&health(tag));
+    run(&mut [server, member], |nodes| nodes[0].sender_of(&health(tag)).is_some());
+    server.sender_of(&health(tag)).unwrap()
 }
