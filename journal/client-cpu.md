@@ -61,5 +61,7 @@ starved, had replicas paused, or had two killed. But the code showed two ways to
 
 - A transaction that met an outage gave up its place in the queue. If the outage was of the record's own shard, the next met it too, and so the whole queue
   went round, at two attempts each, until it ended. Now the first keeps its place, and those who time out behind it report the outage, not a conflict.
+  Across an outage of 2 s, 100 updates took 994, 201 and 202 attempts in three runs before, and 202 to 207 in eight after. Our guess at the two quiet
+  runs is that an attempt took the express lane, whose session had not seen the outage, and waited there.
 - A read that found a key absent, and was handled after the client's own write of it, counted as proof that the memory was stale. That turned the memory
   off for the table's next 400 reads.
