@@ -69,3 +69,37 @@ machine at a load of about 145, at the lowest priority, and neither was taken to
 - One vote can still read 1,000 values of 1 MiB before its author is made to wait.
 - A shard's liar can send its peers validly signed messages, each under a new root, as fast as the transport lets one party.
 - While an outage is being sealed, a liar that claims to keep up can leave the fifth honest replica behind, and copying.
+
+## A second reading: charters, gaps, the feed, lapses and audits
+
+We read the same way the five changes that only their authors had seen. We found no lost or reversed commit, second seal, wrong read or panic.
+
+**The doubt came one tick late.** It was worked out before a tick's voting, and the next tick takes its requests first. So a replica that voted for a
+change, and then stalled for 0.65 s, took a part from a key that the change rotates, dated in the new key's time, and voted commit on it once it had the
+link. Beside 2 replicas that missed the change and a liar, that is the fourth vote. The doubt is now worked out after the voting too.
+
+**A run crossed the fence.** A rejoined replica that filled a gap sent the whole run. Its reports up to the fence were withheld, but those after it were
+signed, and chain through them. The hand-over should keep even those true, but the argument for runs says that whoever signs a report has signed or seen
+sealed the ones before. Such a run now ends at the seal.
+
+**A planned replacement lets a liar stop the seals, and this is not fixed.** The old key is cut off when its time ends, and its successor is fenced. A
+transaction that is prepared just before then has 4 honest replicas left and needs 5 acks. In the script, with the liar silent, the shard had closed
+epoch 61 and applied only 3. The threat model had this for a disk that fails by accident, and now has it for a moment that everyone knows.
+
+We tried having the shard vote abort for the 2 s before a replacement, since 4 abort votes are final and earlier transactions get time to finish. That
+passed the script at five timings. It failed the random runs (seed 81 among others), which demand that a transaction commit once the faults are over, and
+it would have stopped a shard for 2 s even to replace a dead replica. We took it out. The better cure is to keep the old key connected, for its own time only,
+until that time is sealed. That needs the transport to admit two keys for one seat.
+
+Sound, by reading:
+
+- **The notice and the doubt** survive a restart, a copy and a hand-over, and a replica that missed the change cannot make a fourth vote.
+- **A link** is believed only with the members' signatures and the proof of that very transaction. Malformed terms reach only saturating arithmetic.
+- **A retired key** counts for nothing later in signatures, MACs, positions or parcels, which die with their connection.
+- **A report that a later seal proves** is fixed by that seal's hashes, whatever its signer forgot.
+- **The feed** checks the asker's standing and each key's grant, stops at any gap in the history, and cuts pages only by what the asker may know.
+- **Listening through a lapse** only takes things in. Votes, acks, the fallback and reads still need the lease, and so does every signature on its way out.
+- **An audit** shows only reports, page counts and MACs. A tally's digest has a domain of its own, so it cannot be passed off as a vote's MAC.
+
+Left as it is: a replica that has not heard of a change can keep a seal with a retired key's signature, since adopting the link drops reports but not seals.
+The seal is true, and its peers hold good ones. We did not script this.

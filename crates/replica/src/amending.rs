@@ -115,9 +115,7 @@ impl<S: Store> Replica<S> {
 
     /// Runs in every tick before anything is voted on.
     pub(crate) fn amend(&mut self) {
-        if std::mem::take(&mut self.amending.needs_review) {
-            self.review_doubt();
-        }
+        self.review_doubt();
         let Some(Committed { header, prove_at, .. }) = &mut self.amending.committed else { return };
         if self.now >= *prove_at {
             *prove_at = self.now + PROVING_EVERY;
@@ -127,7 +125,11 @@ impl<S: Store> Replica<S> {
         self.wake_by(prove_at);
     }
 
-    fn review_doubt(&mut self) {
+    /// Works the doubt out again, if anything has happened that may have changed it.
+    pub(crate) fn review_doubt(&mut self) {
+        if !std::mem::take(&mut self.amending.needs_review) {
+            return;
+        }
         if self.amending.committed.is_none() {
             self.amending.committed = self.committed_successor();
         }

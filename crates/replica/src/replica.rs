@@ -181,6 +181,8 @@ impl<S: Store> Replica<S> {
             self.rejoin();
             self.amend();
             self.settle_due();
+            // The next tick may be long in coming, and begins by taking requests.
+            self.review_doubt();
             self.report();
             self.spill();
             self.scrub();

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 };
 
 use crate::peers::BySeat;
-use crate::record::Record;
+use crate::record::{Record, Standing};
 use crate::replica::Stage;
 use crate::{Event, Replica, Store};
 
@@ -167,7 +167,10 @@ impl<S: Store> Replica<S> {
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
     fn run_from(&self, first: Report) -> Vec<Report> {
-        let last = self.standing().closed.min(first.epoch + (RUN_EPOCHS - 1));
+        let Standing { closed, sealed, fence, .. } = *self.standing();
+        // From a gap behind our fence, a longer run would vouch by its chain for fenced epochs.
+        let is_fenced = self.charter.end_of(first.epoch - 1) <= fence;
+        let last = if is_fenced { sealed } else { closed }.min(first.epoch + (RUN_EPOCHS - 1));
         if first.count > 0 || last <= first.epoch || !self.peers_keep_up() {
             return vec![first];
         }

@@ -330,3 +330,52 @@ fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
     world.run_until(|world| world.phase(liar) == Some(Phase::Serving));
     assert_eq!(world.count(liar, Event::FoundStale), 2);
 }
+
+#[test]
+fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
+    let mut world = World::new(Setup::default());
+    let [slow, ..] = cast();
+    let rotation = proposal(&world, |terms| {
+        terms.members[7].key = later_key(Party::Member(LODGER), terms.version).public();
+    });
+    let begins = rotation.terms.begins();
+    let Submission { header, parts } = rotation.submission(AUTHOR, begins - ms(3_001));
+    // The change arrives just before its epoch closes, and the tick that votes is the last for long.
+    world.run_for(begins.since(world.now()) - ms(1_050));
+    for replica in cast() {
+        let (header, part) = (header.clone(), parts[0].1.clone());
+        world.send(raw(AUTHOR), replica, Request::Prepare { header, part });
+    }
+    world.run_until(|world| world.vote(slow, &header) == Some(Commit));
+    world.pause(slow);
+    world.run_for(begins.since(world.now()) - ms(400));
+
+    let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Default::default() };
+    let early = world.build_at(LODGER, &draft, begins + ms(50));
+    world.prepare(&early, [slow]);
+    world.resume(slow);
+    world.run_for(ms(1_000));
+    assert_eq!(world.health(slow).charter, 2);
+    assert_eq!(world.vote(slow, &early.header), None);
+    world.settle();
+}
+
+/// A limit that the threat model admits: the wait is the liar's to end, but nothing is lost by it.
+#[test]
+fn what_a_retired_replica_leaves_undecided_waits_for_a_silent_peer() {
+    let mut world = World::new(Setup::default());
+    let [liar, replaced, honest, ..] = cast();
+    let change = proposal(&world, |terms| World::replace_in(terms, replaced));
+    let chain = enact(&mut world, &change);
+    world.take_over(liar);
+    world.run_for(chain.begins().since(world.now()) - ms(100));
+    let stalled = world.put(LODGER, KEY, "stalled");
+    world.prepare(&stalled, cast());
+
+    world.run_for(ms(20_000));
+    proof_in(write(&mut world, AUTHOR, "rec/r0/g/other"));
+    assert!(world.health(honest).applied < chain.epoch_of(stalled.header.ts()));
+    world.start(liar);
+    world.settle();
+    assert_eq!(world.outcome(&stalled.header), Some(Commit));
+}

@@ -4,7 +4,7 @@ use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{Draft, Epoch, Peer, Phase, Statement, Write};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Packet, Setup, World, ms};
 
 use crate::script::*;
 
@@ -15,6 +15,13 @@ fn black_out(world: &mut World, epochs: u64) -> Epoch {
     world.run_for(ms(1_000 * epochs));
     running.iter().for_each(|replica| world.start(*replica));
     world.charter().epoch_of(world.now()) - 1
+}
+
+fn reported(packet: &Packet) -> Option<Epoch> {
+    match packet.statement()? {
+        Statement::Report(report) => Some(report.epoch),
+        _ => None,
+    }
 }
 
 #[test]
@@ -118,6 +125,24 @@ fn a_gap_is_filled_by_replicas_whose_fences_are_in_it() {
     world.run_for(ms(1_000));
     world.lift(others);
     world.run_until(|world| world.health(first).applied >= kept);
+}
+
+#[test]
+fn a_replica_that_fills_a_gap_does_not_run_on_across_its_fence() {
+    let mut world = World::new(Setup::default());
+    let [stale, ..] = cast();
+    world.run_until_sealed(world.now());
+    let (kept, reports) = (world.health(stale).applied + 10, stop_seals(&mut world));
+    world.run_for(ms(20_000));
+    world.wipe(stale);
+    start_and_await(&mut world, stale);
+    let held = world.hold_if(move |packet| reported(packet).is_some_and(|epoch| epoch != kept));
+    world.lift(reports);
+    world.run_for(ms(10_000));
+
+    // A report after the fence would vouch, by its chain, for the epochs up to the fence.
+    let its_own = world.held(held).iter().filter(|packet| packet.is_from(stale));
+    assert_eq!(its_own.filter_map(reported).max(), Some(kept - 1));
 }
 
 #[test]
