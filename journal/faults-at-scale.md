@@ -13,7 +13,9 @@ it knew that anyone was listening. There are 32,640 links, and each dials about 
 ML-KEM, and a dial that has already been refused makes no key. With the next change as well, the same run saved 99.7%, and service was back within 1.8 s.
 A run of that code beside much more foreign load saved 12%, so a restart of everything still needs idle cores.
 
-Its slowest transaction ended after 5.05 s, and so a client now stops waiting at 95% of its timeout rather than 98%.
+Its slowest transaction ended after 5.05 s, and so a client now stops waiting at 95% of its timeout rather than 98%. That was not enough: the last run,
+beside 15 busy cores, saved 93.5% and its slowest took 5.7 s, so this row still misses. The likely cause is the burst of handshakes, since a
+generator has one thread for the 1,920 links of its 20 members.
 
 ## Clients took contention and outages for overload
 
@@ -24,8 +26,8 @@ Judging the load by reads was considered, but a member that only writes has none
 and then does not count. Replicas now say so also when a transaction waits behind one that is itself waiting. And a very quick commit doubles the window.
 A sixfold surge on 2 shards saved 52,300 and 53,700 afterwards, against 55,700 and 55,100 before, so shedding may have become a little less efficient.
 
-Afterwards the long run passed twice, and the short one twice on 2 cores. Both failed once, from about the same second on, when the machine's load
-average passed 200. With `--shards 3 --rate 200 --seed 7 --liar forge` it failed twice and passed once.
+Afterwards the long run passed three times, and the short one three times on 2 cores. Both failed once, from about the same second on, when the machine's load
+average passed 200. With `--shards 3 --rate 200 --seed 7 --liar forge` it failed twice and passed twice.
 
 ## A collapse that began with the seals
 
