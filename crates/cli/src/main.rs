@@ -111,8 +111,9 @@ fn main() -> ExitCode {
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    // These end with an error that explains a refused connection, and need not report each retry.
-    let is_brief = matches!(arguments.command, Command::Shell(_) | Command::Charter(_));
+    // These explain a refused connection in their own words, and need not report each retry.
+    let is_brief =
+        matches!(arguments.command, Command::Shell(_) | Command::Charter(_) | Command::Demo(_));
     let level = if is_brief { "info,ledgerline_transport::endpoint=error" } else { "info" };
     start_logging(arguments.log_format, level);
     if let Some(parent) = arguments.die_with {
