@@ -18,8 +18,9 @@ use ledgerline_transport::{read_charter, read_key};
 pub use self::clauses::time;
 use crate::shell::output::say;
 
-/// A replica that takes longer to answer counts as silent.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long each look at the replicas waits. The first is short, since the one that is being
+/// replaced is often dead. Only a warning that outlasts them all is believed: it may be we who are slow.
+const LOOKS_S: [u64; 4] = [1, 2, 4, 4];
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -205,8 +206,14 @@ async fn guard_quorums(
     if !quorum::changes_a_seat(charter, terms) {
         return Ok(());
     }
-    let warnings = quorum::warnings(charter, terms, &client.status(PATIENCE).await);
-    if !warnings.is_empty() && !force {
+    let mut warnings = Vec::new();
+    for patience in LOOKS_S.map(Duration::from_secs) {
+        warnings = quorum::warnings(charter, terms, &client.status(patience).await);
+        if warnings.is_empty() {
+            return Ok(());
+        }
+    }
+    if !force {
         bail!("{}. Mend or replace that first, or use --force", warnings.join("; "));
     }
     warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
