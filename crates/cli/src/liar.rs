@@ -42,8 +42,4 @@ impl Intercept for Lying {
     fn next_wake(&self) -> Timestamp {
         self.0.next_wake()
     }
-
-    fn carries(&self, now: Timestamp) -> bool {
-        self.0.carries(now)
-    }
 }

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Message, ReplicaId, Request, Seat, SecretKey, Tag, Timestamp, Verifier,
+    Address, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
@@ -275,9 +275,10 @@ impl Driver {
         let patience =
             Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let outcomes_by = patience.map(|patience| std::time::Instant::now() + patience);
+        let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
-            let couriers = patience.and_then(|_| self.session.couriers(replica, now));
-            dispatch(self.endpoint.get_mut(), replica, request, couriers, outcomes_by);
+            let deadline = outcomes_by.filter(|_| matches!(request, Request::DecideRelayed { .. }));
+            endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
         self.gauges.is_pressed.store(patience.is_some(), Ordering::Relaxed);
@@ -313,30 +314,6 @@ impl Driver {
             }
             (error, _) => error,
         }
-    }
-}
-
-/// Queues a request. Only those that go to a whole shard at once are worth a courier.
-fn dispatch(
-    endpoint: &mut Endpoint,
-    to: ReplicaId,
-    request: Request,
-    couriers: Option<[Seat; 2]>,
-    outcomes_by: Option<std::time::Instant>,
-) {
-    let (copies, deadline) = match request {
-        Request::Prepare { .. } | Request::LogRelayed { .. } => (1, None),
-        Request::DecideRelayed { .. } => (2, outcomes_by),
-        _ => (0, None),
-    };
-    let message = Message::Request(request);
-    match couriers.as_ref().map(|couriers| &couriers[..copies]) {
-        Some(couriers) if !couriers.is_empty() && !couriers.contains(&to.seat) => {
-            couriers
-                .iter()
-                .for_each(|courier| endpoint.send_through(*courier, to, &message, deadline));
-        }
-        _ => endpoint.send_by(Address::Replica(to), &message, deadline),
     }
 }
 

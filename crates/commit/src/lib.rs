@@ -16,7 +16,6 @@
 //! | `roster` | what experience says of each replica; it affects speed, and never safety |
 
 mod announcements;
-mod couriers;
 mod done;
 mod follower;
 mod lookup;

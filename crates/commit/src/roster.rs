@@ -12,8 +12,6 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::couriers::Couriers;
-
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Connections lose little, so asking again early would only add to an overload.
@@ -80,8 +78,6 @@ struct Standing {
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     lateness: u8,
-    /// One of its votes has been of use.
-    has_voted: bool,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
@@ -105,7 +101,6 @@ struct Shard {
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
-    couriers: Couriers,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
@@ -133,7 +128,7 @@ impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
         let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
-        let shuffled = std::array::from_fn(|seat| Seat::wrapping(seed / 2 + seat as u64));
+        let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         Roster {
             shards: vec![
                 Shard {
@@ -141,7 +136,6 @@ impl Roster {
                     votes,
                     answers,
                     reads,
-                    couriers: Couriers::default(),
                     shuffled,
                     shuffled_for,
                     needed_at,
@@ -185,13 +179,7 @@ impl Roster {
     /// Notes that a request to `replica` has timed out.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
         self.standing(replica).probes.get_or_insert(0);
-        self.did_without(replica, now);
         self.need(replica.shard, now);
-    }
-
-    /// Notes that `replica` is silent on a request that is not worth repeating.
-    pub fn did_without(&mut self, replica: ReplicaId, now: Timestamp) {
-        self.shard_mut(replica.shard).couriers.missed(replica.seat, now);
     }
 
     /// Whether `shard` seems to have the quorum that progress needs.
@@ -275,7 +263,6 @@ impl Roster {
 
     /// Notes whether waiting for `replica`'s vote paid, or would have.
     pub fn voted(&mut self, replica: ReplicaId, in_time: bool) {
-        self.standing(replica).has_voted |= in_time;
         let lateness = &mut self.standing(replica).lateness;
         *lateness = if in_time {
             lateness.saturating_sub(1)
@@ -286,23 +273,6 @@ impl Roster {
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
         self.shard_mut(shard).votes.sample(took);
-    }
-
-    pub fn decided(&mut self, shard: ShardId, was_slow: bool) {
-        self.shard_mut(shard).couriers.decided(was_slow);
-    }
-
-    /// There are none for a replica that has just missed a request, so what is sent again goes directly.
-    pub fn couriers(&mut self, to: ReplicaId, now: Timestamp) -> Option<[Seat; 2]> {
-        let Shard { seats, shuffled, couriers, .. } = self.shard_mut(to.shard);
-        if seats[to.seat.index()].is_in_doubt() {
-            return None;
-        }
-        let is_sound = |seat: &Seat| {
-            let standing = &seats[seat.index()];
-            standing.has_voted && !standing.is_in_doubt() && standing.suspected_until <= now
-        };
-        couriers.choose(shuffled.iter().copied().filter(is_sound), now)
     }
 
     /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Header, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
+    AuditQuery, Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp,
     Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
@@ -311,12 +311,6 @@ impl Session {
     /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.charter.has_shard(shard) && self.roster.reachable(shard, now)
-    }
-
-    /// The replicas that may carry a request `to` their peer, if any may just now. The second
-    /// is for a copy of each outcome.
-    pub fn couriers(&mut self, to: ReplicaId, now: Timestamp) -> Option<[Seat; 2]> {
-        self.roster.couriers(to, now)
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.

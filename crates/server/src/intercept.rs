@@ -15,11 +15,6 @@ pub trait Intercept {
 
     /// When it next needs a tick.
     fn next_wake(&self) -> Timestamp;
-
-    /// Whether the replica passes on the parcels that members hand it for its peers.
-    fn carries(&self, _now: Timestamp) -> bool {
-        true
-    }
 }
 
 impl Intercept for () {

@@ -35,7 +35,6 @@ impl<I: Intercept> Network<I> {
 
     /// Waits until something arrives, or until `wake` at the latest.
     pub fn wait(&mut self, now: Timestamp, wake: Timestamp) -> Result<(), TransportError> {
-        self.endpoint.set_carrying(self.intercept.carries(now));
         let timeout = match self.arrived.is_empty() {
             true => wake.min(self.intercept.next_wake()).since(now),
             false => Duration::ZERO,

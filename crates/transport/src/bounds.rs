@@ -50,16 +50,3 @@ pub const DEAD_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a connection may be silent before it is probed.
 pub const PROBE_AFTER: Duration = Duration::from_secs(10);
-
-/// The largest message that goes by courier.
-pub const PARCEL_BYTES: usize = 32 << 10;
-
-/// Parcels sent over a connection and not known to have been read, charged as they are to a share.
-/// So they hold up the connection's own messages by about two polls at most.
-pub const CARRIED_BYTES: usize = 2 * SHARE_BYTES;
-
-/// A parcel is taken for a repeat once it has been overtaken by so many.
-pub const PARCELS_REMEMBERED: usize = 4_096;
-
-/// Members' closed connections whose parcels are still taken, since the close may overtake them.
-pub const DEPARTED_CONNECTIONS: usize = 256;

@@ -7,11 +7,8 @@ use std::time::Instant;
 use ledgerline_protocol::{Party, ReplicaId};
 use mio::net::TcpStream;
 
-use crate::endpoint::Route;
 use crate::fault::Fault;
 use crate::frame::{Frame, Inbox, Outbox};
-use crate::parcel::Wrapper;
-use crate::window::Window;
 
 /// Never reused, so a reply cannot reach a later connection than the one that asked.
 pub(crate) type ConnectionId = u64;
@@ -39,10 +36,6 @@ pub(crate) struct Connection {
     pub tls: rustls::Connection,
     pub remote: SocketAddr,
     pub stage: Stage,
-    /// Once it is open between a member and a replica.
-    pub wrapper: Option<Box<Wrapper>>,
-    pub route: Option<Route>,
-    pub window: Window,
     pub inbox: Inbox,
     pub outbox: Outbox,
     /// Whether it is in the endpoint's list of connections to read.
@@ -73,9 +66,6 @@ impl Connection {
             tls,
             remote,
             stage,
-            wrapper: None,
-            route: None,
-            window: Window::default(),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             readable: false,

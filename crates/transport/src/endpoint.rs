@@ -1,6 +1,5 @@
 //! All of one party's connections.
 
-mod carrying;
 mod express;
 mod governing;
 mod lifecycle;
@@ -19,8 +18,6 @@ use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
-use self::carrying::Departed;
-pub(crate) use self::carrying::Route;
 use crate::account::Account;
 use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
 use crate::connection::{Connection, ConnectionId, Stage};
@@ -28,7 +25,6 @@ use crate::fault::Warnings;
 use crate::frame::Frame;
 use crate::handshakes::Handshakes;
 use crate::link::Link;
-use crate::parcel::Ticket;
 use crate::{Credentials, Rejection, TransportError, socket};
 
 const LISTENER: Token = Token(0);
@@ -68,12 +64,6 @@ pub struct Endpoint {
     listener: Option<TcpListener>,
 
     connections: HashMap<ConnectionId, Box<Connection>>,
-    tickets: HashMap<Ticket, ConnectionId>,
-    /// Oldest first.
-    departed: VecDeque<Departed>,
-    /// Who we are, if a replica, and whether we act as a courier.
-    replica: Option<ReplicaId>,
-    carries: bool,
     last_id: ConnectionId,
     handshakes: Handshakes,
     links: HashMap<ReplicaId, Link>,
@@ -102,10 +92,6 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
         let notice = governing::notice_of(&charter);
-        let replica = match charter.holder(&key.public()) {
-            Some(Party::Replica(replica)) => Some(replica),
-            _ => None,
-        };
         let charter = charter.shared_at(SystemTime::now().into()).clone();
         Ok(Endpoint {
             notice,
@@ -117,10 +103,6 @@ impl Endpoint {
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
             connections: HashMap::default(),
-            tickets: HashMap::default(),
-            departed: VecDeque::new(),
-            replica,
-            carries: true,
             last_id: LISTENER.0 as ConnectionId,
             handshakes: Handshakes::default(),
             links: HashMap::default(),
@@ -164,37 +146,23 @@ impl Endpoint {
     /// share its write. Deadlines must not go backwards by much.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
         let frame = Frame::Message(message);
-        match to {
-            Address::Member { connection: id, .. } => {
-                let is_theirs =
-                    self.connections.get(&id).is_some_and(|it| it.stage == Stage::Open(to.party()));
-                if is_theirs && !self.returns_by_courier(id, message) {
-                    self.queue(id, &frame, deadline);
-                }
-            }
-            Address::Replica(replica) => match self.link_with(replica) {
-                Some(id) => {
-                    self.recall_parcels(id, message);
-                    self.queue(id, &frame, deadline);
-                }
-                None => self.send_when_connected(replica, &frame),
-            },
-        }
-    }
-
-    /// The newest open connection with `replica`.
-    fn link_with(&self, replica: ReplicaId) -> Option<ConnectionId> {
-        self.accounts.get(&Some(Party::Replica(replica)))?.connections.last().copied()
-    }
-
-    fn queue(&mut self, id: ConnectionId, frame: &Frame<&Message>, deadline: Option<Instant>) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
-        let account = self.accounts.entry(connection.stage.party()).or_default();
+        let account = self.accounts.get_mut(&Some(to.party()));
+        let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
+            (Address::Member { connection, .. }, _) => connection,
+            (Address::Replica(_), Some(newest)) => *newest,
+            (Address::Replica(replica), None) => return self.send_when_connected(replica, &frame),
+        };
+        let (Some(account), Some(connection)) = (account, self.connections.get_mut(&id)) else {
+            return;
+        };
         let before = connection.outbox.waiting().len();
-        if before >= CONNECTION_OUTPUT_BYTES || account.output_bytes >= PARTY_OUTPUT_BYTES {
+        if connection.stage != Stage::Open(to.party())
+            || before >= CONNECTION_OUTPUT_BYTES
+            || account.output_bytes >= PARTY_OUTPUT_BYTES
+        {
             return;
         }
-        connection.outbox.push(frame);
+        connection.outbox.push(&frame);
         account.output_bytes += connection.outbox.waiting().len() - before;
         self.may_be_overfull |= account.is_heavy();
         match deadline {

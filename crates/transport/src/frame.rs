@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::limits::FRAME_BYTES;
-use ledgerline_protocol::{Message, Seat, decode};
+use ledgerline_protocol::{Message, decode};
 
-use crate::{Parcel, Rejection};
+use crate::Rejection;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -21,26 +21,6 @@ pub enum Frame<M = Message> {
     Goodbye(Rejection),
     /// What the dialler sends on this connection is worth waking up for.
     Express,
-    /// From a member to a courier.
-    ForPeer {
-        seat: Seat,
-        parcel: Parcel,
-    },
-    /// From a replica to a courier, who numbered its connection with the member `onward`.
-    ForMember {
-        onward: u64,
-        parcel: Parcel,
-    },
-    /// From a courier, who got it over the connection that it numbers `origin`.
-    Carried {
-        origin: u64,
-        parcel: Parcel,
-    },
-    /// From a member: its parcels up to this number no longer say which way its votes return.
-    Recall(u64),
-    /// From a replica that has sent parcels, to learn when they have been read.
-    Mark(u64),
-    Echo(u64),
 }
 
 /// Cuts a stream of bytes into frames. It holds only bytes that have really arrived, whatever a

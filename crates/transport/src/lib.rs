@@ -18,15 +18,12 @@ mod files;
 mod frame;
 mod handshakes;
 mod link;
-mod parcel;
 mod socket;
 mod tls;
-mod window;
 
 pub use cadence::Cadence;
 pub use endpoint::{Endpoint, Event};
 pub use fault::{Rejection, TransportError};
 pub use files::{FileError, read_charter, read_key, write_key};
 pub use frame::{Frame, Inbox};
-pub use parcel::Parcel;
 pub use tls::Credentials;

@@ -95,7 +95,7 @@ impl Credentials {
     }
 
     /// Begins a handshake that any of the charter's parties can complete.
-    pub fn accept(&self) -> Result<ServerConnection, Error> {
+    pub(crate) fn accept(&self) -> Result<ServerConnection, Error> {
         ServerConnection::new(self.listening.clone())
     }
 

@@ -72,17 +72,12 @@ impl Settle {
 
     fn ask_for_votes(&self, side: &Side, turn: &mut Turn) {
         let thorough = self.retries >= THOROUGH_RETRY;
-        let has_enough = !thorough && side.tally.count(COMMIT_VOTE) >= OVERLAP;
+        if !thorough && side.tally.count(COMMIT_VOTE) >= OVERLAP {
+            return;
+        }
         for (replica, heard) in side.tally.shard.replicas().zip(&side.seats) {
             let lacks_vote = side.tally.lacks_vote(replica.seat);
             let may_lack_part = lacks_vote && heard.voted_at.is_none() && !heard.blocked;
-            if has_enough {
-                // A courier that keeps the part from two replicas makes them witnesses against us.
-                if may_lack_part {
-                    turn.roster.did_without(replica, turn.now);
-                }
-                continue;
-            }
             let part = side.part.clone().filter(|part| match heard.refusal {
                 _ if !may_lack_part => false,
                 Some(_) => turn.now < self.grace_ends,

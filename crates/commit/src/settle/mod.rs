@@ -240,11 +240,6 @@ impl Settle {
     fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
         let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
         self.announce(ground, &evidence, turn);
-        if let Some(started) = self.started.filter(|_| self.is_author) {
-            // Replicas may give a strike at half the grace, and the outcome has yet to reach them.
-            let was_slow = turn.now.since(started) > self.grace_ends.since(self.header.ts()) / 3;
-            self.header.shards().for_each(|shard| turn.roster.decided(shard, was_slow));
-        }
         self.outcome = Some((decision, evidence));
         if decision == Decision::Commit && self.goal != Goal::Outcome {
             self.retries = 0;

@@ -30,7 +30,6 @@ impl Endpoint {
                 Party::Member(_) => before.key_of(party) != in_force.key_of(party),
             };
             self.turn_away(is_retired);
-            self.forget_departed(0);
             let is_void = |event: &Event| matches!(event, Event::Message(from, _) if is_retired(from.party()));
             unread.retain(|event| !is_void(event));
             self.events.retain(|event| !is_void(event));

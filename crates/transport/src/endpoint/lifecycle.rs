@@ -15,10 +15,7 @@ use crate::bounds::{ENDPOINT_BYTES, MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
 use crate::connection::{Connection, ConnectionId, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
-use crate::parcel::Wrapper;
 use crate::{Rejection, socket};
-
-const PARCEL_LABEL: &[u8] = b"EXPORTER-ledgerline-parcels";
 
 const ACCEPTS_PER_POLL: usize = 64;
 
@@ -127,11 +124,6 @@ impl Endpoint {
         } else if self.dials_express {
             connection.outbox.push(&Frame::Express);
         }
-        if self.replica.is_none() || matches!(party, Party::Member(_)) {
-            let secret = connection.tls.export_keying_material([0; 48], PARCEL_LABEL, None);
-            connection.wrapper = secret.ok().map(|secret| Wrapper::new(secret, dialled).into());
-            self.tickets.extend(connection.wrapper.as_ref().map(|wrapper| (wrapper.ticket, id)));
-        }
         let mut displaced = None;
         if let Party::Replica(replica) = party {
             let link = self.links.entry(replica).or_default();
@@ -179,9 +171,6 @@ impl Endpoint {
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {
         self.handshakes.end(id);
         let Some(mut connection) = self.connections.remove(&id) else { return };
-        if let (Some(wrapper), Stage::Open(party)) = (connection.wrapper.take(), connection.stage) {
-            self.depart(id, party, wrapper);
-        }
         let (stage, remote) = (connection.stage, connection.remote);
         let account = self.accounts.entry(stage.party()).or_default();
         account.connections.retain(|other| *other != id);

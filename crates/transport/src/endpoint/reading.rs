@@ -93,25 +93,10 @@ impl Endpoint {
         for frame in frames.drain(..) {
             match (frame, stage) {
                 (Frame::Message(message), Stage::Open(party)) => {
-                    self.note_direct(id, party, &message);
                     self.deliver(id, party, message)?
                 }
                 (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
                 (Frame::Express, Stage::Open(Party::Member(_))) => self.make_express(id)?,
-                (Frame::ForPeer { seat, parcel }, Stage::Open(member @ Party::Member(_))) => {
-                    self.carry_to_peer(id, member, seat, parcel)
-                }
-                (Frame::ForMember { onward, parcel }, Stage::Open(Party::Replica(peer))) => {
-                    self.carry_to_member(peer, onward, parcel)
-                }
-                (Frame::Carried { origin, parcel }, Stage::Open(Party::Replica(courier))) => {
-                    self.receive_parcel(courier, id, origin, parcel)
-                }
-                (Frame::Recall(number), Stage::Open(Party::Member(_))) => self.recalled(id, number),
-                (Frame::Mark(mark), Stage::Open(Party::Replica(_))) => {
-                    self.queue(id, &Frame::Echo(mark), None)
-                }
-                (Frame::Echo(mark), Stage::Open(_)) => self.echoed(id, mark),
                 (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),
                 _ => return Err(Fault::Rejecting(Rejection::Malformed)),
             }
@@ -124,12 +109,7 @@ impl Endpoint {
         Ok(())
     }
 
-    pub(super) fn deliver(
-        &mut self,
-        id: ConnectionId,
-        party: Party,
-        message: Message,
-    ) -> Result<(), Fault> {
+    fn deliver(&mut self, id: ConnectionId, party: Party, message: Message) -> Result<(), Fault> {
         let from = match (party, &message) {
             (Party::Replica(replica), _) => Address::Replica(replica),
             (Party::Member(member), Message::Request(_)) => {

@@ -159,12 +159,6 @@ impl Liar {
         self.wire.flush()
     }
 
-    /// Whether it passes on parcels just now. Every liar is a good courier for two seconds, so as to
-    /// be chosen, and then loses everything for one.
-    pub fn carries(&self, now: Timestamp) -> bool {
-        !(now.0 / 1_000_000 + u64::from(self.wire.me.shard.0)).is_multiple_of(3)
-    }
-
     /// When [`outbound`](Self::outbound) will next have something of its own to send.
     pub fn next_wake(&self) -> Timestamp {
         self.wire.next_wake()

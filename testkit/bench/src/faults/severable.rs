@@ -74,11 +74,6 @@ impl Intercept for Severable {
     fn next_wake(&self) -> Timestamp {
         Timestamp::NEVER
     }
-
-    /// A parcel passes between a member and a peer, so any cut stops it.
-    fn carries(&self, _now: Timestamp) -> bool {
-        self.cut.is_none()
-    }
 }
 
 #[cfg(test)]
@@ -107,7 +102,6 @@ mod tests {
             let told =
                 others.map(|to| severable.outbound(now, vec![(to, message.clone())]).len() == 1);
             assert_eq!((heard, told), (reached, reached));
-            assert_eq!(severable.carries(now), text.is_empty());
         }
     }
 }
