@@ -18,9 +18,14 @@ One file for each key decision: the problem and how we knew, the options with th
 ## Speed, in the order in which the bottleneck moved
 
 - [Replicas check MACs, and only clients check signatures](relaying-macs.md)
+- [How long a tick should be](cadence.md)
 - [What a signature costs to verify](verifying.md)
 - [What the disk costs, and what was done about it](store-costs.md)
 - [Reading less, and taking turns at a hot record](remembering-records.md)
+- [Couriers: built, measured and removed](couriers.md)
+- [Shaving the replica's processor time, and how little it gave](replica-cpu.md)
+- [What a transaction costs its client](client-cpu.md)
+- [Where each microsecond goes](where-the-time-goes.md)
 - [The benchmark across hosts](fleet.md)
 
 ## Liars, overload and faults
@@ -28,6 +33,7 @@ One file for each key decision: the problem and how we knew, the options with th
 - [Liars that stay alive, and scripts that can fail](adversaries.md)
 - [Abusing the budgets](abusing-the-budgets.md)
 - [Overload, desertion and a contested record](overload.md)
+- [Liars and faults on 96 processes](faults-at-scale.md)
 - [Reading the protocol as an attacker](protocol-review.md)
 - [What hostile bytes can do to the decoders](hostile-bytes.md)
 
