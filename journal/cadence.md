@@ -18,8 +18,8 @@ The rest grows to 20 ms at a replica and 8 ms at a client. At 1,000 tx/s p50 is 
 With it came two ways to save writes: a resting replica writes to each connection once a tick rather than twice, and an outcome that no one is
 waiting for may wait 24 ms for another message to ride with. We did not measure these apart.
 
-**What we tried around it**, one run each at 17,000 tx/s with silent liars, which is just past what the machine holds. The default itself gave a p99
-from 450 ms to unbounded between runs, so only the first row is clearly outside the noise.
+**What we tried around it**, one run each at 17,000 tx/s with silent liars, which is just past what the machine holds. The default, run twice, saved only
+98.7% each time, and settings that should hardly matter gave a p99 from 450 to 900 ms. So only the first row is clearly outside the noise.
 
 | | p50, ms | p99, ms | CPU, µs a transaction |
 |---|---|---|---|

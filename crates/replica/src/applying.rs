@@ -13,8 +13,8 @@ const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
 
-/// Slices are spread over this share of an epoch. Every shard seals at the same moment, and replicas
-/// that all hurried would take the processors from voting for a part of every second.
+/// Slices are spread over this share of an epoch. Every shard seals at the same moment, so replicas
+/// that share a machine would otherwise all want its processors at once.
 const SPREAD_PERCENT: u32 = 80;
 
 pub(crate) struct Applying {
