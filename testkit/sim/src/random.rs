@@ -229,7 +229,11 @@ impl Run {
             self.world.is_faulty(traitor) && self.world.count(traitor, Event::FoundStale) > 0;
         let charter = self.world.charter();
         let past_any_fence = charter.epoch_of(self.world.now() + 2 * charter.timing().horizon());
-        let has_sealed = |world: &World| world.auditor.sealed(traitor.shard) > past_any_fence;
+        // Not the auditor's count, which includes seals that only the traitor could complete.
+        let has_sealed = |world: &World| {
+            let mut running = traitor.peers().filter(|peer| world.phase(*peer).is_some());
+            running.any(|peer| world.health(peer).applied > past_any_fence)
+        };
         is_stale && !self.world.run_within(ms(20_000), has_sealed)
     }
 }
