@@ -18,8 +18,9 @@ use ledgerline_protocol::{ReplicaId, Seat};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::money::dollars;
 use crate::playground::{self, Playground};
-pub use exchange::{Exchange, dollars};
+pub use exchange::Exchange;
 
 /// A tenth of the real exchange.
 const MEMBERS: u16 = 34;

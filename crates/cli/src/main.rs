@@ -9,6 +9,7 @@ mod gateway;
 mod help;
 mod keygen;
 mod liar;
+mod money;
 mod playground;
 mod replica;
 mod shell;

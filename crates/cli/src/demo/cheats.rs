@@ -4,7 +4,8 @@ use anyhow::bail;
 use ledgerline_client::{Client, Error, Options, Transaction};
 use ledgerline_harbor::{ClaimId, Payment, Record, Stage, Status, account_key};
 
-use super::exchange::{Exchange, dollars, title, unhurried};
+use super::exchange::{Exchange, title, unhurried};
+use crate::money::dollars;
 
 const LOOT: u32 = 5_000_000;
 

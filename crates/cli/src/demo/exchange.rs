@@ -12,6 +12,8 @@ use ledgerline_harbor::{
     agree, enrol,
 };
 
+use crate::money::dollars;
+
 const KNEE_SCAN: Procedure = 73_721;
 const BILLED: Cents = 185_000;
 const FEE: Cents = 120_000;
@@ -124,12 +126,6 @@ impl Exchange {
 /// Such as "hospital m33".
 pub fn title(client: &Client) -> String {
     format!("{} {}", client.charter().member(client.member()).role, client.name())
-}
-
-pub fn dollars(cents: impl Into<i128>) -> String {
-    let cents: i128 = cents.into();
-    let sign = if cents < 0 { "-" } else { "" };
-    format!("{sign}${}.{:02}", cents.unsigned_abs() / 100, cents.unsigned_abs() % 100)
 }
 
 fn submit(claim: &ClaimId) -> Submit {

@@ -10,7 +10,7 @@ use ledgerline_harbor::Cents;
 use ledgerline_protocol::{Charter, Proof, Submission, Verifier, Write, decode, encode};
 use ledgerline_transport::read_charter;
 
-use super::exchange::dollars;
+use crate::money::dollars;
 
 /// Leaves the payment's files in `out`, and returns the command that checks them.
 pub fn show(charter: &Charter, payment: &Saved<Cents>, out: &Path) -> anyhow::Result<String> {

@@ -8,7 +8,7 @@ use ledgerline_gateway::{Panel, Parameters, Problem, ProblemType};
 use ledgerline_harbor::{Claim, ClaimId, Payment, Record, Response};
 use serde::{Deserialize, Serialize};
 
-use crate::demo::dollars;
+use crate::money::dollars;
 use crate::shell::ruling;
 
 pub fn panel(client: Client) -> Panel {

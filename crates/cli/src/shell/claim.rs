@@ -15,7 +15,7 @@ use super::Member;
 use super::failure::{Exit, Failure};
 use super::output::{abridged, say, say_json, say_table};
 use super::saving::Saving;
-use crate::demo::dollars;
+use crate::money::dollars;
 
 #[derive(clap::Args)]
 pub struct Arguments {
