@@ -41,3 +41,39 @@ That still left 368,000 restores, and once anything is spilled every look at a k
 Spilling only beyond 160 MiB removed it from the run altogether, and 68% were saved: too little to tell from noise, so it was not kept. Replicas still lost their leases
 for 0.1 to 0.7 s at a time while they cleared the backlog. Meanwhile they refuse parts, and later have to fetch them (63,000 times), which is more work. That
 loop is the next suspect, and is not proven.
+
+## A second thread for the network
+
+We meant to run 16 shards on 136 VMs, and could get 16, later 25. [The results](../docs/fleet.md#what-has-been-measured) are of those.
+
+The guess was that the cadence should space ticks out on these VMs, where every packet is dear. It does not: a replica waited about 20 µs for a processor, and a
+client 60 to 170, since half of each VM is idle and stolen time does not show as waiting. We left it so. A saturated thread makes its own ticks long, and what it
+lacks is another core. So once a tick has 64 messages and the cadence is not resting, a second thread writes the last tick's replies and reads the next one's input, while
+this one steps, syncs and signs. The replica's own order is untouched: to it, this is only a network that delays. A quiet replica never starts the thread.
+
+| one run each | without | with |
+|---|---|---|
+| 1 shard on VMs, offered 9,000/s for 10 s | 3,146/s saved | 7,126/s, and all for the first 6 s |
+| 2 shards on VMs, for 10 s | 8,000/s saved, p99 321 ms; no more was offered | 11,000/s saved, p99 200 ms |
+| 1 shard on one busy machine, offered 12,000/s, twice, with the cadence off | 6,584 and 9,768/s | 11,855 and 10,858/s |
+
+Stepping during the last tick's sync was not built. It would put the store a tick further ahead of the log than the simulator ever has it, and with the second thread the
+sync was a small part of a busy tick: 95% of the processor time was in the step. Over a third of that was RocksDB finding rows that had left the 32 MB row cache. Caches of 512 MB
+gave no gain in one noisy run. Fetching a tick's rows on other threads is the next thing to try, and should also help with cold data and rebuilding. It was left because reads must first
+be authorized and charged to a budget, which happens inside the step.
+
+## A collapse under attack
+
+At 10,000/s on 2 shards under attack, which is twice the rate that later held, the rate fell from 5,700/s to 400 within 25 s and stayed there. One shard's seals were still stuck
+when the audit gave up. Replicas counted 7.1 million restores of spilled transactions, and 48,000 fallbacks past the first view. Two changes followed: replicas that both know an
+outcome no longer answer each other for ever, and spilling waits until memory is short after all.
+
+The same run then saved 65% instead of 9%. It kept up for about 50 s, with a p99 of 0.2 to 0.8 s, and then fell to about 2,500/s, with seals 66 s behind by the end and 420,000 restores.
+Afterwards replicas lost their leases under the audit's reads, and the audit failed when a snapshot that it was reading was gone. So a long overload under attack still
+feeds on itself. The suspect is that clients go by how long commits take, and so do not slow down when it is sealing that falls behind, until memory fills and spilling makes everything
+slow. That is not proven.
+
+## Mistakes in measuring
+
+The growth run's audit read 7.7 million records back for over five minutes. We took it that accounts were read first, and started another run beside it; they are read member by member,
+and the balances no longer matched. Runs on one cluster must not overlap. And 300,000 claims had made 1.04 million records, so we expected 10 million from ten times as many, but patients repeat.
