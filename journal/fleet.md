@@ -69,7 +69,7 @@ when the audit gave up. Replicas counted 7.1 million restores of spilled transac
 outcome no longer answer each other for ever, and spilling waits until memory is short after all.
 
 The same run then saved 65% instead of 9%. It kept up for about 50 s, with a p99 of 0.2 to 0.8 s, and then fell to about 2,500/s, with seals 66 s behind by the end and 420,000 restores.
-Afterwards replicas lost their leases under the audit's reads, and the audit failed when a snapshot that it was reading was gone. So a long overload under attack still
+Afterwards, under the audit's reads, replicas kept losing their leases, two applied no seal for a minute, and the audit failed when a snapshot that it was reading was gone. So a long overload under attack still
 feeds on itself. The suspect is that clients go by how long commits take, and so do not slow down when it is sealing that falls behind, until memory fills and spilling makes everything
 slow. That is not proven.
 
