@@ -33,7 +33,7 @@ waiting for may wait 24 ms for another message to ride with. We did not measure 
 | RocksDB flushing 256 KB at a time, strictly | 220 | 909 | 1,721 |
 
 **Wrong guesses.** Every shard seals at the same moment, so we blamed the tail on all 96 replicas applying an epoch, or flushing, at once. Spreading
-both over time (1b2ec2d) made no difference that we could see. And longer ticks save far less than we expected: most of the cost follows the
+both over time (1b2ec2d) made no difference that we could see, and spreading the epoch [did harm](faults-at-scale.md#applying-could-not-keep-up), so it is gone. And longer ticks save far less than we expected: most of the cost follows the
 messages, not the ticks.
 
 **A limit.** The wait for a processor does not show time that a hypervisor steals, so on rented machines the cadence may never engage.

@@ -64,3 +64,13 @@ Processor time told nothing, since it falls as the machine gets busier. `slow`, 
 - The simulator found an honest member that stayed suspended. Its clock was ahead, so it inquired before the grace had ended at the replicas, was ignored,
   and retried a second later: too late to announce the abort. An author now asks again once the skew has passed.
 - Killing one replica in every shard three times in 15 s left a worst second with a p99 of 368 ms, and pausing one 93 ms.
+
+## Applying could not keep up
+
+On separate machines the collapse came back more slowly: after 50 s of overload the seals were a minute behind. Reading the code gave two reasons. A
+tick applied one slice of 256 transactions however many it had taken in, so once ticks grew long the store fell behind for good. And spreading an epoch's
+slices over 800 ms, which [had bought nothing](cadence.md), let a replica that was behind regain at most a fifth of a second in each. Now nothing is
+spread, and a tick applies a slice for every 256 messages that it read.
+
+`bench --shards 1 --members 40 --rate 16000 --seconds 25 --liars silent` on 4 cores each, side by side, once: the seals ended 5.7 s old before and 2.6 s
+after, which is what they are when idle, and 5,542 and 5,350 a second were saved. It has no test of its own, and has not been run on separate machines.

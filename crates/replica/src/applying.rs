@@ -1,6 +1,6 @@
 //! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
 
-use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Timestamp, Write};
+use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
 
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
@@ -13,14 +13,13 @@ const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
 
-/// Slices are spread over this share of an epoch. Every shard seals at the same moment, so replicas
-/// that share a machine would otherwise all want its processors at once.
-const SPREAD_PERCENT: u32 = 80;
+/// A tick applies one more slice for every so many messages that it took in. A transaction brings at
+/// least two, so however long ticks get, the store is filled faster than transactions arrive.
+const MESSAGES_PER_SLICE: usize = SLICE_TRANSACTIONS;
 
 pub(crate) struct Applying {
     seal: Seal,
     next_row: u32,
-    next_slice_at: Timestamp,
 }
 
 impl Applying {
@@ -30,12 +29,12 @@ impl Applying {
 }
 
 impl<S: Store> Replica<S> {
-    /// Applies what is due. It hurries only if another epoch is already sealed.
-    pub(crate) fn apply_in_time(&mut self) {
-        let is_newest = |applying: &&Applying| applying.epoch() == self.standing().sealed;
-        match self.applying.as_ref().filter(is_newest).map(|applying| applying.next_slice_at) {
-            Some(due) if self.now < due => self.wake_by(due),
-            _ => drop(self.apply_seals()),
+    /// Applies as much as keeps up with a tick of so many `messages`.
+    pub(crate) fn apply_for(&mut self, messages: usize) {
+        for _ in 0..=messages / MESSAGES_PER_SLICE {
+            if !self.apply_seals() {
+                return;
+            }
         }
     }
 
@@ -67,11 +66,6 @@ impl<S: Store> Replica<S> {
             }
             self.apply_slice(&slice, rows::history(applying.epoch(), applying.next_row));
             applying.next_row += 1;
-            if slice.len() == SLICE_TRANSACTIONS {
-                let spread = self.charter.timing().epoch() * SPREAD_PERCENT / 100;
-                let pause = spread * slice.len() as u32 / applying.seal.report.count;
-                applying.next_slice_at = applying.next_slice_at + pause;
-            }
             self.applying = Some(applying);
         }
         self.wake_by(self.now);
@@ -98,7 +92,7 @@ impl<S: Store> Replica<S> {
         self.archive.remember(seal.clone(), ids);
         self.ledger.mark.frontier = epoch;
         self.ledger.write(vec![rows::put(rows::history(epoch, 0), &History::Seal(seal.clone()))]);
-        self.applying = Some(Applying { seal, next_row: 1, next_slice_at: self.now });
+        self.applying = Some(Applying { seal, next_row: 1 });
     }
 
     fn next_slice(&self, epoch: Epoch) -> Vec<Stamp> {

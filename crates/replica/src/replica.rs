@@ -165,6 +165,7 @@ impl<S: Store> Replica<S> {
         self.now = self.now.max(now);
         self.background_wake = Timestamp::NEVER;
         self.read_clock();
+        let messages = self.inbox.len();
         self.handle_inbox();
         self.beat();
         if matches!(self.stage, Stage::Starting(_)) {
@@ -176,7 +177,7 @@ impl<S: Store> Replica<S> {
             self.ring_alarms();
             self.step_finishers();
             self.close_epochs();
-            self.apply_in_time();
+            self.apply_for(messages);
             self.catch_up();
             self.rejoin();
             self.amend();
