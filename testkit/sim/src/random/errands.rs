@@ -297,8 +297,9 @@ impl Run {
             }
             Done::Committed { fast: true, .. } => self.coverage.add(Path::FastCommit),
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
-            Done::Aborted { reason, .. } => {
-                let framed = self.plan.is_fair && reason == Some(Reason::Throttled);
+            Done::Aborted { reason, refusal, .. } => {
+                let framed = self.plan.is_fair
+                    && (reason == Some(Reason::Throttled) || refusal == Some(Refusal::Throttled));
                 assert!(!framed, "attackers have got honest {:?} throttled", errand.member);
                 self.coverage.add(Path::Abort);
                 errand.attempt += 1;
