@@ -51,6 +51,27 @@ pub struct Succession {
 }
 
 impl Terms {
+    /// A first version that a majority of its members can change. It has no tables yet, the default
+    /// timing, and is founded at time zero.
+    pub fn founding(
+        consortium: ConsortiumId,
+        shards: Vec<ShardTerms>,
+        members: Vec<MemberTerms>,
+    ) -> Terms {
+        Terms {
+            consortium,
+            version: 1,
+            threshold: (members.len() / 2 + 1) as u16,
+            expelled: Vec::new(),
+            succeeds: None,
+            founded: Timestamp(0),
+            timing: Timing::default(),
+            tables: Vec::new(),
+            shards,
+            members,
+        }
+    }
+
     pub fn digest(&self) -> Digest {
         Hasher::new("charter").with(self).finish()
     }

@@ -207,7 +207,6 @@ impl ClientCertVerifier for CharterCheck {
 mod tests {
     use ledgerline_protocol::{
         ConsortiumId, MemberId, MemberTerms, ReplicaTerms, Seat, ShardId, ShardTerms, Terms,
-        Timestamp, Timing,
     };
     use rustls::Connection;
 
@@ -227,18 +226,9 @@ mod tests {
             key: key(10 + seat).public(),
             address: String::new(),
         });
-        let charter = Charter::new(Terms {
-            consortium: ConsortiumId([0; 16]),
-            version: 1,
-            threshold: 4,
-            expelled: Vec::new(),
-            succeeds: None,
-            founded: Timestamp(0),
-            timing: Timing::default(),
-            tables: Vec::new(),
-            shards: vec![ShardTerms { region: "r0".into(), replicas }],
-            members: (0..6).map(member).collect(),
-        });
+        let shards = vec![ShardTerms { region: "r0".into(), replicas }];
+        let members = (0..6).map(member).collect();
+        let charter = Charter::new(Terms::founding(ConsortiumId([0; 16]), shards, members));
         Credentials::claiming(key(claimed).public(), charter.unwrap().into(), &key(held)).unwrap()
     }
 

@@ -86,17 +86,13 @@ impl Topology {
             region: self.shards[shard].region.clone(),
             replicas: std::array::from_fn(|seat| replica(shard * REPLICAS + seat)),
         };
+        let shards = (0..self.shards.len()).map(shard).collect();
+        let members = members.iter().enumerate().map(member).collect();
         Terms {
-            consortium: ConsortiumId(rand::random()),
-            version: 1,
-            threshold: (members.len() / 2 + 1) as u16,
-            expelled: Vec::new(),
-            succeeds: None,
             founded: SystemTime::now().into(),
             timing: self.timing,
             tables: [ledgerline_harbor::tables(), trace_tables()].concat(),
-            shards: (0..self.shards.len()).map(shard).collect(),
-            members: members.iter().enumerate().map(member).collect(),
+            ..Terms::founding(ConsortiumId(rand::random()), shards, members)
         }
     }
 }

@@ -59,17 +59,14 @@ impl Setup {
                 address: format!("s{number}-{seat}:1"),
             }),
         };
+        let consortium = ConsortiumId(u128::from(self.seed).to_le_bytes());
+        let shards = (0..self.shards).map(shard).collect();
+        let members = (0..self.members).map(member).collect();
         let terms = Terms {
-            consortium: ConsortiumId(u128::from(self.seed).to_le_bytes()),
-            version: 1,
-            threshold: self.members / 2 + 1,
-            expelled: Vec::new(),
-            succeeds: None,
             founded: FOUNDED,
             timing: self.timing,
             tables: tables.into_iter().chain(self.tables.iter().cloned()).collect(),
-            shards: (0..self.shards).map(shard).collect(),
-            members: (0..self.members).map(member).collect(),
+            ..Terms::founding(consortium, shards, members)
         };
         Charter::new(terms).expect("the setup makes a valid charter")
     }

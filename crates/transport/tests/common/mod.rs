@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{
     Address, Charter, ConsortiumId, MemberTerms, Message, ReplicaId, ReplicaTerms, Request, Seat,
-    SecretKey, ShardId, ShardTerms, Terms, Timestamp, Timing, encode,
+    SecretKey, ShardId, ShardTerms, Terms, encode,
 };
 use ledgerline_transport::{Credentials, Endpoint, Event, Frame};
 use rustls::{ClientConnection, StreamOwned};
@@ -44,18 +44,9 @@ pub fn terms(address: &str) -> Terms {
         key: replica_key(seat as u8).public(),
         address: address.into(),
     };
-    Terms {
-        consortium: ConsortiumId([7; 16]),
-        version: 1,
-        threshold: 4,
-        expelled: Vec::new(),
-        succeeds: None,
-        founded: Timestamp(0),
-        timing: Timing::default(),
-        tables: Vec::new(),
-        shards: vec![ShardTerms { region: "r0".into(), replicas: std::array::from_fn(replica) }],
-        members: (0..MEMBERS).map(member).collect(),
-    }
+    let shards = vec![ShardTerms { region: "r0".into(), replicas: std::array::from_fn(replica) }];
+    let members = (0..MEMBERS).map(member).collect();
+    Terms { threshold: 4, ..Terms::founding(ConsortiumId([7; 16]), shards, members) }
 }
 
 pub fn health(tag: u64) -> Message {

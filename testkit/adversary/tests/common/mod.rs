@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_protocol::{
     Charter, ConsortiumId, Draft, Hasher, Kind, MemberId, MemberTerms, ReplicaId, ReplicaTerms,
     Seat, SecretKey, ShardId, ShardTerms, Signed, Signer, Statement, Submission, TableTerms, Terms,
-    Timestamp, Timing, Verifier, Write,
+    Timestamp, Verifier, Write,
 };
 
 pub const NOW: Timestamp = Timestamp(10_000_000);
@@ -45,16 +45,8 @@ pub fn charter() -> Arc<Charter> {
     };
     let records = TableTerms::new("rec/{region}/{id}", Kind::Record, &["id"]).in_region("region");
     let terms = Terms {
-        consortium: CONSORTIUM,
-        version: 1,
-        threshold: 4,
-        expelled: Vec::new(),
-        succeeds: None,
-        founded: Timestamp(0),
-        timing: Timing::default(),
         tables: vec![records.read_by(&["anyone"]).written_by(&["anyone"])],
-        shards: (0..2).map(shard).collect(),
-        members: (0..6).map(member).collect(),
+        ..Terms::founding(CONSORTIUM, (0..2).map(shard).collect(), (0..6).map(member).collect())
     };
     Arc::new(Charter::new(terms).unwrap())
 }
