@@ -17,6 +17,7 @@ use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
 use crate::shell::output::say;
+use crate::shell::patiently;
 
 /// How long each look at the replicas waits. The first is short, since the one that is being
 /// replaced is often dead. Only a warning that outlasts them all is believed: it may be we who are slow.
@@ -94,6 +95,10 @@ pub struct Member {
     /// Any member's secret key.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// How long to keep trying through conflicts and outages.
+    #[arg(long, value_name = "TIME", env = "LEDGERLINE_TIMEOUT")]
+    #[arg(default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -108,15 +113,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Arguments::Found { proposals, out } => found(gather(&proposals)?, &out),
         Arguments::Submit { proposals, member, force } => {
-            let (proposal, client) = (gather(&proposals)?, member.connect().await?);
-            let charter = client.newest_charter().await?;
-            if charter.chain().all(|version| *version.terms() != proposal.terms) {
-                proposal.check(&charter)?;
-                guard_quorums(&client, &charter, &proposal.terms, force).await?;
-            }
-            member.keep(&*client.amend(&proposal).await?)
+            submit(&gather(&proposals)?, &member, force).await
         }
-        Arguments::Fetch(member) => member.keep(&*member.connect().await?.newest_charter().await?),
+        Arguments::Fetch(member) => member.keep(member.connect().await?.charter()),
     }
 }
 
@@ -137,8 +136,12 @@ impl Current {
 }
 
 impl Member {
+    /// A client that has the newest chain.
     async fn connect(&self) -> anyhow::Result<Client> {
-        Ok(Client::connect(Arc::new(read_charter(&self.charter)?), &read_key(&self.key)?).await?)
+        let (charter, key) = (Arc::new(read_charter(&self.charter)?), read_key(&self.key)?);
+        let client = Client::connect(charter, &key).await?;
+        patiently(self.timeout, async || client.newest_charter().await).await?;
+        Ok(client)
     }
 
     fn keep(&self, charter: &Charter) -> anyhow::Result<()> {
@@ -195,6 +198,16 @@ fn found(proposal: Proposal, out: &Path) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists already", out.display());
     say(title(charter.terms()))?;
     write(out, &charter.to_toml())
+}
+
+async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Result<()> {
+    let client = member.connect().await?;
+    let charter = client.charter();
+    if charter.chain().all(|version| *version.terms() != proposal.terms) {
+        proposal.check(charter)?;
+        guard_quorums(&client, charter, &proposal.terms, force).await?;
+    }
+    member.keep(&*patiently(member.timeout, async || client.amend(proposal).await).await?)
 }
 
 async fn guard_quorums(

@@ -23,7 +23,7 @@ use tokio::runtime::Builder;
 
 pub use claim::ruling;
 pub use failure::EXIT_CODES;
-pub use member::DEVELOPMENT_CHARTER;
+pub use member::{DEVELOPMENT_CHARTER, patiently};
 use member::{Member, Membership};
 
 #[derive(clap::Subcommand)]

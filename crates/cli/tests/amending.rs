@@ -204,3 +204,15 @@ async fn of_two_rivals_one_takes_effect_and_one_signature_too_few_changes_nothin
     assert_eq!((chain.terms(), lost), (&rivals[winner].terms, Violation::Superseded.into()));
     assert_eq!(submit(winner).await.unwrap().terms(), chain.terms(), "a repeat is harmless");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_has_been_reported_is_seen_by_whoever_asks_next() {
+    let cluster = TestCluster::start(&Plan::new(2, 12));
+    let (submitter, next) = (cluster.client(0).await, cluster.client(1).await);
+    let proposal = sign(&cluster, &submitter, &|terms| {
+        terms.succeeds.iter_mut().for_each(|it| it.from = it.from + 3_600);
+    });
+    patiently(|| next.warm_up()).await.unwrap();
+    let reported = patiently(|| submitter.amend(&proposal)).await.unwrap();
+    assert_eq!(patiently(|| next.newest_charter()).await.unwrap().terms(), reported.terms());
+}

@@ -3,10 +3,10 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{FutureExt, select_ok};
+use futures::future::{FutureExt, select_ok, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
-use ledgerline_protocol::{Amendment, Charter, Proposal, ShardId, Violation};
+use ledgerline_protocol::{Amendment, Charter, Proposal, ReplicaId, ShardId, Violation};
 
 use crate::client::TIMEOUT;
 use crate::driver::now;
@@ -47,6 +47,7 @@ impl Chain {
 
 impl Client {
     /// The chain of charters, once it is as long as the replicas of some shard say that theirs is.
+    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call.
     pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
         let shards = self.charter().shards();
         let (version, _) =
@@ -73,7 +74,28 @@ impl Client {
 
     /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.
     /// It takes effect at the epoch that it names. Any member may submit it, and more than once.
+    ///
+    /// After any error but a denial it may have committed all the same: call this again.
     pub async fn amend(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
+        let chain = self.commit_change(proposal).await?;
+        try_join_all(chain.shards().map(|shard| self.until_known(shard, chain.version()))).await?;
+        Ok(chain)
+    }
+
+    /// Replicas get a link a moment after its commit. Of five that have it, the next to ask hears
+    /// four, and two of those still say so beside a liar and a lost disk.
+    async fn until_known(&self, shard: ShardId, version: u32) -> Result<(), Error> {
+        let has_it = |replica: ReplicaId| async move {
+            while !self.health(replica).await.is_ok_and(|health| health.charter >= version) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        let holders: FuturesUnordered<_> = shard.replicas().map(has_it).collect();
+        let enough = tokio::time::timeout(TIMEOUT, holders.take(RESPONSIVE).count()).await;
+        enough.map(drop).or(Err(Outage::NoQuorum(shard).into()))
+    }
+
+    async fn commit_change(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
         let deadline = now() + TIMEOUT;
         loop {
             let charter = self.newest_charter().await?;

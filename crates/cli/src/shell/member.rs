@@ -83,20 +83,11 @@ impl Member {
         Options { timeout: self.timeout, ..Options::default() }
     }
 
-    /// Repeats a call that is harmless to repeat, until it has a lasting answer or the time is up.
     pub async fn patiently<T>(
         &self,
-        mut call: impl AsyncFnMut() -> Result<T, Error>,
+        call: impl AsyncFnMut() -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let began = Instant::now();
-        loop {
-            match call().await {
-                Err(error) if may_pass(&error) && began.elapsed() + PAUSE < self.timeout => {
-                    tokio::time::sleep(PAUSE).await;
-                }
-                result => return result,
-            }
-        }
+        patiently(self.timeout, call).await
     }
 
     /// The shards that can hold a key under any of `prefixes`.
@@ -187,6 +178,22 @@ impl Member {
             _ => vec!["docs/limits.md has the limits.".into()],
         };
         lines.join("\n")
+    }
+}
+
+/// Repeats a call that is harmless to repeat, until it has a lasting answer or the time is up.
+pub async fn patiently<T>(
+    timeout: Duration,
+    mut call: impl AsyncFnMut() -> Result<T, Error>,
+) -> Result<T, Error> {
+    let began = Instant::now();
+    loop {
+        match call().await {
+            Err(error) if may_pass(&error) && began.elapsed() + PAUSE < timeout => {
+                tokio::time::sleep(PAUSE).await;
+            }
+            result => return result,
+        }
     }
 }
 
