@@ -67,7 +67,9 @@ fn gather(endpoints: &mut [Endpoint], count: usize, answer: bool) {
 
 fn join(charter: &Arc<Charter>, number: usize, replicas: &mut [Endpoint]) -> Endpoint {
     let mut member = Endpoint::new(charter.clone(), &key(REPLICAS + number)).unwrap();
-    (0..SHARDS as u16).flat_map(|shard| ShardId(shard).replicas()).for_each(|to| member.connect(to));
+    (0..SHARDS as u16)
+        .flat_map(|shard| ShardId(shard).replicas())
+        .for_each(|to| member.connect(to));
     let mut events = Vec::new();
     while events.len() < REPLICAS {
         gather(replicas, 0, false);

@@ -1,12 +1,16 @@
 //! What one party is using of an endpoint, over all its connections.
 
+use ledgerline_protocol::Party;
+use ledgerline_protocol::quorum::REPLICAS;
+use smallvec::SmallVec;
+
 use crate::bounds::{ENDPOINT_BYTES, SHARE_BYTES};
-use crate::connection::ConnectionId;
+use crate::slots::ConnectionId;
 
 #[derive(Default)]
 pub(crate) struct Account {
     /// The open ones, oldest first.
-    pub connections: Vec<ConnectionId>,
+    pub connections: SmallVec<[ConnectionId; 2]>,
     /// In its connections' inboxes.
     pub input_bytes: usize,
     /// In its connections' outboxes.
@@ -36,5 +40,44 @@ impl Account {
 
     pub fn charge(&mut self, bytes: usize) {
         self.spent_bytes += bytes;
+    }
+}
+
+/// Everyone's account. Parties are numbered densely by the charter, so no search is needed.
+#[derive(Default)]
+pub(crate) struct Accounts {
+    members: Vec<Account>,
+    replicas: Vec<Account>,
+    handshakes: Account,
+}
+
+impl Accounts {
+    /// Opens it if need be. Under `None`, what all the handshakes use between them.
+    pub fn of(&mut self, party: Option<Party>) -> &mut Account {
+        let Some(party) = party else { return &mut self.handshakes };
+        let (accounts, number) = self.place_of(party);
+        if accounts.len() <= number {
+            accounts.resize_with(number + 1, Account::default);
+        }
+        &mut accounts[number]
+    }
+
+    /// For a party that need not be in the charter.
+    pub fn get_mut(&mut self, party: Party) -> Option<&mut Account> {
+        let (accounts, number) = self.place_of(party);
+        accounts.get_mut(number)
+    }
+
+    fn place_of(&mut self, party: Party) -> (&mut Vec<Account>, usize) {
+        match party {
+            Party::Member(member) => (&mut self.members, member.0.into()),
+            Party::Replica(replica) => {
+                (&mut self.replicas, usize::from(replica.shard.0) * REPLICAS + replica.seat.index())
+            }
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Account> {
+        self.members.iter().chain(&self.replicas).chain([&self.handshakes])
     }
 }

@@ -34,7 +34,8 @@ pub const ENDPOINT_BYTES: usize = 256 << 20;
 /// How much one poll reads from one party. The rest waits for the next poll.
 pub const SHARE_BYTES: usize = 1 << 20;
 
-/// What a message costs of that share besides its length, because tiny ones are work too.
+/// What a message costs of that share besides its length, because tiny ones are work too. A TLS
+/// record that ends no message costs the same.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
 /// What a step of a handshake costs of the one share that all handshakes have between them.

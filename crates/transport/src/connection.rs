@@ -1,20 +1,15 @@
-//! One TLS connection: bytes in to frames, and frames out to bytes.
+//! One connection: bytes in to frames, and frames out to bytes.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Instant;
 
 use ledgerline_protocol::{Party, ReplicaId};
-use mio::net::TcpStream;
 
+use crate::bounds::MESSAGE_CHARGE_BYTES;
 use crate::fault::Fault;
 use crate::frame::{Frame, Inbox, Outbox};
-
-/// Never reused, so a reply cannot reach a later connection than the one that asked.
-pub(crate) type ConnectionId = u64;
-
-/// How much is encrypted ahead of the socket: what one vectored write takes, with room to spare.
-const WRITE_BYTES: usize = 256 << 10;
+use crate::stream::Stream;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -32,8 +27,7 @@ impl Stage {
 }
 
 pub(crate) struct Connection {
-    pub socket: TcpStream,
-    pub tls: rustls::Connection,
+    pub stream: Stream,
     pub remote: SocketAddr,
     pub stage: Stage,
     pub inbox: Inbox,
@@ -53,17 +47,9 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(
-        socket: TcpStream,
-        remote: SocketAddr,
-        mut tls: rustls::Connection,
-        stage: Stage,
-    ) -> Connection {
-        // `write` bounds what TLS holds.
-        tls.set_buffer_limit(None);
+    pub fn new(stream: Stream, remote: SocketAddr, stage: Stage) -> Connection {
         Connection {
-            socket,
-            tls,
+            stream,
             remote,
             stage,
             inbox: Inbox::default(),
@@ -77,75 +63,57 @@ impl Connection {
         }
     }
 
-    /// Reads once, and returns how many bytes came.
-    pub fn read(&mut self, scratch: &mut [u8], frames: &mut Vec<Frame>) -> Result<usize, Fault> {
-        match self.socket.read(scratch) {
-            Ok(0) => Err(Fault::Closed),
-            Ok(count) => self.decrypt(&scratch[..count], frames).map(|()| count),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                self.write_error.take().map_or(Ok(0), |error| Err(error.into()))
-            }
-            Err(error) => Err(error.into()),
-        }
-    }
-
-    fn decrypt(&mut self, mut bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Fault> {
-        while !bytes.is_empty() {
-            self.tls.read_tls(&mut bytes)?;
-            let state = self.tls.process_new_packets()?;
-            let mut remaining = state.plaintext_bytes_to_read();
-            let mut reader = self.tls.reader();
-            while remaining > 0 {
-                let plaintext = reader.fill_buf()?;
-                let count = plaintext.len();
-                self.inbox.feed(plaintext, frames).map_err(Fault::Rejecting)?;
-                reader.consume(count);
-                remaining -= count;
-            }
-            if state.peer_has_closed() {
-                return Err(Fault::Closed);
-            }
-        }
-        Ok(())
+    /// Reads once, and returns how many bytes came. What that was worth of a party's share is
+    /// added to `charge`.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        frames: &mut Vec<Frame>,
+        charge: &mut usize,
+    ) -> Result<usize, Fault> {
+        let read = self.stream.read(scratch, |data| {
+            let before = frames.len();
+            let fed = self.inbox.feed(data, frames);
+            // A record that ends no frame is work too, above all if it changes the key.
+            *charge += (frames.len() - before).max(1) * MESSAGE_CHARGE_BYTES;
+            fed.map_err(Fault::Rejecting)
+        });
+        let Some(count) = read? else {
+            return self.write_error.take().map_or(Ok(0), |error| Err(error.into()));
+        };
+        *charge += count;
+        Ok(count)
     }
 
     /// Writes as much as the socket takes. A failure shows as `hung_up`, and in the next reads.
-    pub fn write(&mut self) {
+    pub fn write(&mut self, scratch: &mut [u8]) {
         if self.congested || self.write_error.is_some() {
             return;
         }
-        match self.write_everything() {
+        let mut rest = self.outbox.waiting();
+        let written = self.stream.write(scratch, &mut rest);
+        self.outbox.consume(self.outbox.waiting().len() - rest.len());
+        match written {
             Ok(()) => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.congested = true,
             Err(error) => (self.hung_up, self.write_error) = (true, Some(error)),
         }
     }
 
-    fn write_everything(&mut self) -> io::Result<()> {
-        loop {
-            while self.tls.wants_write() {
-                self.tls.write_tls(&mut self.socket)?;
-            }
-            let waiting = self.outbox.waiting();
-            if waiting.is_empty() {
-                return Ok(());
-            }
-            let count = waiting.len().min(WRITE_BYTES);
-            self.tls.writer().write_all(&waiting[..count])?;
-            self.outbox.consume(count);
-        }
-    }
-
     /// Tells the other end why it is being closed, if that is its doing and the socket has room.
-    pub fn say_goodbye(&mut self, fault: &Fault) {
+    pub fn say_goodbye(&mut self, scratch: &mut [u8], fault: &Fault) {
         match fault {
-            Fault::Rejecting(rejection) if !self.tls.is_handshaking() => {
+            Fault::Rejecting(rejection) if !self.stream.is_handshaking() => {
                 self.outbox.push(&Frame::Goodbye(*rejection));
             }
-            // TLS has queued an alert, which says it instead.
+            Fault::BadRecord(alert) => {
+                self.outbox = Outbox::default();
+                self.stream.alert(scratch, *alert);
+            }
+            // The handshake has queued an alert, which says it instead.
             Fault::Rejecting(_) | Fault::Impostor | Fault::Tls(_) => {}
             _ => return,
         }
-        self.write();
+        self.write(scratch);
     }
 }

@@ -14,22 +14,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey};
+use ledgerline_protocol::{Address, Charter, Message, ReplicaId, SecretKey};
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
-use crate::account::Account;
+use crate::account::Accounts;
 use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
-use crate::connection::{Connection, ConnectionId, Stage};
+use crate::connection::{Connection, Stage};
 use crate::fault::Warnings;
 use crate::frame::Frame;
 use crate::handshakes::Handshakes;
 use crate::link::Link;
+use crate::slots::{ConnectionId, Slots};
+use crate::stream::SCRATCH_BYTES;
 use crate::{Credentials, Rejection, TransportError, socket};
 
 const LISTENER: Token = Token(0);
 const SOCKETS_PER_POLL: usize = 1_024;
-const READ_BYTES: usize = 32 << 10;
 
 #[derive(Debug, PartialEq, Eq)]
 #[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
@@ -63,12 +64,10 @@ pub struct Endpoint {
     readiness: mio::Events,
     listener: Option<TcpListener>,
 
-    connections: HashMap<ConnectionId, Box<Connection>>,
-    last_id: ConnectionId,
+    connections: Slots<Connection>,
     handshakes: Handshakes,
     links: HashMap<ReplicaId, Link>,
-    /// Under `None`, what all the handshakes use between them.
-    accounts: HashMap<Option<Party>, Account>,
+    accounts: Accounts,
     /// At most one for each link, and one for the listener.
     timers: BTreeSet<(Instant, Timer)>,
     accept_scheduled: bool,
@@ -102,11 +101,10 @@ impl Endpoint {
             dials_express: false,
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
-            connections: HashMap::default(),
-            last_id: LISTENER.0 as ConnectionId,
+            connections: Slots::new(),
             handshakes: Handshakes::default(),
             links: HashMap::default(),
-            accounts: HashMap::default(),
+            accounts: Accounts::default(),
             timers: BTreeSet::new(),
             accept_scheduled: false,
             may_be_overfull: false,
@@ -115,7 +113,7 @@ impl Endpoint {
             unflushed: Vec::new(),
             deferred: VecDeque::new(),
             events: Vec::new(),
-            scratch: vec![0; READ_BYTES].into(),
+            scratch: vec![0; SCRATCH_BYTES].into(),
             frames: Vec::new(),
             warnings: Warnings::default(),
         })
@@ -146,13 +144,13 @@ impl Endpoint {
     /// share its write. Deadlines must not go backwards by much.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
         let frame = Frame::Message(message);
-        let account = self.accounts.get_mut(&Some(to.party()));
+        let account = self.accounts.get_mut(to.party());
         let id = match (to, account.as_ref().and_then(|account| account.connections.last())) {
             (Address::Member { connection, .. }, _) => connection,
             (Address::Replica(_), Some(newest)) => *newest,
             (Address::Replica(replica), None) => return self.send_when_connected(replica, &frame),
         };
-        let (Some(account), Some(connection)) = (account, self.connections.get_mut(&id)) else {
+        let (Some(account), Some(connection)) = (account, self.connections.get_mut(id)) else {
             return;
         };
         let before = connection.outbox.waiting().len();
@@ -188,7 +186,7 @@ impl Endpoint {
     pub fn flush(&mut self) {
         let mut unflushed = mem::take(&mut self.unflushed);
         for id in unflushed.drain(..) {
-            if let Some(connection) = self.connections.get_mut(&id) {
+            if let Some(connection) = self.connections.get_mut(id) {
                 connection.unflushed = false;
                 self.write(id);
             }
@@ -203,7 +201,7 @@ impl Endpoint {
     pub fn flush_deferred(&mut self, now: Option<Instant>) {
         while let Some((deadline, id)) = self.deferred.front().copied() {
             let waits =
-                self.connections.get(&id).is_some_and(|it| it.deferred_until == Some(deadline));
+                self.connections.get(id).is_some_and(|it| it.deferred_until == Some(deadline));
             if waits && now.is_some_and(|now| now < deadline) {
                 return;
             }
@@ -215,12 +213,12 @@ impl Endpoint {
     }
 
     fn write(&mut self, id: ConnectionId) {
-        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let Some(connection) = self.connections.get_mut(id) else { return };
         let before = connection.outbox.waiting().len();
         connection.deferred_until = None;
-        connection.write();
+        connection.write(&mut self.scratch);
         let written = before - connection.outbox.waiting().len();
-        self.accounts.entry(connection.stage.party()).or_default().output_bytes -= written;
+        self.accounts.of(connection.stage.party()).output_bytes -= written;
         if connection.hung_up && !mem::replace(&mut connection.readable, true) {
             self.readable.push(id);
         }
@@ -266,7 +264,7 @@ impl Endpoint {
                 self.timers.insert((Instant::now(), Timer::Accept));
             }
             let id = ready.token().0 as ConnectionId;
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            let Some(connection) = self.connections.get_mut(id) else { continue };
             connection.hung_up |= ready.is_read_closed() || ready.is_error();
             if (ready.is_readable() || connection.hung_up)
                 && !mem::replace(&mut connection.readable, true)

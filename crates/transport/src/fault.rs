@@ -53,6 +53,8 @@ pub(crate) enum Fault {
     Impostor,
     #[error("TLS failed: {0}")]
     Tls(rustls::Error),
+    #[error("it broke the rules of TLS: {0:?}")]
+    BadRecord(AlertDescription),
     #[error("the handshake took too long")]
     TimedOut,
     #[error("a newer connection took its place")]
@@ -66,7 +68,7 @@ pub(crate) enum Fault {
 impl Fault {
     /// Whether it points to an attack or a misconfiguration, and not just to a party going away.
     pub fn is_notable(&self) -> bool {
-        matches!(self, Fault::Rejecting(_) | Fault::Rejected(_) | Fault::Impostor | Fault::Tls(_))
+        !matches!(self, Fault::TimedOut | Fault::Displaced | Fault::Closed | Fault::Io(_))
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 
 use crate::bounds::{HANDSHAKE_TIMEOUT, HANDSHAKES};
-use crate::connection::ConnectionId;
+use crate::slots::ConnectionId;
 
 /// Ids rise with time, so the first is the oldest and has the earliest deadline.
 #[derive(Default)]

@@ -18,7 +18,9 @@ mod files;
 mod frame;
 mod handshakes;
 mod link;
+mod slots;
 mod socket;
+mod stream;
 mod tls;
 
 pub use cadence::Cadence;

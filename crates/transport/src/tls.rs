@@ -1,24 +1,32 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). The charter is the only authority, so
 //! there are no certificates to issue, parse or let expire.
 
+mod handshake;
+mod records;
+
 use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{
     CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
 };
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
+use rustls::server::{
+    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection,
+};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
     CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName,
-    Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
+    Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
+pub(crate) use self::handshake::Handshake;
+use self::handshake::Side;
+pub(crate) use self::records::{CONTENT_BYTES, RECORD_BYTES, Records, next_record};
 use crate::Rejection;
 use crate::fault::Fault;
 
@@ -50,6 +58,7 @@ impl Credentials {
             // A dial makes a key for more than its first group, and one for P-384 costs more than
             // all the rest of a handshake.
             kx_groups: vec![aws_lc_rs::kx_group::X25519MLKEM768],
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             ..aws_lc_rs::default_provider()
         });
         let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.expose_seed()].concat());
@@ -68,6 +77,7 @@ impl Credentials {
                 identity.clone(),
             )));
         dialling.alpn_protocols = protocols.clone();
+        dialling.enable_secret_extraction = true;
         dialling.enable_sni = false;
         // Without resumption, every connection proves its key afresh.
         dialling.resumption = Resumption::disabled();
@@ -77,6 +87,7 @@ impl Credentials {
             .with_client_cert_verifier(check)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         listening.alpn_protocols = protocols;
+        listening.enable_secret_extraction = true;
         listening.session_storage = Arc::new(NoServerSessionStorage {});
         listening.send_tls13_tickets = 0;
 
@@ -89,28 +100,39 @@ impl Credentials {
     }
 
     /// Begins a handshake that only `replica` can complete.
+    pub(crate) fn call(&self, replica: ReplicaId) -> Result<Handshake, Error> {
+        let tls = UnbufferedClientConnection::new(self.dialling.clone(), name_of(replica))?;
+        Ok(Handshake::new(Side::Dialling(tls)))
+    }
+
+    /// The same, for a connection that is left to rustls throughout and can carry any bytes.
     pub fn dial(&self, replica: ReplicaId) -> Result<ClientConnection, Error> {
-        let name = ServerName::try_from(replica.to_string()).expect("it is a valid host name");
-        ClientConnection::new(self.dialling.clone(), name)
+        ClientConnection::new(self.dialling.clone(), name_of(replica))
     }
 
     /// Begins a handshake that any of the charter's parties can complete.
-    pub(crate) fn accept(&self) -> Result<ServerConnection, Error> {
-        ServerConnection::new(self.listening.clone())
+    pub(crate) fn answer(&self) -> Result<Handshake, Error> {
+        let tls = UnbufferedServerConnection::new(self.listening.clone())?;
+        Ok(Handshake::new(Side::Accepting(tls)))
     }
 
     /// Who is at the other end of a finished handshake.
-    pub(crate) fn identify(&self, tls: &rustls::Connection) -> Result<Party, Fault> {
-        // TLS itself fails on a wrong protocol, but lets a missing one pass.
-        tls.alpn_protocol().ok_or(Fault::Rejecting(Rejection::OtherConsortium))?;
-        let key = tls.peer_certificates().and_then(<[_]>::first);
-        key.and_then(|key| holder(&self.charter, key))
-            .ok_or(Fault::Rejecting(Rejection::UnknownKey))
+    pub(crate) fn identify(&self, peer: Result<PublicKey, Rejection>) -> Result<Party, Fault> {
+        let party = peer.and_then(|key| self.charter.party(&key).ok_or(Rejection::UnknownKey));
+        party.map_err(Fault::Rejecting)
     }
 }
 
+fn name_of(replica: ReplicaId) -> ServerName<'static> {
+    ServerName::try_from(replica.to_string()).expect("it is a valid host name")
+}
+
+fn decode_key(encoded: &[u8]) -> Option<PublicKey> {
+    Some(PublicKey(encoded.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
+}
+
 fn holder(charter: &Charter, encoded_key: &[u8]) -> Option<Party> {
-    charter.party(&PublicKey(encoded_key.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
+    charter.party(&decode_key(encoded_key)?)
 }
 
 #[derive(Debug)]
@@ -208,7 +230,6 @@ mod tests {
     use ledgerline_protocol::{
         ConsortiumId, MemberId, MemberTerms, ReplicaTerms, Seat, ShardId, ShardTerms, Terms,
     };
-    use rustls::Connection;
 
     use super::*;
 
@@ -218,7 +239,7 @@ mod tests {
     }
 
     /// Shows the public half of key `claimed`, and signs with key `held`.
-    fn credentials((claimed, held): (usize, usize)) -> Credentials {
+    pub fn credentials((claimed, held): (usize, usize)) -> Credentials {
         let name = |number| format!("m{number}");
         let member = |id| MemberTerms { name: name(id), role: "any".into(), key: key(id).public() };
         let replicas = std::array::from_fn(|seat| ReplicaTerms {
@@ -232,22 +253,30 @@ mod tests {
         Credentials::claiming(key(claimed).public(), charter.unwrap().into(), &key(held)).unwrap()
     }
 
-    fn pass(from: &mut Connection, to: &mut Connection) -> Result<(), Fault> {
-        let mut bytes = Vec::new();
-        from.write_tls(&mut bytes)?;
-        to.read_tls(&mut bytes.as_slice())?;
-        Ok(to.process_new_packets().map(drop)?)
+    pub fn first_replica() -> ReplicaId {
+        ShardId(0).replica(Seat::wrapping(0))
+    }
+
+    /// Gives `handshake` the records in `flight`, and returns its answer.
+    pub fn pass(mut flight: &mut [u8], handshake: &mut Handshake) -> Result<Vec<u8>, Fault> {
+        let mut answer = Vec::new();
+        handshake.advance(&[], &mut answer)?;
+        while let Some(record) = next_record(&mut flight)? {
+            handshake.advance(record, &mut answer)?;
+        }
+        Ok(answer)
     }
 
     /// Returns who the first replica takes its caller for.
     fn shake_hands(dialler: (usize, usize), listener: (usize, usize)) -> Result<Party, Fault> {
-        let (first, listener) = (ShardId(0).replica(Seat::wrapping(0)), credentials(listener));
-        let mut dialling = credentials(dialler).dial(first)?.into();
-        let mut listening = listener.accept()?.into();
-        pass(&mut dialling, &mut listening)?;
-        pass(&mut listening, &mut dialling)?;
-        pass(&mut dialling, &mut listening)?;
-        listener.identify(&listening)
+        let listener = credentials(listener);
+        let mut ends = [credentials(dialler).call(first_replica())?, listener.answer()?];
+        let mut flight = Vec::new();
+        for turn in [0, 1, 0, 1] {
+            flight = pass(&mut flight, &mut ends[turn])?;
+        }
+        assert!(ends.iter().all(Handshake::is_over));
+        listener.identify(ends[1].peer())
     }
 
     #[test]

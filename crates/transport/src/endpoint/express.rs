@@ -12,7 +12,7 @@ use mio::unix::SourceFd;
 use mio::{Interest, Token};
 
 use super::{Endpoint, Event};
-use crate::connection::ConnectionId;
+use crate::slots::ConnectionId;
 
 impl Endpoint {
     /// Asks for every connection that is dialled from now on to be an express one.
@@ -23,7 +23,7 @@ impl Endpoint {
     /// Fails if the connection already is one.
     pub(super) fn make_express(&mut self, id: ConnectionId) -> io::Result<()> {
         let express = self.express.as_ref().ok_or(ErrorKind::Unsupported)?;
-        let socket = self.connections[&id].socket.as_raw_fd();
+        let socket = self.connections[id].stream.socket.as_raw_fd();
         express.registry().register(&mut SourceFd(&socket), Token(id as usize), Interest::READABLE)
     }
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use ledgerline_protocol::{Charter, Message, Party, Reply, Timestamp};
 
 use super::{Endpoint, Event};
-use crate::connection::{ConnectionId, Stage};
+use crate::connection::Stage;
 use crate::fault::Fault;
 use crate::frame::Frame;
+use crate::slots::ConnectionId;
 use crate::{Rejection, TransportError};
 
 impl Endpoint {
@@ -36,7 +37,7 @@ impl Endpoint {
         }
         if notice_of(chain) > self.notice {
             self.notice = notice_of(chain);
-            let open = self.accounts.values().flat_map(|account| &account.connections);
+            let open = self.accounts.iter().flat_map(|account| &account.connections);
             for id in Vec::from_iter(open.copied()) {
                 self.give_notice(id);
                 self.write(id);
@@ -52,7 +53,7 @@ impl Endpoint {
             // It will be identified by the new charter.
             Stage::Accepting => false,
         });
-        for id in Vec::from_iter(retired.map(|(id, _)| *id)) {
+        for id in Vec::from_iter(retired.map(|(id, _)| id)) {
             self.close(id, Fault::Rejecting(Rejection::UnknownKey));
         }
     }
@@ -60,11 +61,11 @@ impl Endpoint {
     /// A replica tells whoever it has a connection with how long its chain is, once it is amended.
     pub(super) fn give_notice(&mut self, id: ConnectionId) {
         if let (Some(version), Some(_), Some(connection)) =
-            (self.notice, &self.listener, self.connections.get_mut(&id))
+            (self.notice, &self.listener, self.connections.get_mut(id))
         {
             let before = connection.outbox.waiting().len();
             connection.outbox.push(&Frame::Message(&Message::from(Reply::CharterVersion(version))));
-            let account = self.accounts.entry(connection.stage.party()).or_default();
+            let account = self.accounts.of(connection.stage.party());
             account.output_bytes += connection.outbox.waiting().len() - before;
         }
     }

@@ -12,9 +12,11 @@ use mio::{Interest, Token};
 use super::{Endpoint, Event, Timer};
 use crate::account::Account;
 use crate::bounds::{ENDPOINT_BYTES, MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
-use crate::connection::{Connection, ConnectionId, Stage};
+use crate::connection::{Connection, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
+use crate::slots::ConnectionId;
+use crate::stream::Stream;
 use crate::{Rejection, socket};
 
 const ACCEPTS_PER_POLL: usize = 64;
@@ -95,25 +97,24 @@ impl Endpoint {
     ) -> Result<(), Fault> {
         // A host that is near has refused already, and then there is no need to make keys.
         socket.take_error()?.map_or(Ok(()), Err)?;
-        let tls = match stage {
-            Stage::Dialling(replica) => self.credentials.dial(replica)?.into(),
-            _ => self.credentials.accept()?.into(),
+        let handshake = match stage {
+            Stage::Dialling(replica) => self.credentials.call(replica)?,
+            _ => self.credentials.answer()?,
         };
         socket::tune(&socket)?;
-        self.last_id += 1;
-        let (id, interest) = (self.last_id, Interest::READABLE | Interest::WRITABLE);
+        let (id, interest) = (self.connections.next_id(), Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
-        self.connections.insert(id, Box::new(Connection::new(socket, remote, tls, stage)));
+        self.connections.insert(Connection::new(Stream::new(socket, handshake)?, remote, stage));
         self.handshakes.begin(id, (stage == Stage::Accepting).then(|| remote.ip()));
         Ok(())
     }
 
     /// Admits the party that has completed a handshake, and returns the connection's new stage.
     pub(super) fn open(&mut self, id: ConnectionId) -> Result<Stage, Fault> {
-        let connection = self.connections.get_mut(&id).expect("it has just been read");
-        let party = self.credentials.identify(&connection.tls)?;
+        let connection = self.connections.get_mut(id).expect("it has just been read");
+        let party = self.credentials.identify(connection.stream.peer())?;
         let held_bytes = connection.inbox.held_bytes();
-        let account = self.accounts.entry(Some(party)).or_default();
+        let account = self.accounts.of(Some(party));
         if matches!(party, Party::Member(_)) && account.connections.len() >= MEMBER_CONNECTIONS {
             return Err(Fault::Rejecting(Rejection::TooManyConnections));
         }
@@ -138,7 +139,7 @@ impl Endpoint {
         account.connections.push(id);
         account.input_bytes += held_bytes;
         account.output_bytes += connection.outbox.waiting().len();
-        self.accounts.entry(None).or_default().input_bytes -= held_bytes;
+        self.accounts.of(None).input_bytes -= held_bytes;
         self.handshakes.end(id);
 
         self.give_notice(id);
@@ -155,12 +156,12 @@ impl Endpoint {
         if !mem::take(&mut self.may_be_overfull) || self.listener.is_none() {
             return;
         }
-        while self.accounts.values().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES {
+        while self.accounts.iter().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES {
             let held_bytes = |id: &&ConnectionId| {
-                let connection = &self.connections[*id];
+                let connection = &self.connections[**id];
                 connection.inbox.held_bytes() + connection.outbox.waiting().len()
             };
-            let open = self.accounts.values().filter(|account| !account.connections.is_empty());
+            let open = self.accounts.iter().filter(|account| !account.connections.is_empty());
             let party = open.max_by_key(|account| account.held_bytes());
             let fullest = party.and_then(|party| party.connections.iter().max_by_key(held_bytes));
             let Some(fullest) = fullest else { return };
@@ -170,9 +171,9 @@ impl Endpoint {
 
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {
         self.handshakes.end(id);
-        let Some(mut connection) = self.connections.remove(&id) else { return };
+        let Some(mut connection) = self.connections.remove(id) else { return };
         let (stage, remote) = (connection.stage, connection.remote);
-        let account = self.accounts.entry(stage.party()).or_default();
+        let account = self.accounts.of(stage.party());
         account.connections.retain(|other| *other != id);
         account.input_bytes -= connection.inbox.held_bytes();
         account.output_bytes -= connection.outbox.waiting().len();
@@ -182,7 +183,7 @@ impl Endpoint {
         } else {
             tracing::debug!(%remote, ?stage, %fault, "closed a connection");
         }
-        connection.say_goodbye(&fault);
+        connection.say_goodbye(&mut self.scratch, &fault);
         if let Stage::Dialling(replica) | Stage::Open(Party::Replica(replica)) = stage {
             if let Fault::Rejected(rejection) = fault {
                 self.events.push(Event::Rejected(replica, rejection));
@@ -195,7 +196,7 @@ impl Endpoint {
     fn lost(&mut self, replica: ReplicaId, stage: Stage) {
         let link = self.links.entry(replica).or_default();
         link.dialling &= stage != Stage::Dialling(replica);
-        if !self.accounts.entry(Some(Party::Replica(replica))).or_default().connections.is_empty() {
+        if !self.accounts.of(Some(Party::Replica(replica))).connections.is_empty() {
             return;
         }
         if !mem::replace(&mut link.reported_down, true) {

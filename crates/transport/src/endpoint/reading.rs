@@ -6,10 +6,12 @@ use ledgerline_protocol::{Address, Message, Party};
 
 use super::{Endpoint, Event};
 use crate::Rejection;
-use crate::bounds::{HANDSHAKE_CHARGE_BYTES, MESSAGE_CHARGE_BYTES, PARTY_INPUT_BYTES};
-use crate::connection::{ConnectionId, Stage};
+use crate::bounds::{HANDSHAKE_CHARGE_BYTES, PARTY_INPUT_BYTES};
+use crate::connection::Stage;
 use crate::fault::Fault;
 use crate::frame::Frame;
+use crate::slots::ConnectionId;
+use crate::stream::READ_BYTES;
 
 /// More than a welcome or a goodbye takes.
 const GREETING_BYTES: usize = 64;
@@ -47,26 +49,26 @@ impl Endpoint {
 
     fn take_turn(&mut self, id: ConnectionId) -> Result<Turn, Fault> {
         let mut turn = Turn::Missed;
-        while let Some(connection) = self.connections.get_mut(&id) {
+        while let Some(connection) = self.connections.get_mut(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
-            let account = self.accounts.entry(party).or_default();
+            let account = self.accounts.of(party);
             if !account.may_read(self.round) {
                 return Ok(turn);
             }
             turn = Turn::CutShort;
 
-            let read = connection.read(&mut self.scratch, &mut self.frames);
+            let mut charge = if party.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 };
+            let read = connection.read(&mut self.scratch, &mut self.frames, &mut charge);
             let count = *read.as_ref().unwrap_or(&0);
-            account.charge(count + self.frames.len() * MESSAGE_CHARGE_BYTES);
-            account.charge(if party.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 });
+            account.charge(charge);
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
             self.may_be_overfull |= account.is_heavy();
             let overfull = connection.inbox.held_bytes() > held_before
                 && account.input_bytes > PARTY_INPUT_BYTES;
             // A short read has emptied the socket, and whatever comes next will be announced.
-            let finished = count == 0 || (count < self.scratch.len() && !connection.hung_up);
+            let finished = count == 0 || (count < READ_BYTES && !connection.hung_up);
             connection.readable = !finished;
-            let answering = connection.tls.wants_write();
+            let answering = connection.stream.wants_write();
 
             // What came before a fault still counts.
             self.take_frames(id).and(read)?;
@@ -85,9 +87,9 @@ impl Endpoint {
 
     fn take_frames(&mut self, id: ConnectionId) -> Result<(), Fault> {
         let mut frames = mem::take(&mut self.frames);
-        let connection = &self.connections[&id];
+        let connection = &self.connections[id];
         let mut stage = connection.stage;
-        if stage == Stage::Accepting && !connection.tls.is_handshaking() {
+        if stage == Stage::Accepting && !connection.stream.is_handshaking() {
             stage = self.open(id)?;
         }
         for frame in frames.drain(..) {
@@ -103,7 +105,7 @@ impl Endpoint {
         }
         self.frames = frames;
         // Before the welcome, what a replica sends is on no one's account.
-        if stage.party().is_none() && self.connections[&id].inbox.held_bytes() > GREETING_BYTES {
+        if stage.party().is_none() && self.connections[id].inbox.held_bytes() > GREETING_BYTES {
             return Err(Fault::Rejecting(Rejection::Malformed));
         }
         Ok(())

@@ -1,0 +1,95 @@
+//! Connections side by side in memory, each found from its id in one step.
+
+use std::ops::Index;
+
+/// Never reused, so a reply cannot reach a later connection than the one that asked. Ids rise with
+/// time, and none is zero.
+pub(crate) type ConnectionId = u64;
+
+/// The low bits of an id name its slot, and are far more than a process may open files for. The
+/// others count the connections that there have been.
+const SLOT_BITS: u32 = 22;
+
+fn slot_of(id: ConnectionId) -> usize {
+    (id % (1 << SLOT_BITS)) as usize
+}
+
+pub(crate) struct Slots<T> {
+    slots: Vec<Option<(ConnectionId, T)>>,
+    vacant: Vec<usize>,
+    inserted: u64,
+}
+
+impl<T> Slots<T> {
+    pub fn new() -> Slots<T> {
+        Slots { slots: Vec::new(), vacant: Vec::new(), inserted: 0 }
+    }
+
+    /// The id that the next [`insert`](Self::insert) will give.
+    pub fn next_id(&self) -> ConnectionId {
+        let slot = self.vacant.last().copied().unwrap_or(self.slots.len());
+        (self.inserted + 1) << SLOT_BITS | slot as u64
+    }
+
+    pub fn insert(&mut self, value: T) {
+        let entry = Some((self.next_id(), value));
+        self.inserted += 1;
+        match self.vacant.pop() {
+            Some(slot) => self.slots[slot] = entry,
+            None => self.slots.push(entry),
+        }
+    }
+
+    pub fn get(&self, id: ConnectionId) -> Option<&T> {
+        let (held, value) = self.slots.get(slot_of(id))?.as_ref()?;
+        (*held == id).then_some(value)
+    }
+
+    pub fn get_mut(&mut self, id: ConnectionId) -> Option<&mut T> {
+        let (held, value) = self.slots.get_mut(slot_of(id))?.as_mut()?;
+        (*held == id).then_some(value)
+    }
+
+    pub fn remove(&mut self, id: ConnectionId) -> Option<T> {
+        let (_, value) = self.slots.get_mut(slot_of(id))?.take_if(|(held, _)| *held == id)?;
+        self.vacant.push(slot_of(id));
+        Some(value)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, &T)> {
+        self.slots.iter().flatten().map(|(id, value)| (*id, value))
+    }
+}
+
+impl<T> Index<ConnectionId> for Slots<T> {
+    type Output = T;
+
+    fn index(&self, id: ConnectionId) -> &T {
+        self.get(id).expect("the connection is still there")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_id_does_not_reach_the_next_holder_of_its_slot() {
+        let mut slots = Slots::new();
+        let [first, second] = ["first", "second"].map(|name| {
+            let id = slots.next_id();
+            slots.insert(name);
+            id
+        });
+        assert_eq!(slots.remove(first), Some("first"));
+        let third = slots.next_id();
+        slots.insert("third");
+
+        assert_eq!(slot_of(third), slot_of(first));
+        assert!(0 < first && first < second && second < third);
+        assert_eq!(slots.get(first), None);
+        assert_eq!(slots.get_mut(first), None);
+        assert_eq!(slots.remove(first), None);
+        assert!(slots.iter().eq([(third, &"third"), (second, &"second")]));
+    }
+}
