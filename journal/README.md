@@ -29,6 +29,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [What a transaction costs its client](client-cpu.md)
 - [Where each microsecond goes](where-the-time-goes.md)
 - [The benchmark across hosts](fleet.md)
+- [Verifying from tables, with arithmetic of our own](curve.md)
 
 ## Liars, overload and faults
 

@@ -19,6 +19,7 @@ which empties the core's own caches but not the shared one. Each figure is the m
 
 We took the bold row (6080a8b). It means writing out the verification equation, in `ed25519.rs`, but no field or curve arithmetic.
 `tests/protocol/oracle.rs` holds it to zebra's verdicts, and passes with and without the AVX-512 backend.
+Later we [did write some](curve.md), and this became the path for whatever that cannot show to be valid.
 
 ## What did not work, or worked less than we guessed
 - **AVX-512.** We expected a third. It gives 4% on a batch of 12 and 16% on one of 200. Decompressing each signature's `R`, about 5 µs,

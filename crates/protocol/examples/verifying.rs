@@ -1,5 +1,6 @@
-//! What verifying costs, in microseconds of this thread's CPU time. `journal/verifying.md` has the
-//! figures. Run it with `cargo run --release -p ledgerline-protocol --example verifying`.
+//! What verifying costs, in microseconds of this thread's CPU time. `journal/verifying.md` and
+//! `journal/curve.md` have the figures.
+//! Run it with `cargo run --release -p ledgerline-protocol --example verifying`.
 
 use std::hint::black_box;
 use std::sync::Arc;
@@ -16,6 +17,10 @@ use rustix::time::{ClockId, clock_gettime};
 
 const SHARDS: usize = 16;
 const ROUNDS: usize = 201;
+
+/// How many signatures there are, and how many of them are bad.
+const BATCHES: [(usize, usize); 9] =
+    [(1, 0), (2, 0), (6, 0), (12, 0), (48, 0), (200, 0), (1, 1), (12, 1), (12, 12)];
 
 /// Several times a core's private caches. On a shared core, others run between two batches.
 const EVICTION_BYTES: usize = 8 << 20;
@@ -100,17 +105,21 @@ fn batches(charter: &Charter, signatures: &[(ReplicaId, Signature)]) {
         ("keys not kept", ours(Ed25519::new([1; 32]))),
         ("keys kept", ours(Ed25519::for_charter(charter, [1; 32]))),
     ];
+    // By the end of this every key has its table, if the processor can make one.
+    assert!(options.iter_mut().all(|(_, check)| check(&messages)));
     let mut junk = vec![0u8; EVICTION_BYTES];
-    for size in [1, 2, 6, 12, 48, 200] {
+    for (size, bad) in BATCHES {
         for (caches, evicted) in [("hot", 0), ("cold", EVICTION_BYTES)] {
             let mut times = vec![Vec::new(); options.len()];
             for batch in messages.chunks_exact(size).take(ROUNDS) {
+                let mut batch = batch.to_vec();
+                batch[..bad].iter_mut().for_each(|signed| signed.message.0[0] ^= 1);
                 for ((_, check), times) in options.iter_mut().zip(&mut times) {
                     black_box(&mut junk)[..evicted].iter_mut().step_by(64).for_each(|b| *b ^= 1);
-                    times.push(cpu_us(|| assert!(check(batch))));
+                    times.push(cpu_us(|| assert_eq!(check(&batch), bad == 0)));
                 }
             }
-            print!("batch of {size:3}, {caches:4}");
+            print!("batch of {size:3} with {bad:2} bad, {caches:4}");
             for ((name, _), times) in options.iter().zip(times) {
                 print!(" | {name} {:6.1}", median(times));
             }

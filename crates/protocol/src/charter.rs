@@ -9,7 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::ed25519::KeyPoints;
+use crate::ed25519::KnownKeys;
 use crate::quorum::REPLICAS;
 use crate::table::{Location, Segments, Table};
 use crate::{
@@ -219,7 +219,7 @@ pub struct Charter {
     members: HashMap<String, MemberId>,
     expelled: Vec<bool>,
     parties: HashMap<PublicKey, Party>,
-    replica_points: OnceLock<Arc<KeyPoints>>,
+    replica_keys: OnceLock<Arc<KnownKeys>>,
 }
 
 pub(crate) fn is_name(text: &str) -> bool {
@@ -249,7 +249,7 @@ impl Charter {
         {
             return Err(CharterError::Timing);
         }
-        let (tables, shards, regions, members, parties, replica_points) = Default::default();
+        let (tables, shards, regions, members, parties, replica_keys) = Default::default();
         let mut charter = Charter {
             terms: terms.clone(),
             begins: terms.begins(),
@@ -260,7 +260,7 @@ impl Charter {
             regions,
             members,
             parties,
-            replica_points,
+            replica_keys,
         };
         for (number, member) in terms.members.iter().enumerate() {
             charter.add_member(MemberId(number as u16), member)?;
@@ -401,10 +401,13 @@ impl Charter {
         self.parties.get(key).copied()
     }
 
-    /// The replicas' keys as points of the curve, shared by every verifier of this charter.
-    pub(crate) fn replica_points(&self) -> &Arc<KeyPoints> {
-        let keys = self.replicas().map(|replica| self.replica(replica).key);
-        self.replica_points.get_or_init(|| Arc::new(KeyPoints::new(keys)))
+    /// The replicas' keys made ready for verifying, shared by every verifier of this chain.
+    pub(crate) fn replica_keys(&self) -> &Arc<KnownKeys> {
+        self.replica_keys.get_or_init(|| {
+            let keys = self.replicas().map(|replica| self.replica(replica).key);
+            let earlier = self.chain().skip(1).find_map(|charter| charter.replica_keys.get());
+            Arc::new(KnownKeys::new(keys, earlier.map(Arc::as_ref)))
+        })
     }
 
     pub fn epoch_of(&self, ts: Timestamp) -> Epoch {

@@ -3,42 +3,36 @@
 //!
 //! With base point `B`, key `A` and `k = SHA-512(R, A, message)`, a signature `(R, s)` is valid if
 //! `R + kA - sB` has small order. A batch tests one sum of these, with secret random weights.
+//!
+//! An honest signer's `R` is exactly the encoding of `sB - kA`, which tables of multiples give much
+//! sooner. They can only show that a signature is valid: any that they do not gets the test above.
 
-use std::sync::Arc;
+mod keys;
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, LazyLock};
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use foldhash::HashMap;
+use ledgerline_curve::{Sum, Table, Width};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{Rng, SeedableRng};
 use sha2::{Digest as _, Sha512};
 
-use crate::{Charter, PublicKey, Scheme, SignedMessage};
+pub(crate) use self::keys::KnownKeys;
+use crate::{Charter, Scheme, SignedMessage};
 
-/// Keys that were decompressed ahead of need, since that is a third of the cost of a signature.
-#[derive(Debug, Default)]
-pub(crate) struct KeyPoints(HashMap<PublicKey, EdwardsPoint>);
-
-impl KeyPoints {
-    pub fn new(keys: impl Iterator<Item = PublicKey>) -> KeyPoints {
-        KeyPoints(keys.filter_map(|key| Some((key, decompress(key.0)?))).collect())
-    }
-
-    fn point(&self, key: PublicKey) -> Option<EdwardsPoint> {
-        self.0.get(&key).copied().or_else(|| decompress(key.0))
-    }
-}
-
-fn decompress(bytes: [u8; 32]) -> Option<EdwardsPoint> {
-    CompressedEdwardsY(bytes).decompress()
-}
+/// Every signature needs it, so it earns a larger table than a key does.
+static BASE: LazyLock<Option<Table>> =
+    LazyLock::new(|| Table::new(&ED25519_BASEPOINT_POINT, Width::Wide));
 
 /// What a signature brings to the equation.
 struct Terms {
-    /// `R`.
-    commitment: EdwardsPoint,
+    /// `R`, as it was sent.
+    commitment: CompressedEdwardsY,
     /// `k`.
     challenge: Scalar,
     /// `s`.
@@ -55,7 +49,7 @@ impl Terms {
             .chain_update(signed.message.0);
         Some(Terms {
             response: Scalar::from_canonical_bytes(response).into_option()?,
-            commitment: decompress(commitment)?,
+            commitment: CompressedEdwardsY(commitment),
             challenge: Scalar::from_bytes_mod_order_wide(&hash.finalize().into()),
         })
     }
@@ -63,7 +57,7 @@ impl Terms {
 
 /// The real [`Scheme`].
 pub struct Ed25519 {
-    keys: Arc<KeyPoints>,
+    keys: Arc<KnownKeys>,
     weights: ChaCha20Rng,
 }
 
@@ -75,7 +69,36 @@ impl Ed25519 {
 
     /// Gives the same answers as [`new`](Self::new), and sooner for the charter's replicas.
     pub fn for_charter(charter: &Charter, seed: [u8; 32]) -> Ed25519 {
-        Ed25519 { keys: charter.replica_points().clone(), ..Ed25519::new(seed) }
+        Ed25519 { keys: charter.replica_keys().clone(), ..Ed25519::new(seed) }
+    }
+
+    /// `R` and `sB - kA`, if there are tables for it and `s` is canonical.
+    fn tabulated(&self, signed: &SignedMessage) -> Option<(CompressedEdwardsY, Sum<'_>)> {
+        let (negated_key, base) = (self.keys.negated_table(signed.key)?, BASE.as_ref()?);
+        let Terms { commitment, challenge, response } = Terms::of(signed)?;
+        Some((commitment, [(response, base), (challenge, negated_key)]))
+    }
+
+    /// All but those that the tables show to be valid.
+    fn in_doubt(&self, messages: &[SignedMessage]) -> Vec<SignedMessage> {
+        let mut doubtful = Vec::new();
+        let mut claims = Vec::with_capacity(messages.len());
+        let mut sums = Vec::with_capacity(messages.len());
+        for signed in messages {
+            match self.tabulated(signed) {
+                Some((commitment, sum)) => {
+                    claims.push((signed, commitment));
+                    sums.push(sum);
+                }
+                None => doubtful.push(*signed),
+            }
+        }
+        for ((signed, claimed), sum) in claims.into_iter().zip(ledgerline_curve::sums(&sums)) {
+            if claimed.0 != sum.0 {
+                doubtful.push(*signed);
+            }
+        }
+        doubtful
     }
 
     /// `R + kA - sB`, or nothing if something is malformed.
@@ -83,7 +106,7 @@ impl Ed25519 {
         let Terms { commitment, challenge, response } = Terms::of(signed)?;
         let key = self.keys.point(signed.key)?;
         let rest = EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response);
-        Some(commitment + rest)
+        Some(commitment.decompress()? + rest)
     }
 
     /// The weighted sum of every [`remainder`](Self::remainder), with one term for each key.
@@ -100,7 +123,7 @@ impl Ed25519 {
                 of_base -= weight * terms.response;
                 of_key += weight * terms.challenge;
                 scalars.push(weight);
-                points.push(terms.commitment);
+                points.push(terms.commitment.decompress()?);
             }
             scalars.push(of_key);
             points.push(self.keys.point(same_key[0].key)?);
@@ -120,10 +143,15 @@ impl Ed25519 {
 
 impl Scheme for Ed25519 {
     fn all_valid(&mut self, messages: &[SignedMessage]) -> bool {
-        let remainder = match messages {
+        let remainder = match &self.in_doubt(messages)[..] {
+            [] => return true,
             [only] => self.remainder(only),
-            _ => self.weighted_remainder(messages),
+            several => self.weighted_remainder(several),
         };
         remainder.is_some_and(|point| point.is_small_order())
+    }
+
+    fn follow(&mut self, charter: &Charter) {
+        self.keys = charter.replica_keys().clone();
     }
 }

@@ -65,6 +65,9 @@ pub struct SignedMessage {
 pub trait Scheme: Send {
     /// Whether every signature is valid. The answer must not depend on how they are grouped.
     fn all_valid(&mut self, messages: &[SignedMessage]) -> bool;
+
+    /// Learns whose keys to expect from now on, which affects only speed.
+    fn follow(&mut self, _charter: &Charter) {}
 }
 
 /// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
@@ -120,6 +123,7 @@ impl Verifier {
 
     /// Goes by a longer chain from now on.
     pub fn follow(&mut self, charter: Arc<Charter>) {
+        self.scheme.follow(&charter);
         self.charter = charter;
     }
 
