@@ -4,10 +4,33 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
-use rustix::process::{Resource, getrlimit};
+use rustix::process::{Pid, Resource, getrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// The cores in a group: few enough for the kernel to keep them evenly busy, and enough for the
+/// busier and the idler processes in it to even out.
+const GROUP_CORES: usize = 4;
 
 pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Deals `processes` out to groups of cores, if there are more of them than cores. Left to place a
+/// hundred processes that each wake fifty times a second, the kernel keeps a tenth of the cores
+/// idle while others have long queues.
+pub(crate) fn deal_out(processes: &[u32]) {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)));
+
+    if processes.len() <= cores.len() || !cores.len().is_multiple_of(GROUP_CORES) {
+        return;
+    }
+    for (process, group) in processes.iter().zip(cores.chunks(GROUP_CORES).cycle()) {
+        let mut set = CpuSet::new();
+        group.iter().for_each(|core| set.set(*core));
+        // It may have been killed by now, and one that stays unplaced is only slower.
+        let _ = Pid::from_raw(*process as i32).map(|pid| sched_setaffinity(Some(pid), &set));
+    }
 }
 
 /// How many files a generator may open. The command has lifted its soft limit to the hard one.

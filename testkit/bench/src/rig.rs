@@ -129,6 +129,11 @@ impl Rig {
         self.charter.replicas().filter(|replica| !self.is_liar(*replica))
     }
 
+    /// Those of the replicas that are running.
+    pub fn processes(&self) -> Vec<u32> {
+        self.charter.replicas().filter_map(|replica| self.cluster.borrow().pid(replica)).collect()
+    }
+
     /// The replicas that have ended of their own accord, with their last words.
     pub fn deaths(&self) -> Vec<String> {
         let cluster = self.cluster.borrow();

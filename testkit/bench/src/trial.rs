@@ -133,6 +133,9 @@ impl Trial<'_> {
         self.progress.doing("connecting the members");
         let mut pool = Pool::start(&self.rig.binary, self.rig.cluster.borrow().dir(), &shares)?;
         drop(shares);
+        if !self.rig.reused {
+            machine::deal_out(&[self.rig.processes(), pool.processes()].concat());
+        }
         pool.order(Order::Connect, self.progress).await?;
         if self.options.trace.is_some() {
             pool.order(Order::Testify, self.progress).await?;
