@@ -29,6 +29,18 @@ const HEDGE_MOST: Duration = Duration::from_millis(250);
 /// a replica that is later than this, so it can waste a wait at most once in 5 transactions.
 const LATE_VOTE: u8 = 4;
 
+/// A vote that never came, or was no use, adds this much to a replica's lapses, and a good one takes
+/// 1 off. So it stays at [`PASSED_OVER_FROM`] or more if it lapses more than once in 5 times.
+const LAPSE: u8 = 4;
+const PASSED_OVER_FROM: u8 = 2 * LAPSE;
+const LAPSES_MOST: u8 = 6 * LAPSE;
+
+/// Votes closer together than this count as one, since one hiccup holds up all that are in flight.
+const VOTES_JUDGED_APART: Duration = Duration::from_millis(50);
+
+/// A replica that is passed over is still asked once in so many transactions, so that it can mend.
+const TRIAL_EVERY: u32 = 16;
+
 /// A replica that fails a read sits out this many, doubled for each earlier strike.
 const BENCHED_READS: u64 = 8;
 const STRIKES_MOST: u8 = 6;
@@ -78,6 +90,8 @@ struct Standing {
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     lateness: u8,
+    lapses: u8,
+    judged_at: Timestamp,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
     benched_until: u64,
@@ -101,6 +115,7 @@ struct Shard {
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
+    passed_over: u32,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
@@ -127,7 +142,7 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
-        let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
+        let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         Roster {
             shards: vec![
@@ -136,6 +151,7 @@ impl Roster {
                     votes,
                     answers,
                     reads,
+ passed_over,
                     shuffled,
                     shuffled_for,
                     needed_at,
@@ -271,6 +287,30 @@ impl Roster {
         };
     }
 
+    /// Notes whether `replica` had given a good vote by the time that a transaction was saved.
+    pub fn served(&mut self, replica: ReplicaId, well: bool, now: Timestamp) {
+        let standing = self.standing(replica);
+        if now.since(standing.judged_at) >= VOTES_JUDGED_APART {
+            standing.judged_at = now;
+            standing.lapses = match well {
+                true => standing.lapses.saturating_sub(1),
+                false => (standing.lapses + LAPSE).min(LAPSES_MOST),
+            };
+        }
+    }
+
+    /// The seat that a new transaction need not ask at first: the only one that keeps lapsing, if
+    /// the other five seem sound.
+    pub fn pass_over(&mut self, shard: ShardId) -> Option<Seat> {
+        let shard = self.shard_mut(shard);
+        let lapses = |seat: &Seat| shard.seats[seat.index()].lapses >= PASSED_OVER_FROM;
+        let worst = Seat::all().find(lapses)?;
+        let is_sound = |seat: Seat| !lapses(&seat) && !shard.seats[seat.index()].is_in_doubt();
+        let can_be_spared = Seat::all().all(|seat| seat == worst || is_sound(seat));
+        shard.passed_over = (shard.passed_over + 1) % TRIAL_EVERY;
+        (can_be_spared && shard.passed_over != 0).then_some(worst)
+    }
+
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
         self.shard_mut(shard).votes.sample(took);
     }
@@ -312,7 +352,8 @@ impl Roster {
         seats.sort_by_key(|seat| {
             let standing = &shard.seats[seat.index()];
             let benched = standing.benched_until.saturating_sub(shard.reads);
-            (standing.is_gone(), benched, standing.lateness == 2 * LATE_VOTE)
+            let is_passed_over = standing.lapses >= PASSED_OVER_FROM;
+(standing.is_gone(), is_passed_over, benched, standing.lateness == 2 * LATE_VOTE)
         });
         seats
     }

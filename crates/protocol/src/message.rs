@@ -89,10 +89,12 @@ pub enum Request {
         header: Header,
         votes: Relayed,
     },
-    /// `Decide`, with MACs in place of signatures.
+    /// `Decide`, with MACs in place of signatures. A commit brings its `part` to a replica that was
+    /// not asked to vote.
     DecideRelayed {
         header: Header,
         evidence: Relayed,
+        part: Option<Arc<Part>>,
     },
     Audit {
         tag: Tag,

@@ -122,14 +122,29 @@ impl<S: Store> Replica<S> {
         Refusal::Invalid
     }
 
-    pub(crate) fn on_decide_relayed(&mut self, from: Address, header: &Header, evidence: &Relayed) {
+    pub(crate) fn on_decide_relayed(
+        &mut self,
+        from: Address,
+        header: &Header,
+        evidence: &Relayed,
+        part: Option<Arc<Part>>,
+    ) {
         if !self.wants_outcome(header) {
             return;
         }
-        match evidence.decides(header, &self.mac_keys) {
-            Ok(outcome) => self.hear_outcome(from, header, outcome),
-            Err(signers) => self.complain(from, header, signers),
+        let outcome = match evidence.decides(header, &self.mac_keys) {
+            Ok(outcome) => outcome,
+            Err(signers) => return self.complain(from, header, signers),
+        };
+        // Whoever sent it, it is not voted on as a part: the outcome settles our vote.
+        if let Some(part) = part
+            && outcome.decision() == Decision::Commit
+            && header.names(self.me.shard, &part)
+        {
+            self.events.note(Event::PartDelivered);
+            self.keep_part(header, part);
         }
+        self.hear_outcome(from, header, outcome);
     }
 
     fn hear_outcome(&mut self, from: Address, header: &Header, outcome: Final) {

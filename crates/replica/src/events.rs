@@ -39,6 +39,8 @@ events! {
     /// Relayed MACs did not convince it.
     MacsGarbled "macs_garbled",
     FinisherStarted "finisher_started",
+    /// A part came with its outcome, from an author that had passed us over.
+    PartDelivered "part_delivered",
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",
     FallbackView1 "fallback_view_1",

@@ -50,9 +50,9 @@ impl<S: Store> Replica<S> {
                 self.hear_announcement(from, &header);
                 return self.on_decide(from, &header, &evidence);
             }
-            Request::DecideRelayed { header, evidence } => {
+            Request::DecideRelayed { header, evidence, part } => {
                 self.hear_announcement(from, &header);
-                return self.on_decide_relayed(from, &header, &evidence);
+                return self.on_decide_relayed(from, &header, &evidence, part);
             }
             Request::Amendment { version } => return self.on_want_amendment(from, version),
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),

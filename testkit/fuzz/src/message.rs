@@ -38,7 +38,7 @@ fn check_request(request: Request) {
             assert!(!is_commit || header == *payment_header(), "forged evidence");
         }
         Request::LogRelayed { header, votes: relayed }
-        | Request::DecideRelayed { header, evidence: relayed } => {
+        | Request::DecideRelayed { header, evidence: relayed, .. } => {
             let keys = mac_keys(replica(payment_header().log_shard().0, 0));
             let convinces =
                 relayed.justifies(&header, keys).is_ok() | relayed.decides(&header, keys).is_ok();

@@ -88,7 +88,7 @@ fn requests() -> Named<Request> {
         ("audit-page", audit(AuditQuery::Page { walk, number: 2, at: Epoch(3) })),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
         ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
-        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
+        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence, part: None }),
         ("amendment", Request::Amendment { version: 2 }),
     ]
 }

@@ -22,8 +22,12 @@ const GRACE_MARGIN: Duration = Duration::from_millis(2);
 impl Settle {
     pub(super) fn start(&mut self, turn: &mut Turn) {
         self.started = Some(turn.now.max(self.header.ts()));
-        for side in &self.sides {
-            for replica in side.tally.shard.replicas() {
+        for side in &mut self.sides {
+            let shard = side.tally.shard;
+            if let Some(seat) = side.part.as_ref().and_then(|_| turn.roster.pass_over(shard)) {
+                side.seats[seat.index()].passed_over = true;
+            }
+            for replica in side.asked() {
                 let header = self.header.clone();
                 match side.part.clone() {
                     Some(part) => turn.send(replica, Request::Prepare { header, part }),
@@ -65,9 +69,21 @@ impl Settle {
             self.ask_for_proof(turn);
         } else {
             self.sides.iter().for_each(|side| self.ask_for_votes(side, turn));
+            self.ask_those_passed_over(turn);
             self.ask_for_acks(turn);
         }
         self.retry_later(turn);
+    }
+
+    /// The others have not been enough, or not soon enough.
+    fn ask_those_passed_over(&mut self, turn: &mut Turn) {
+        for Side { tally, part, seats } in &mut self.sides {
+            for (replica, heard) in tally.shard.replicas().zip(seats) {
+                if let (true, Some(part)) = (std::mem::take(&mut heard.passed_over), part.clone()) {
+                    turn.send(replica, Request::Prepare { header: self.header.clone(), part });
+                }
+            }
+        }
     }
 
     fn ask_for_votes(&self, side: &Side, turn: &mut Turn) {
@@ -75,7 +91,8 @@ impl Settle {
         if !thorough && side.tally.count(COMMIT_VOTE) >= OVERLAP {
             return;
         }
-        for (replica, heard) in side.tally.shard.replicas().zip(&side.seats) {
+        for replica in side.asked() {
+            let heard = &side.seats[replica.seat.index()];
             let lacks_vote = side.tally.lacks_vote(replica.seat);
             let may_lack_part = lacks_vote && heard.voted_at.is_none() && !heard.blocked;
             let part = side.part.clone().filter(|part| match heard.refusal {

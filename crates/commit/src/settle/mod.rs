@@ -40,6 +40,11 @@ struct Side {
 }
 
 impl Side {
+    /// Its replicas, less any that is passed over.
+    fn asked(&self) -> impl Iterator<Item = ReplicaId> {
+        self.tally.shard.replicas().filter(|replica| !self.seats[replica.seat.index()].passed_over)
+    }
+
     /// How many replicas have said that they could not vote at once.
     fn obstructed(&self) -> usize {
         self.seats.iter().filter(|heard| heard.blocked || heard.refusal.is_some()).count()
@@ -49,6 +54,8 @@ impl Side {
 /// What a replica has said without signing it.
 #[derive(Clone, Copy, Default)]
 struct Heard {
+    /// It has not been sent the part, which it gets with the outcome unless its vote is needed.
+    passed_over: bool,
     voted_at: Option<Timestamp>,
     reason: Option<Reason>,
     /// Its latest refusal before it voted.
@@ -239,7 +246,7 @@ impl Settle {
 
     fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
         let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
-        self.announce(ground, &evidence, turn);
+        self.announce(ground, decision, &evidence, turn);
         self.outcome = Some((decision, evidence));
         if decision == Decision::Commit && self.goal != Goal::Outcome {
             self.retries = 0;
@@ -288,7 +295,7 @@ impl Settle {
     /// The proof is checked as a stranger would check it. Made of verified pieces, it can fail only
     /// if shards contradict each other, which takes more faults than are tolerated.
     fn report(&self, proof: Proof, turn: &mut Turn) -> Done {
-        self.judge_promptness(turn);
+        self.judge_voters(turn);
         match proof.verify(turn.verifier) {
             Ok(proof) => self.committed(Some(proof), turn),
             Err(_) => Done::Unknown { header: self.header.clone() },
@@ -310,16 +317,19 @@ impl Settle {
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.
-    fn judge_promptness(&self, turn: &mut Turn) {
+    fn judge_voters(&self, turn: &mut Turn) {
         if !self.is_author {
             return;
         }
         let until = self.patience.map_or(turn.now, |(_, until)| until);
         for side in &self.sides {
             for (seat, heard) in Seat::all().zip(&side.seats) {
-                let in_time = heard.voted_at.is_some_and(|at| at <= until);
-                let useful = in_time && side.tally.says(seat, COMMIT_VOTE);
-                turn.roster.voted(side.tally.shard.replica(seat), useful);
+                if heard.passed_over {
+                    continue;
+                }
+                let (replica, is_good) = (side.tally.shard.replica(seat), side.tally.says(seat, COMMIT_VOTE));
+                turn.roster.voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
+                turn.roster.served(replica, is_good, turn.now);
             }
         }
     }

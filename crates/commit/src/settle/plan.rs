@@ -55,8 +55,10 @@ impl Side {
     /// The votes for `word` that are here, or are likely to be soon.
     fn hopes_for(&self, word: Word, roster: &Roster) -> usize {
         let is_due = |seat: &Seat| {
+            let heard = &self.seats[seat.index()];
             self.tally.lacks_vote(*seat)
-                && self.seats[seat.index()].refusal.is_none()
+                && !heard.passed_over
+                && heard.refusal.is_none()
                 && roster.is_prompt(self.tally.shard.replica(*seat))
         };
         self.tally.count(word) + Seat::all().filter(is_due).count()

@@ -1,7 +1,7 @@
 //! Showing replicas what others have said: under MACs at first, and in signatures where those fail.
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Evidence, Relayed, Request};
+use ledgerline_protocol::{Decision, Evidence, Relayed, Request};
 
 use super::plan::{Basis, Ground};
 use super::{Heard, Settle, Side};
@@ -25,7 +25,7 @@ impl Settle {
 
     /// Asks the log shard for its acks. It checks the votes itself, so we verify nothing yet.
     pub(super) fn relay_votes(&self, basis: Basis, turn: &mut Turn) {
-        for replica in self.header.log_shard().replicas() {
+        for replica in self.sides[self.log_side].asked() {
             let recipient = self.log_side * REPLICAS + replica.seat.index();
             let votes = self.relayed(self.voters(basis), Word::Vote(basis.decision()), recipient);
             turn.send(replica, Request::LogRelayed { header: self.header.clone(), votes });
@@ -64,7 +64,7 @@ impl Settle {
     }
 
     /// Tells every replica the outcome. The `evidence` is kept for any that MACs do not convince.
-    pub(super) fn announce(&self, ground: Ground, evidence: &Evidence, turn: &mut Turn) {
+    pub(super) fn announce(&self, ground: Ground, decision: Decision, evidence: &Evidence, turn: &mut Turn) {
         let said = match ground {
             Ground::Fast(basis) => Some((self.voters(basis), Word::Vote(basis.decision()))),
             Ground::Slow { view, decision } => {
@@ -76,11 +76,13 @@ impl Settle {
             turn.announcements.keep(self.header.clone(), evidence.clone(), turn.now);
         }
         for (recipient, replica) in self.header.replicas().enumerate() {
-            let header = self.header.clone();
+            let (header, side) = (self.header.clone(), &self.sides[recipient / REPLICAS]);
+            let needs_part = side.seats[replica.seat.index()].passed_over && decision == Decision::Commit;
             let request = match said {
                 Some((sides, word)) => Request::DecideRelayed {
                     header,
                     evidence: self.relayed(sides, word, recipient),
+                    part: side.part.as_ref().filter(|_| needs_part).cloned(),
                 },
                 None => Request::Decide { header, evidence: evidence.clone() },
             };

@@ -4,6 +4,7 @@ mod aborting;
 mod committing;
 mod finishing;
 mod looking_up;
+mod passing_over;
 mod reaching;
 mod reading;
 mod relaying;

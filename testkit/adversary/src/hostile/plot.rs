@@ -112,7 +112,7 @@ impl Plot {
         for replica in self.replicas() {
             let header = self.header().clone();
             let request = match statement.and_then(|said| self.relayed(said, replica)) {
-                Some(evidence) => Request::DecideRelayed { header, evidence },
+                Some(evidence) => Request::DecideRelayed { header, evidence, part: None },
                 None => Request::Decide { header, evidence: evidence.clone() },
             };
             self.requests.push((replica, request));

@@ -4,7 +4,7 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Decision, Header, Mac, Message, Relayed, ReplicaId, Reply, Request, Statement,
+    Decision, Header, Mac, Message, Relayed, ReplicaId, Reply, Request, Statement, Submission,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms, raw};
@@ -33,7 +33,7 @@ fn is_acked(world: &mut World, header: &Header, to: ReplicaId, votes: Relayed) -
 /// Whether `to` takes the transaction for decided when the author shows it all there is of this.
 fn is_decided(world: &mut World, header: &Header, to: ReplicaId, statement: Statement) -> bool {
     let evidence = world.relayed(header, statement, to);
-    world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence });
+    world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence, part: None });
     are_settled(world, &[to])
 }
 
@@ -188,4 +188,44 @@ fn a_liar_with_bad_macs_and_false_complaints_holds_up_no_write_of_a_hot_key() {
     assert!(honest.iter().any(|replica| world.count(*replica, Event::MacsGarbled) > 0));
     assert_eq!(honest.map(|replica| world.count(replica, Event::FallbackView1)), [0; 5]);
     world.settle();
+}
+
+#[test]
+fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
+    let [_, passed_over, a, b, c, d] = cast();
+    let mut world = World::new(Setup::default());
+    world.take_over(cast()[0]);
+    let (submission, other) = (world.put(AUTHOR, KEY, "saved"), world.put(AUTHOR, KEY, "other"));
+    let header = submission.header.clone();
+    world.prepare(&submission, [a, b, c, d]);
+    let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Commit };
+    let deliver = |world: &mut World, to: ReplicaId, from: &Submission| {
+        let (evidence, part) = (world.relayed(&header, ack, to), Some(from.parts[0].1.clone()));
+        world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence, part });
+        world.count(to, Event::PartDelivered)
+    };
+    log(&mut world, &header, Commit, &[a, b, c]);
+    assert_eq!(deliver(&mut world, passed_over, &submission), 0, "on four acks");
+    log(&mut world, &header, Commit, &[d]);
+    assert_eq!(deliver(&mut world, passed_over, &other), 0, "another transaction's");
+    world.settle();
+    assert_eq!(world.count(passed_over, Event::PartFetched), 1);
+}
+
+#[test]
+fn a_replica_that_is_passed_over_keeps_up_without_asking_its_peers() {
+    let [_, passed_over, ..] = cast();
+    let mut world = World::new(Setup::default());
+    world.corrupt(passed_over);
+    world.rule(move |packet| match packet.message {
+        Message::Reply(Reply::Signed { .. }) if packet.is_from(passed_over) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    for round in 0..10 {
+        save(&mut world, KEY, &round.to_string());
+        world.run_for(ms(100));
+    }
+    world.settle();
+    assert_eq!(world.count(passed_over, Event::PartDelivered), 8);
+    assert_eq!(world.count(passed_over, Event::PartFetched), 0);
 }
