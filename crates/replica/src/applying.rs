@@ -1,6 +1,6 @@
 //! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
 
-use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Write};
+use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Timestamp, Write};
 
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
@@ -17,9 +17,14 @@ const SLICE_BYTES: usize = 2 << 20;
 /// least two, so however long ticks get, the store is filled faster than transactions arrive.
 const MESSAGES_PER_SLICE: usize = SLICE_TRANSACTIONS;
 
+/// An epoch's slices are spread over this share of an epoch, unless the store is behind. Every
+/// replica seals at the same moment, and a burst of work would show in every commit of that moment.
+const SPREAD_OVER: f64 = 0.7;
+
 pub(crate) struct Applying {
     seal: Seal,
     next_row: u32,
+    next_slice_at: Timestamp,
 }
 
 impl Applying {
@@ -32,6 +37,12 @@ impl<S: Store> Replica<S> {
     /// Applies as much as keeps up with a tick of so many `messages`.
     pub(crate) fn apply_for(&mut self, messages: usize) {
         for _ in 0..=messages / MESSAGES_PER_SLICE {
+            if let Some(applying) = &self.applying
+                && self.now < applying.next_slice_at
+                && self.standing().closed == applying.epoch()
+            {
+                return self.wake_by(applying.next_slice_at);
+            }
             if !self.apply_seals() {
                 return;
             }
@@ -66,6 +77,11 @@ impl<S: Store> Replica<S> {
             }
             self.apply_slice(&slice, rows::history(applying.epoch(), applying.next_row));
             applying.next_row += 1;
+            if slice.len() == SLICE_TRANSACTIONS {
+                let share = slice.len() as f64 / f64::from(applying.seal.report.count);
+                let pause = self.charter.timing().epoch().mul_f64(SPREAD_OVER * share);
+applying.next_slice_at = applying.next_slice_at + pause;
+            }
             self.applying = Some(applying);
         }
         self.wake_by(self.now);
@@ -92,7 +108,7 @@ impl<S: Store> Replica<S> {
         self.archive.remember(seal.clone(), ids);
         self.ledger.mark.frontier = epoch;
         self.ledger.write(vec![rows::put(rows::history(epoch, 0), &History::Seal(seal.clone()))]);
-        self.applying = Some(Applying { seal, next_row: 1 });
+        self.applying = Some(Applying { seal, next_row: 1, next_slice_at: self.now });
     }
 
     fn next_slice(&self, epoch: Epoch) -> Vec<Stamp> {
