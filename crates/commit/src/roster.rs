@@ -142,7 +142,8 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(charter: &Charter, seed: u64) -> Roster {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
-        let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) = Default::default();
+        let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) =
+            Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         Roster {
             shards: vec![
@@ -151,7 +152,7 @@ impl Roster {
                     votes,
                     answers,
                     reads,
- passed_over,
+                    passed_over,
                     shuffled,
                     shuffled_for,
                     needed_at,
@@ -353,7 +354,7 @@ impl Roster {
             let standing = &shard.seats[seat.index()];
             let benched = standing.benched_until.saturating_sub(shard.reads);
             let is_passed_over = standing.lapses >= PASSED_OVER_FROM;
-(standing.is_gone(), is_passed_over, benched, standing.lateness == 2 * LATE_VOTE)
+            (standing.is_gone(), is_passed_over, benched, standing.lateness == 2 * LATE_VOTE)
         });
         seats
     }

@@ -1,5 +1,6 @@
 //! Domain-separated SHA-256 over canonical encodings.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,8 +13,6 @@ use sha2::{Digest as _, Sha256};
     Default,
     PartialEq,
     Eq,
-    PartialOrd,
-    Ord,
     Hash,
     BorshSerialize,
     BorshDeserialize,
@@ -21,6 +20,25 @@ use sha2::{Digest as _, Sha256};
     Deserialize,
 )]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
+
+/// The order of the bytes, without a call to `memcmp`.
+impl Ord for Digest {
+    #[inline]
+    fn cmp(&self, other: &Digest) -> Ordering {
+        let halves = |digest: &Digest| {
+            let (halves, _) = digest.0.as_chunks();
+            (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+        };
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for Digest {
+    #[inline]
+    fn partial_cmp(&self, other: &Digest) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl fmt::Display for Digest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -80,7 +80,7 @@ impl<S: Store> Replica<S> {
             if slice.len() == SLICE_TRANSACTIONS {
                 let share = slice.len() as f64 / f64::from(applying.seal.report.count);
                 let pause = self.charter.timing().epoch().mul_f64(SPREAD_OVER * share);
-applying.next_slice_at = applying.next_slice_at + pause;
+                applying.next_slice_at = applying.next_slice_at + pause;
             }
             self.applying = Some(applying);
         }

@@ -4,7 +4,6 @@
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::ops::Bound;
 
 use foldhash::HashMap;
@@ -25,20 +24,18 @@ impl<V: Default> KeyMap<V> {
 
     /// Changes a key's value, which starts as the default. `change` says whether to keep it.
     pub fn update(&mut self, key: &Key, change: impl FnOnce(&mut V) -> bool) {
-        match self.values.entry(key.clone()) {
-            Entry::Occupied(mut entry) => {
-                if !change(entry.get_mut()) {
-                    entry.remove();
-                    self.order.get_mut().map(|order| order.remove(key));
-                }
+        // Unlike `entry`, this leaves alone the key's count of references, which is seldom in the cache.
+        if let Some(value) = self.values.get_mut(key) {
+            if !change(value) {
+                self.values.remove(key);
+                self.order.get_mut().map(|order| order.remove(key));
             }
-            Entry::Vacant(entry) => {
-                let mut value = V::default();
-                if change(&mut value) {
-                    entry.insert(value);
-                    self.order.get_mut().map(|order| order.insert(key.clone()));
-                }
-            }
+            return;
+        }
+        let mut value = V::default();
+        if change(&mut value) {
+            self.values.insert(key.clone(), value);
+            self.order.get_mut().map(|order| order.insert(key.clone()));
         }
     }
 

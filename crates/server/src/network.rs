@@ -18,7 +18,7 @@ pub(crate) struct Network<I> {
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
     /// At most one tick's worth, which is not even encoded yet.
-    outgoing: Messages,
+    outgoing: Vec<Messages>,
 }
 
 impl<I: Intercept> Network<I> {
@@ -75,13 +75,10 @@ impl<I: Intercept> Network<I> {
     }
 
     pub fn send(&mut self, now: Timestamp, messages: Messages) {
-        for (to, message) in self.intercept.outbound(now, messages) {
-            if to == Address::Replica(self.me) {
-                self.arrived.push(Event::Message(to, message));
-            } else {
-                self.outgoing.push((to, message));
-            }
-        }
+        let mut messages = self.intercept.outbound(now, messages);
+        let own = messages.extract_if(.., |(to, _)| *to == Address::Replica(self.me));
+        self.arrived.extend(own.map(|(me, message)| Event::Message(me, message)));
+        self.outgoing.push(messages);
     }
 
     pub fn flush(&mut self) {
@@ -105,9 +102,9 @@ impl<I: Intercept> Network<I> {
     }
 }
 
-fn write(endpoint: &mut Endpoint, outgoing: &mut Messages) {
-    for (to, message) in outgoing.drain(..) {
-        endpoint.send(to, &message);
+fn write(endpoint: &mut Endpoint, outgoing: &mut Vec<Messages>) {
+    for messages in outgoing.drain(..) {
+        messages.iter().for_each(|(to, message)| endpoint.send(*to, message));
     }
     endpoint.flush();
 }

@@ -205,8 +205,8 @@ impl Server {
             }
             worked => worked?,
         };
-        held.extend(late);
         network.send(now, held);
+        network.send(now, late);
         if writing != Writing::Overlapped {
             network.flush();
         }

@@ -14,10 +14,13 @@ use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
 use ledgerline_replica::{Change, Store, StoreError, Visit};
-use rocksdb::{DB, ErrorKind, ReadOptions, Snapshot, WriteBatch};
+use rocksdb::{DB, ErrorKind, ReadOptions, Snapshot, WriteBatch, WriteOptions};
 
 use crate::directory;
 use flusher::Flusher;
+
+/// What a row takes in a batch beyond its key and value, at most.
+const ROW_OVERHEAD_BYTES: usize = 16;
 
 /// RocksDB, and the first thing that went wrong with it.
 struct Database {
@@ -48,6 +51,7 @@ pub struct RocksStore {
     pins: BTreeMap<Epoch, Pinned>,
     /// For reading the newest state, kept so that each read need not allocate its own.
     of_newest: ReadOptions,
+    of_writing: WriteOptions,
     flusher: Flusher,
 }
 
@@ -74,6 +78,7 @@ impl RocksStore {
             database,
             pins: BTreeMap::new(),
             of_newest: ReadOptions::default(),
+            of_writing: options::write_options(),
             flusher,
         })
     }
@@ -120,7 +125,11 @@ impl Store for RocksStore {
 
     /// This is also where a failure of background compaction comes to light.
     fn write(&mut self, changes: Vec<Change>) {
-        let mut batch = WriteBatch::default();
+        let bytes = |change: &Change| match change {
+            Change::Put { key, value } => ROW_OVERHEAD_BYTES + key.len() + value.len(),
+            _ => ROW_OVERHEAD_BYTES,
+        };
+        let mut batch = WriteBatch::with_capacity_bytes(changes.iter().map(bytes).sum());
         for change in changes {
             match change {
                 Change::Put { key, value } => batch.put(key, value),
@@ -131,7 +140,7 @@ impl Store for RocksStore {
                 Change::DeleteRange { .. } => {}
             }
         }
-        self.database.attempt(|rocks| rocks.write_without_wal(batch));
+        self.database.attempt(|rocks| rocks.write_opt(batch, &self.of_writing));
     }
 
     fn pin(&mut self, epoch: Epoch) {

@@ -327,7 +327,8 @@ impl Settle {
                 if heard.passed_over {
                     continue;
                 }
-                let (replica, is_good) = (side.tally.shard.replica(seat), side.tally.says(seat, COMMIT_VOTE));
+                let (replica, is_good) =
+                    (side.tally.shard.replica(seat), side.tally.says(seat, COMMIT_VOTE));
                 turn.roster.voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
                 turn.roster.served(replica, is_good, turn.now);
             }

@@ -64,7 +64,13 @@ impl Settle {
     }
 
     /// Tells every replica the outcome. The `evidence` is kept for any that MACs do not convince.
-    pub(super) fn announce(&self, ground: Ground, decision: Decision, evidence: &Evidence, turn: &mut Turn) {
+    pub(super) fn announce(
+        &self,
+        ground: Ground,
+        decision: Decision,
+        evidence: &Evidence,
+        turn: &mut Turn,
+    ) {
         let said = match ground {
             Ground::Fast(basis) => Some((self.voters(basis), Word::Vote(basis.decision()))),
             Ground::Slow { view, decision } => {
@@ -77,7 +83,8 @@ impl Settle {
         }
         for (recipient, replica) in self.header.replicas().enumerate() {
             let (header, side) = (self.header.clone(), &self.sides[recipient / REPLICAS]);
-            let needs_part = side.seats[replica.seat.index()].passed_over && decision == Decision::Commit;
+            let needs_part =
+                side.seats[replica.seat.index()].passed_over && decision == Decision::Commit;
             let request = match said {
                 Some((sides, word)) => Request::DecideRelayed {
                     header,

@@ -108,5 +108,8 @@ fn one_that_mends_is_found_out_by_a_trial() {
         save(&mut script, &asked);
     }
     let trial = asked_it.iter().position(|asked| *asked).unwrap();
-    assert!((8..16).contains(&trial) && asked_it[trial..].iter().all(|asked| *asked), "{asked_it:?}");
+    assert!(
+        (8..16).contains(&trial) && asked_it[trial..].iter().all(|asked| *asked),
+        "{asked_it:?}"
+    );
 }

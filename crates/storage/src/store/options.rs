@@ -2,6 +2,7 @@
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
+    WriteOptions,
 };
 
 /// The cache and the memtables are all the memory that the store keeps, however large it grows.
@@ -56,6 +57,14 @@ pub fn options() -> Options {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
+    options
+}
+
+/// A batch's rows are sorted, so each one's search can begin where the last one's ended.
+pub fn write_options() -> WriteOptions {
+    let mut options = WriteOptions::default();
+    options.disable_wal(true);
+    options.set_memtable_insert_hint_per_batch(true);
     options
 }
 

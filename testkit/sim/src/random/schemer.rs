@@ -185,7 +185,8 @@ impl Run {
         for replica in shard.replicas() {
             if self.dice.chance(share) {
                 let evidence = self.relay(header, statement, replica);
-                let request = Request::DecideRelayed { header: header.clone(), evidence, part: None };
+                let request =
+                    Request::DecideRelayed { header: header.clone(), evidence, part: None };
                 self.world.send(self.accomplice(header), replica, request);
             }
         }

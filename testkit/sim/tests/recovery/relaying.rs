@@ -33,7 +33,11 @@ fn is_acked(world: &mut World, header: &Header, to: ReplicaId, votes: Relayed) -
 /// Whether `to` takes the transaction for decided when the author shows it all there is of this.
 fn is_decided(world: &mut World, header: &Header, to: ReplicaId, statement: Statement) -> bool {
     let evidence = world.relayed(header, statement, to);
-    world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence, part: None });
+    world.ask(
+        raw(AUTHOR),
+        to,
+        Request::DecideRelayed { header: header.clone(), evidence, part: None },
+    );
     are_settled(world, &[to])
 }
 
@@ -201,7 +205,11 @@ fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
     let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Commit };
     let deliver = |world: &mut World, to: ReplicaId, from: &Submission| {
         let (evidence, part) = (world.relayed(&header, ack, to), Some(from.parts[0].1.clone()));
-        world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence, part });
+        world.ask(
+            raw(AUTHOR),
+            to,
+            Request::DecideRelayed { header: header.clone(), evidence, part },
+        );
         world.count(to, Event::PartDelivered)
     };
     log(&mut world, &header, Commit, &[a, b, c]);
