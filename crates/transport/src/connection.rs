@@ -34,8 +34,8 @@ pub(crate) struct Connection {
     pub outbox: Outbox,
     /// Whether it is in the endpoint's list of connections to read.
     pub readable: bool,
-    /// Whether it is in the endpoint's list of connections to flush.
-    pub unflushed: bool,
+    /// What it has in the endpoint's staging, which comes after what is in its outbox.
+    pub staged_bytes: usize,
     /// When it must be written to even if nothing more is sent.
     pub deferred_until: Option<Instant>,
     /// The socket is full or still connecting, and will say when it has room.
@@ -55,7 +55,7 @@ impl Connection {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             readable: false,
-            unflushed: false,
+            staged_bytes: 0,
             deferred_until: None,
             congested: matches!(stage, Stage::Dialling(_)),
             hung_up: false,
@@ -85,14 +85,27 @@ impl Connection {
         Ok(count)
     }
 
-    /// Writes as much as the socket takes. A failure shows as `hung_up`, and in the next reads.
-    pub fn write(&mut self, scratch: &mut [u8]) {
+    pub fn output_bytes(&self) -> usize {
+        self.outbox.waiting().len() + self.staged_bytes
+    }
+
+    /// Writes as much as the socket takes of the outbox and then of `staged`, and keeps the rest. A
+    /// failure shows as `hung_up`, and in the next reads.
+    pub fn write(&mut self, scratch: &mut [u8], mut staged: &[u8]) {
+        self.staged_bytes -= staged.len();
         if self.congested || self.write_error.is_some() {
-            return;
+            return self.outbox.append(staged);
         }
-        let mut rest = self.outbox.waiting();
-        let written = self.stream.write(scratch, &mut rest);
-        self.outbox.consume(self.outbox.waiting().len() - rest.len());
+        let written;
+        if self.outbox.waiting().is_empty() {
+            written = self.stream.write(scratch, &mut staged);
+            self.outbox.append(staged);
+        } else {
+            self.outbox.append(staged);
+            let mut rest = self.outbox.waiting();
+            written = self.stream.write(scratch, &mut rest);
+            self.outbox.consume(self.outbox.waiting().len() - rest.len());
+        }
         match written {
             Ok(()) => {}
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.congested = true,
@@ -114,6 +127,6 @@ impl Connection {
             Fault::Rejecting(_) | Fault::Impostor | Fault::Tls(_) => {}
             _ => return,
         }
-        self.write(scratch);
+        self.write(scratch, &[]);
     }
 }

@@ -26,6 +26,7 @@ use crate::frame::Frame;
 use crate::handshakes::Handshakes;
 use crate::link::Link;
 use crate::slots::{ConnectionId, Slots};
+use crate::staging::Staging;
 use crate::stream::SCRATCH_BYTES;
 use crate::{Credentials, Rejection, TransportError, socket};
 
@@ -78,7 +79,7 @@ pub struct Endpoint {
     round: u64,
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
-    unflushed: Vec<ConnectionId>,
+    staging: Staging,
     /// Connections with a message that is waiting for company, and until when.
     deferred: VecDeque<(Instant, ConnectionId)>,
     /// What the next poll will return.
@@ -110,7 +111,7 @@ impl Endpoint {
             may_be_overfull: false,
             round: 0,
             readable: Vec::new(),
-            unflushed: Vec::new(),
+            staging: Staging::default(),
             deferred: VecDeque::new(),
             events: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
@@ -153,24 +154,25 @@ impl Endpoint {
         let (Some(account), Some(connection)) = (account, self.connections.get_mut(id)) else {
             return;
         };
-        let before = connection.outbox.waiting().len();
+        let before = connection.output_bytes();
         if connection.stage != Stage::Open(to.party())
             || before >= CONNECTION_OUTPUT_BYTES
             || account.output_bytes >= PARTY_OUTPUT_BYTES
         {
             return;
         }
-        connection.outbox.push(&frame);
-        account.output_bytes += connection.outbox.waiting().len() - before;
-        self.may_be_overfull |= account.is_heavy();
         match deadline {
-            None if !mem::replace(&mut connection.unflushed, true) => self.unflushed.push(id),
-            Some(deadline) if connection.deferred_until.is_none() => {
-                connection.deferred_until = Some(deadline);
-                self.deferred.push_back((deadline, id));
+            Some(deadline) if connection.staged_bytes == 0 => {
+                connection.outbox.push(&frame);
+                if connection.deferred_until.is_none() {
+                    connection.deferred_until = Some(deadline);
+                    self.deferred.push_back((deadline, id));
+                }
             }
-            _ => {}
+            _ => connection.staged_bytes += self.staging.push(id, &frame),
         }
+        account.output_bytes += connection.output_bytes() - before;
+        self.may_be_overfull |= account.is_heavy();
     }
 
     fn send_when_connected(&mut self, replica: ReplicaId, frame: &Frame<&Message>) {
@@ -184,14 +186,9 @@ impl Endpoint {
 
     /// Writes what was queued. What a socket does not take now goes out during later polls.
     pub fn flush(&mut self) {
-        let mut unflushed = mem::take(&mut self.unflushed);
-        for id in unflushed.drain(..) {
-            if let Some(connection) = self.connections.get_mut(id) {
-                connection.unflushed = false;
-                self.write(id);
-            }
-        }
-        self.unflushed = unflushed;
+        let mut staging = mem::take(&mut self.staging);
+        staging.drain(|id, staged| self.write_with(id, staged));
+        self.staging = staging;
         if !self.deferred.is_empty() {
             self.flush_deferred(Some(Instant::now()));
         }
@@ -213,11 +210,15 @@ impl Endpoint {
     }
 
     fn write(&mut self, id: ConnectionId) {
+        self.write_with(id, &[]);
+    }
+
+    fn write_with(&mut self, id: ConnectionId, staged: &[u8]) {
         let Some(connection) = self.connections.get_mut(id) else { return };
-        let before = connection.outbox.waiting().len();
+        let before = connection.output_bytes();
         connection.deferred_until = None;
-        connection.write(&mut self.scratch);
-        let written = before - connection.outbox.waiting().len();
+        connection.write(&mut self.scratch, staged);
+        let written = before - connection.output_bytes();
         self.accounts.of(connection.stage.party()).output_bytes -= written;
         if connection.hung_up && !mem::replace(&mut connection.readable, true) {
             self.readable.push(id);
@@ -233,12 +234,21 @@ impl Endpoint {
             _ => {}
         }
         self.round += 1;
-        self.note_readiness();
-        self.read_fairly();
-        self.shed_excess();
-        self.run_timers();
-        events.append(&mut self.events);
+        self.reporting_to(events, |endpoint| {
+            endpoint.note_readiness();
+            endpoint.read_fairly();
+            endpoint.shed_excess();
+            endpoint.run_timers();
+        });
         Ok(())
+    }
+
+    /// Borrows the caller's list for `work`, because events are too large to copy once more.
+    fn reporting_to(&mut self, events: &mut Vec<Event>, work: impl FnOnce(&mut Endpoint)) {
+        events.append(&mut self.events);
+        mem::swap(events, &mut self.events);
+        work(self);
+        mem::swap(events, &mut self.events);
     }
 
     /// When [`poll`](Self::poll) next has work that the descriptor will not announce. Only a caller

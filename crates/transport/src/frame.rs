@@ -8,7 +8,7 @@ use crate::Rejection;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
-/// Enough for most rounds' output to one connection, so that it is allocated once.
+/// Enough for a deferred message and the one that it rides with, so that it is allocated once.
 const FIRST_OUTBOX_BYTES: usize = 4_096;
 
 /// `M` is `&Message` for sending, which encodes the same.
@@ -21,6 +21,22 @@ pub enum Frame<M = Message> {
     Goodbye(Rejection),
     /// What the dialler sends on this connection is worth waking up for.
     Express,
+}
+
+impl Frame<&Message> {
+    /// Leaves out a frame that is over the limit, since it would cost the connection.
+    pub(crate) fn append_to(&self, bytes: &mut Vec<u8>) {
+        let start = bytes.len();
+        bytes.extend_from_slice(&[0; PREFIX_BYTES]);
+        self.serialize(bytes).expect("encoding into memory cannot fail");
+        let length = bytes.len() - start - PREFIX_BYTES;
+        if length > FRAME_BYTES {
+            tracing::warn!(length, "dropped a message that is larger than a frame");
+            bytes.truncate(start);
+            return;
+        }
+        bytes[start..][..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    }
 }
 
 /// Cuts a stream of bytes into frames. It holds only bytes that have really arrived, whatever a
@@ -75,25 +91,15 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    /// Leaves out a frame that is over the limit, since it would cost the connection.
     pub fn push(&mut self, frame: &Frame<&Message>) {
-        let start = self.bytes.len();
-        if start == 0 {
+        if self.bytes.is_empty() {
             self.bytes.reserve(FIRST_OUTBOX_BYTES);
         }
-        self.bytes.extend_from_slice(&[0; PREFIX_BYTES]);
-        frame.serialize(&mut self.bytes).expect("encoding into memory cannot fail");
-        let length = self.bytes.len() - start - PREFIX_BYTES;
-        if length > FRAME_BYTES {
-            tracing::warn!(length, "dropped a message that is larger than a frame");
-            self.bytes.truncate(start);
-            return;
-        }
-        self.bytes[start..][..PREFIX_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        frame.append_to(&mut self.bytes);
     }
 
-    pub fn append(&mut self, other: Outbox) {
-        self.bytes.extend_from_slice(other.waiting());
+    pub fn append(&mut self, frames: &[u8]) {
+        self.bytes.extend_from_slice(frames);
     }
 
     pub fn waiting(&self) -> &[u8] {

@@ -20,6 +20,7 @@ mod handshakes;
 mod link;
 mod slots;
 mod socket;
+mod staging;
 mod stream;
 mod tls;
 

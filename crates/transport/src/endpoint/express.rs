@@ -37,9 +37,8 @@ impl Endpoint {
         }
         let backlog = mem::take(&mut self.readable);
         self.note_readiness();
-        self.read_fairly();
+        self.reporting_to(events, Endpoint::read_fairly);
         self.readable.splice(..0, backlog);
-        events.append(&mut self.events);
         Ok(())
     }
 }

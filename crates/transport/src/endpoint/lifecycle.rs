@@ -129,7 +129,7 @@ impl Endpoint {
         if let Party::Replica(replica) = party {
             let link = self.links.entry(replica).or_default();
             link.dialling &= !dialled;
-            connection.outbox.append(mem::take(&mut link.outbox));
+            connection.outbox.append(mem::take(&mut link.outbox).waiting());
             if link.up_since.is_none() {
                 (link.up_since, link.reported_down) = (Some(Instant::now()), false);
                 self.events.push(Event::Up(replica));
@@ -159,7 +159,7 @@ impl Endpoint {
         while self.accounts.iter().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES {
             let held_bytes = |id: &&ConnectionId| {
                 let connection = &self.connections[**id];
-                connection.inbox.held_bytes() + connection.outbox.waiting().len()
+                connection.inbox.held_bytes() + connection.output_bytes()
             };
             let open = self.accounts.iter().filter(|account| !account.connections.is_empty());
             let party = open.max_by_key(|account| account.held_bytes());
@@ -176,7 +176,7 @@ impl Endpoint {
         let account = self.accounts.of(stage.party());
         account.connections.retain(|other| *other != id);
         account.input_bytes -= connection.inbox.held_bytes();
-        account.output_bytes -= connection.outbox.waiting().len();
+        account.output_bytes -= connection.output_bytes();
 
         if fault.is_notable() && self.warnings.allow() {
             tracing::warn!(%remote, ?stage, %fault, "closed a connection");
