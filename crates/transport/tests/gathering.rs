@@ -52,6 +52,19 @@ fn a_deferred_message_goes_alone_at_its_deadline() {
 }
 
 #[test]
+fn messages_keep_their_order_whichever_of_them_are_deferred() {
+    let mut server = Node::server();
+    let mut member = server.member(0);
+    introduce(&mut server, &mut member, 0);
+    let much_later = Some(Instant::now() + Duration::from_secs(3_600));
+    for (tag, deadline) in (1..).zip([much_later, None, much_later, None, much_later]) {
+        member.endpoint.send_by(Address::Replica(replica(0)), &health(tag), deadline);
+    }
+    run(&mut [&mut server, &mut member], |nodes| nodes[0].events.len() == 6);
+    assert!(server.messages().map(|(_, message)| message.clone()).eq((0..6).map(health)));
+}
+
+#[test]
 fn an_express_poll_hears_only_express_connections_and_loses_nothing_of_the_others() {
     let mut server = Node::server();
     let (mut express, mut ordinary) = (express_member(&mut server, 0), server.member(1));
