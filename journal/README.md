@@ -43,6 +43,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 ## The parts
 
 - [The transport: one thread, rounds, and a share for each party](transport.md)
+- [What a message costs on a cold connection](cold-connections.md)
 - [The vote log and the store](storage.md)
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
