@@ -234,8 +234,9 @@ impl Driver {
 
     fn keep_to_charter(&mut self) -> io::Result<()> {
         self.session.follow(self.chain.newest());
+        let (chain, now) = (self.session.charter(), now());
         let governed =
-            self.endpoint.get_mut().govern(self.session.charter(), now(), &mut self.events);
+            self.endpoint.get_mut().govern(chain, now, chain.shared_at(now), &mut self.events);
         governed.map_err(io::Error::other)
     }
 

@@ -65,6 +65,10 @@ impl Amending {
         self.tenure.start
     }
 
+    pub fn retired_at(&self) -> Timestamp {
+        self.tenure.end
+    }
+
     pub fn is_in_doubt(&self, time: Timestamp) -> bool {
         time >= self.doubt
     }
@@ -96,11 +100,6 @@ impl<S: Store> Replica<S> {
     /// it durably before it acts on that step's effects, and give it to every later start.
     pub fn charter(&self) -> &Arc<Charter> {
         &self.charter
-    }
-
-    /// Whether its seat is another key's by `now`, so that no one will listen to it again.
-    pub fn is_retired(&self, now: Timestamp) -> bool {
-        now >= self.amending.tenure.end
     }
 
     pub(crate) fn on_want_amendment(&mut self, from: Address, version: u32) {

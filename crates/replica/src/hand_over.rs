@@ -181,7 +181,7 @@ impl<S: Store> Replica<S> {
         let (stamp, shard) = (header.stamp(), self.me.shard);
         let plausible = self.may_learn_of(&header)
             && self.epoch_of(stamp) > self.standing().sealed
-            && header.ts() <= self.standing().fence
+            && self.is_fenced(header.ts())
             && header.names(shard, &part)
             && part.check(&self.charter, &header, shard).is_ok();
         if !plausible {

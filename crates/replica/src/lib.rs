@@ -17,6 +17,7 @@ mod fetching;
 mod finishing;
 mod reading;
 mod requests;
+mod retiring;
 mod voting;
 
 // The life of an epoch.

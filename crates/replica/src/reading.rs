@@ -73,7 +73,7 @@ impl<S: Store> Replica<S> {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        if self.amending.is_in_doubt(self.now) {
+        if self.amending.is_in_doubt(self.now) || self.is_retired() {
             return Err(Refusal::NotReady);
         }
         let charter = self.charter.at(self.now);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{CONSULTED, VOUCH};
-use ledgerline_protocol::{Peer, Position, ReplicaId, Seal, Tag, Timestamp, Welcome};
+use ledgerline_protocol::{Epoch, Peer, Position, ReplicaId, Seal, Tag, Timestamp, Welcome};
 
 use crate::peers::{BySeat, reached_by};
 use crate::replica::Stage;
@@ -19,6 +19,8 @@ pub(crate) struct Starting {
     answers: BySeat<Option<Answer>>,
     /// The newest position of ours that a peer has shown.
     proven: Position,
+    /// A seal that a peer has shown, if the seats depend on it.
+    pub sealed: Epoch,
     pub log_is_damaged: bool,
 }
 
@@ -30,8 +32,8 @@ struct Answer {
 
 impl Starting {
     pub fn new(nonce: Tag) -> Starting {
-        let (next_hello, answers, proven, log_is_damaged) = Default::default();
-        Starting { nonce, next_hello, answers, proven, log_is_damaged }
+        let (next_hello, answers, proven, sealed, log_is_damaged) = Default::default();
+        Starting { nonce, next_hello, answers, proven, sealed, log_is_damaged }
     }
 }
 
@@ -41,28 +43,48 @@ impl<S: Store> Replica<S> {
             nonce,
             clock: self.now,
             position: self.standing().witnessed[peer.seat].clone(),
-            stale: self.is_known_stale(),
+            stale: self.is_known_stale() || self.is_retired(),
             seal: self.newest_seal().cloned(),
         };
         self.effects.tell(peer, Peer::Welcome(welcome));
     }
 
+    /// Whether we may have lost votes about `time`. A fence at the start of our tenure is only for
+    /// our predecessor's, and that moment is the first that is ours.
+    pub(crate) fn is_fenced(&self, time: Timestamp) -> bool {
+        let fence = self.standing().fence;
+        time < fence || (time == fence && fence != self.amending.seated_at())
+    }
+
     fn is_known_stale(&self) -> bool {
-        let found_now = |it: &Starting| it.log_is_damaged || it.proven > self.standing().position;
         // A key that is new to its seat takes over another's votes, as if it had lost them itself.
         self.standing().stale
             || self.standing().fence < self.amending.seated_at()
-            || matches!(&self.stage, Stage::Starting(starting) if found_now(starting))
+            || self.is_found_stale()
+    }
+
+    fn is_found_stale(&self) -> bool {
+        let found = |it: &Starting| it.log_is_damaged || it.proven > self.standing().position;
+        matches!(&self.stage, Stage::Starting(starting) if found(starting))
+    }
+
+    /// Whether this key, and not just its predecessor, may have signed what it no longer knows of.
+    fn may_have_forgotten(&self) -> bool {
+        let seated_at = self.amending.seated_at();
+        let is_newcomer = seated_at > Timestamp::default() && self.standing().fence <= seated_at;
+        self.is_found_stale() || (self.standing().stale && !is_newcomer)
     }
 
     pub(crate) fn on_welcome(&mut self, peer: ReplicaId, welcome: Welcome) {
         let Welcome { nonce, clock, position, stale, seal } = welcome;
+        seal.iter().for_each(|seal| self.see_seal_while_starting(seal));
         let Stage::Starting(starting) = &mut self.stage else { return };
         if nonce != starting.nonce {
             return;
         }
         if let Some(Ok(signed)) = position.map(|signed| self.verifier.verify(self.me, signed)) {
-            starting.proven = starting.proven.max(position_in(&signed).unwrap_or_default());
+            let ours = position_in(&signed).filter(|it| it.started >= self.amending.seated_at());
+            starting.proven = starting.proven.max(ours.unwrap_or_default());
         }
         starting.answers[peer.seat] = Some(Answer { clock, stale, seal });
         self.peers.hear_clock(peer.seat, clock, self.now);
@@ -70,18 +92,15 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn start_up(&mut self) {
-        let stale = self.is_known_stale();
+        let (stale, forgot) = (self.is_known_stale(), self.may_have_forgotten());
         let Stage::Starting(starting) = &mut self.stage else { return };
         // A stale peer's clock is as good as any, but it cannot clear our disk.
-        let counts = |answer: &Answer| stale || !answer.stale;
+        let counts = |answer: &Answer| forgot || !answer.stale;
         if starting.answers.present().filter(|answer| counts(answer)).count() < CONSULTED {
             if self.now >= starting.next_hello {
                 starting.next_hello = self.now + HELLO_EVERY;
-                for peer in self
-                    .me
-                    .peers()
-                    .filter(|it| !starting.answers[it.seat].as_ref().is_some_and(counts))
-                {
+                // Even one that has answered may since have seen a seal that changes the seats.
+                for peer in self.me.peers() {
                     self.effects.tell(peer, Peer::Hello { nonce: starting.nonce });
                 }
             }
@@ -96,6 +115,8 @@ impl<S: Store> Replica<S> {
             let clocks = answers.present().map(|answer| answer.clock).chain([self.now]);
             let latest = reached_by(VOUCH, clocks).expect("enough peers have answered");
             let fence = latest + 2 * self.charter.timing().skew();
+            // A newcomer that has signed nothing must speak for all of its time: no one else can.
+            let fence = if forgot { fence } else { Timestamp::default() };
             self.become_stale(fence.max(self.amending.seated_at()));
         } else {
             self.stage = Stage::Running;
@@ -103,8 +124,10 @@ impl<S: Store> Replica<S> {
         }
         let after_the_last =
             proven.max(self.standing().position).started + Duration::from_micros(1);
+        // A position counts only if it started in its key's time.
+        let clock = if self.is_retired() { after_the_last } else { self.clock };
         // A liar may hold back a position from a lost disk. It started no later than the fence.
-        let started = self.clock.max(after_the_last).max(self.standing().fence);
+        let started = clock.max(after_the_last).max(self.standing().fence);
         self.standing_mut().position = Position { started, sequence: 0 };
         for seal in answers.0.into_iter().filter_map(|answer| answer?.seal) {
             self.offer_seal(seal);

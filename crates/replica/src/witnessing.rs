@@ -76,7 +76,7 @@ impl<S: Store> Replica<S> {
         }
         matches!(self.stage, Stage::Running)
             && self.lease.holds(self.now)
-            && earliest_time > self.standing().fence
+            && !self.is_fenced(earliest_time)
             && earliest_time <= self.clock.max(self.charter.end_of(self.standing().closed))
     }
 

@@ -1,11 +1,13 @@
 //! The replica's view of the network: the endpoint, the intercept, and the way back to itself.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, panic, thread};
 
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
-use ledgerline_transport::{Endpoint, Event, TransportError};
+use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
 
 use crate::{Config, Intercept};
 
@@ -19,6 +21,8 @@ pub(crate) struct Network<I> {
     arrived: Vec<Event>,
     /// At most one tick's worth, which is not even encoded yet.
     outgoing: Vec<Messages>,
+    /// The peers that did not know our key when we last met.
+    strangers: BTreeSet<ReplicaId>,
 }
 
 impl<I: Intercept> Network<I> {
@@ -30,7 +34,8 @@ impl<I: Intercept> Network<I> {
             config.listen.as_ref().unwrap_or(&own.expect("the key is this replica's").address);
         let address = endpoint.listen(address)?;
         tracing::info!(replica = %me, %address, "listening");
-        Ok(Network { me, endpoint, intercept, arrived: Vec::new(), outgoing: Vec::new() })
+        let (arrived, outgoing, strangers) = Default::default();
+        Ok(Network { me, endpoint, intercept, arrived, outgoing, strangers })
     }
 
     /// Waits until something arrives, or until `wake` at the latest.
@@ -50,8 +55,18 @@ impl<I: Intercept> Network<I> {
     }
 
     /// Makes sure that all that is delivered next comes from keys that count `now`.
-    pub fn govern(&mut self, chain: &Arc<Charter>, now: Timestamp) -> Result<(), TransportError> {
-        self.endpoint.govern(chain, now, &mut self.arrived)
+    pub fn govern(
+        &mut self,
+        chain: &Arc<Charter>,
+        now: Timestamp,
+        seats: &Arc<Charter>,
+    ) -> Result<(), TransportError> {
+        self.endpoint.govern(chain, now, seats, &mut self.arrived)
+    }
+
+    /// Whether an honest peer turns our key away.
+    pub fn is_turned_away(&self) -> bool {
+        self.strangers.len() >= VOUCH
     }
 
     pub fn arrived(&self) -> usize {
@@ -66,8 +81,14 @@ impl<I: Intercept> Network<I> {
                         receive(from, message);
                     }
                 }
-                Event::Up(replica) => tracing::debug!(%replica, "connected"),
+                Event::Up(replica) => {
+                    tracing::debug!(%replica, "connected");
+                    self.strangers.remove(&replica);
+                }
                 Event::Down(replica) => tracing::debug!(%replica, "cannot reach"),
+                Event::Rejected(peer, Rejection::UnknownKey) if peer.shard == self.me.shard => {
+                    self.strangers.insert(peer);
+                }
                 // The transport has warned of it.
                 Event::Rejected(..) => {}
             }

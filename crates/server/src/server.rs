@@ -182,10 +182,11 @@ impl Server {
         if let Some(by) = life.clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
-        if life.replica.is_retired(now) {
+        // Having the last seal is not enough: a liar may have completed it for us alone.
+        if life.replica.is_retired() && network.is_turned_away() {
             return Err(ServerError::Retired(life.replica.charter().at(now).version()));
         }
-        network.govern(life.replica.charter(), now)?;
+        network.govern(life.replica.charter(), now, life.replica.seats())?;
         network.deliver(now, |from, message| life.replica.receive(from, message));
 
         let mut held = Vec::new();

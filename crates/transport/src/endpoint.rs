@@ -53,8 +53,6 @@ enum Timer {
 }
 
 pub struct Endpoint {
-    /// The version that is in force.
-    charter: Arc<Charter>,
     /// The newest version, unless that is the founding one.
     notice: Option<u32>,
     credentials: Credentials,
@@ -95,8 +93,7 @@ impl Endpoint {
         let charter = charter.shared_at(SystemTime::now().into()).clone();
         Ok(Endpoint {
             notice,
-            credentials: Credentials::new(charter.clone(), key)?,
-            charter,
+            credentials: Credentials::new(charter, key)?,
             poll: Poll::new()?,
             express: None,
             dials_express: false,
@@ -130,7 +127,9 @@ impl Endpoint {
 
     /// Keeps a connection with `replica` from now on. Sending to it does so too.
     pub fn connect(&mut self, replica: ReplicaId) {
-        if self.charter.has_shard(replica.shard) && !self.links.contains_key(&replica) {
+        if self.credentials.roll.seats.has_shard(replica.shard)
+            && !self.links.contains_key(&replica)
+        {
             self.dial(replica);
         }
     }

@@ -18,6 +18,7 @@ mod files;
 mod frame;
 mod handshakes;
 mod link;
+mod roll;
 mod slots;
 mod socket;
 mod staging;

@@ -29,15 +29,16 @@ use self::handshake::Side;
 pub(crate) use self::records::{CONTENT_BYTES, RECORD_BYTES, Records, next_record};
 use crate::Rejection;
 use crate::fault::Fault;
+use crate::roll::Roll;
 
 /// What precedes the 32 bytes of an Ed25519 key in its standard encodings (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// One party's key, and the charter that it checks everyone else's against.
+/// One party's key, and the roll that it checks everyone else's against.
 pub struct Credentials {
-    charter: Arc<Charter>,
+    pub(crate) roll: Roll,
     key: SecretKey,
     dialling: Arc<ClientConfig>,
     listening: Arc<ServerConfig>,
@@ -45,15 +46,15 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Credentials, Error> {
-        Credentials::claiming(key.public(), charter, key)
+        Credentials::claiming(key.public(), Roll::of(charter), key)
     }
 
-    /// The same key, checking others' against another charter.
-    pub(crate) fn under(&self, charter: Arc<Charter>) -> Result<Credentials, Error> {
-        Credentials::new(charter, &self.key)
+    /// The same key, checking others' against another roll.
+    pub(crate) fn under(&self, roll: Roll) -> Result<Credentials, Error> {
+        Credentials::claiming(self.key.public(), roll, &self.key)
     }
 
-    fn claiming(public: PublicKey, charter: Arc<Charter>, key: &SecretKey) -> Result<Self, Error> {
+    fn claiming(public: PublicKey, roll: Roll, key: &SecretKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             // A dial makes a key for more than its first group, and one for P-384 costs more than
             // all the rest of a handshake.
@@ -65,9 +66,9 @@ impl Credentials {
         let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &public.0].concat());
         let signing_key = provider.key_provider.load_private_key(secret.into())?;
         let identity = Arc::new(CertifiedKey::new(vec![public], signing_key));
-        let check = Arc::new(CharterCheck { charter: charter.clone(), provider: provider.clone() });
+        let check = Arc::new(CharterCheck { roll: roll.clone(), provider: provider.clone() });
         let version = format!("ledgerline/{WIRE_VERSION}/");
-        let protocols = vec![[version.as_bytes(), &charter.consortium().0].concat()];
+        let protocols = vec![[version.as_bytes(), &roll.members.consortium().0].concat()];
 
         let mut dialling = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -92,7 +93,7 @@ impl Credentials {
         listening.send_tls13_tickets = 0;
 
         Ok(Credentials {
-            charter,
+            roll,
             key: key.clone(),
             dialling: dialling.into(),
             listening: listening.into(),
@@ -118,7 +119,7 @@ impl Credentials {
 
     /// Who is at the other end of a finished handshake.
     pub(crate) fn identify(&self, peer: Result<PublicKey, Rejection>) -> Result<Party, Fault> {
-        let party = peer.and_then(|key| self.charter.party(&key).ok_or(Rejection::UnknownKey));
+        let party = peer.and_then(|key| self.roll.party(&key).ok_or(Rejection::UnknownKey));
         party.map_err(Fault::Rejecting)
     }
 }
@@ -131,13 +132,13 @@ fn decode_key(encoded: &[u8]) -> Option<PublicKey> {
     Some(PublicKey(encoded.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
 }
 
-fn holder(charter: &Charter, encoded_key: &[u8]) -> Option<Party> {
-    charter.party(&decode_key(encoded_key)?)
+fn holder(roll: &Roll, encoded_key: &[u8]) -> Option<Party> {
+    roll.party(&decode_key(encoded_key)?)
 }
 
 #[derive(Debug)]
 struct CharterCheck {
-    charter: Arc<Charter>,
+    roll: Roll,
     provider: Arc<CryptoProvider>,
 }
 
@@ -194,7 +195,7 @@ impl ServerCertVerifier for CharterCheck {
         _revocation_status: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        match holder(&self.charter, key) {
+        match holder(&self.roll, key) {
             Some(Party::Replica(replica)) if replica.to_string() == dialled.to_str() => {
                 Ok(ServerCertVerified::assertion())
             }
@@ -212,7 +213,7 @@ impl ClientCertVerifier for CharterCheck {
         _intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        match holder(&self.charter, key) {
+        match holder(&self.roll, key) {
             Some(_) => Ok(ClientCertVerified::assertion()),
             None => Err(CertificateError::ApplicationVerificationFailure.into()),
         }
@@ -250,7 +251,8 @@ mod tests {
         let shards = vec![ShardTerms { region: "r0".into(), replicas }];
         let members = (0..6).map(member).collect();
         let charter = Charter::new(Terms::founding(ConsortiumId([0; 16]), shards, members));
-        Credentials::claiming(key(claimed).public(), charter.unwrap().into(), &key(held)).unwrap()
+        let roll = Roll::of(charter.unwrap().into());
+        Credentials::claiming(key(claimed).public(), roll, &key(held)).unwrap()
     }
 
     pub fn first_replica() -> ReplicaId {

@@ -14,7 +14,7 @@ mod sweep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{MemberId, Phase, ReplicaId, ShardId, Timestamp};
+use ledgerline_protocol::{MemberId, Phase, ReplicaId, Timestamp};
 use ledgerline_replica::Event;
 
 use crate::dice::Dice;
@@ -73,8 +73,8 @@ struct Run {
     tickets: BTreeMap<Ticket, usize>,
     /// For each shard, the one replica whose disk is not to be relied on at present.
     disks: Vec<Option<DiskTrouble>>,
-    /// Shards whose one unreliable disk is, or may come to be, a replacement's.
-    replacing: BTreeSet<ShardId>,
+    /// Seats that may be replaced, and so have their shard's one unreliable disk.
+    replacing: BTreeSet<ReplicaId>,
     coverage: Coverage,
 }
 
@@ -194,7 +194,7 @@ impl Run {
         let mut reformed = Vec::new();
         for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
             // A stale disk beside a traitor is two faults, so progress waits for the traitor.
-            if self.disks[usize::from(replica.shard.0)].is_some() {
+            if self.disks[usize::from(replica.shard.0)].is_some() || self.lacks_a_voucher(replica) {
                 self.world.reform(replica);
                 self.world.start(replica);
                 self.world.resume(replica);
@@ -210,6 +210,7 @@ impl Run {
         if reformed.into_iter().any(|traitor| self.cannot_reform(traitor)) {
             self.coverage.add(Path::TwoFaultsForGood);
         } else {
+            self.straddle_replacement();
             self.world.settle();
             self.resolve_unknowns();
             self.commit_afresh();

@@ -34,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct World {
     /// The longest chain that anyone has.
     charter: Arc<Charter>,
-    /// When the keys that it retires are switched off, and their successors on.
+    /// When next to look for retired keys to switch off, and successors to switch on.
     reseat_at: Timestamp,
     hardware: Hardware,
     now: Timestamp,
@@ -170,6 +170,11 @@ impl World {
 
     /// Twins mostly hear from different senders, so that they come to differ.
     fn deliver_to_seat(&mut self, replica: ReplicaId, Packet { from, message, .. }: Packet) {
+        if let (Address::Replica(sender), Some(_)) = (from, self.charter.earlier())
+            && !(self.admits(replica, sender) && self.admits(sender, replica))
+        {
+            return;
+        }
         let mut index = self.index_of(replica);
         if let Some(twin) = self.twin_of(replica) {
             let side = match from {

@@ -359,23 +359,3 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
     assert_eq!(world.vote(slow, &early.header), None);
     world.settle();
 }
-
-/// A limit that the threat model admits: the wait is the liar's to end, but nothing is lost by it.
-#[test]
-fn what_a_retired_replica_leaves_undecided_waits_for_a_silent_peer() {
-    let mut world = World::new(Setup::default());
-    let [liar, replaced, honest, ..] = cast();
-    let change = proposal(&world, |terms| World::replace_in(terms, replaced));
-    let chain = enact(&mut world, &change);
-    world.take_over(liar);
-    world.run_for(chain.begins().since(world.now()) - ms(100));
-    let stalled = world.put(LODGER, KEY, "stalled");
-    world.prepare(&stalled, cast());
-
-    world.run_for(ms(20_000));
-    proof_in(write(&mut world, AUTHOR, "rec/r0/g/other"));
-    assert!(world.health(honest).applied < chain.epoch_of(stalled.header.ts()));
-    world.start(liar);
-    world.settle();
-    assert_eq!(world.outcome(&stalled.header), Some(Commit));
-}

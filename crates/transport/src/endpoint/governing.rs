@@ -8,28 +8,31 @@ use super::{Endpoint, Event};
 use crate::connection::Stage;
 use crate::fault::Fault;
 use crate::frame::Frame;
+use crate::roll::Roll;
 use crate::slots::ConnectionId;
 use crate::{Rejection, TransportError};
 
 impl Endpoint {
-    /// Goes by the version of `chain` that governs `now`. Whoever has no key in it, or another key,
-    /// loses its connections and those of its messages that are still in `unread`.
+    /// Goes by the version of `chain` that governs `now` for members, and by its version `seats`
+    /// for replicas. Whoever has no key there, or another key, loses its connections and those of
+    /// its messages that are still in `unread`.
     ///
     /// It costs next to nothing while nothing changes, so call it before acting on any events.
     pub fn govern(
         &mut self,
         chain: &Arc<Charter>,
         now: Timestamp,
+        seats: &Arc<Charter>,
         unread: &mut Vec<Event>,
     ) -> Result<(), TransportError> {
-        let in_force = chain.shared_at(now);
-        if in_force.version() != self.charter.version() {
-            self.credentials = self.credentials.under(in_force.clone())?;
-            let before = std::mem::replace(&mut self.charter, in_force.clone());
-            let is_retired = |party: Party| match party {
-                Party::Replica(replica) => before.replica(replica) != in_force.replica(replica),
-                Party::Member(_) => before.key_of(party) != in_force.key_of(party),
-            };
+        let (members, before) = (chain.shared_at(now), &self.credentials.roll);
+        if members.version() != before.members.version()
+            || seats.version() != before.seats.version()
+        {
+            let (before, roll) =
+                (before.clone(), Roll { members: members.clone(), seats: seats.clone() });
+            self.credentials = self.credentials.under(roll.clone())?;
+            let is_retired = |party: Party| !roll.agrees_on(party, &before);
             self.turn_away(is_retired);
             let is_void = |event: &Event| matches!(event, Event::Message(from, _) if is_retired(from.party()));
             unread.retain(|event| !is_void(event));

@@ -74,7 +74,7 @@ impl Endpoint {
         if !link.dialling {
             return;
         }
-        let begun = match link.locate(&self.charter.replica(replica).address) {
+        let begun = match link.locate(&self.credentials.roll.seats.replica(replica).address) {
             Ok(None) => return self.schedule(RECHECK_AFTER, Timer::Dial(replica)),
             Ok(Some(remote)) => TcpStream::connect(remote)
                 .map_err(Fault::from)

@@ -2,7 +2,8 @@
 
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_protocol::{
-    Kind, MemberId, MemberTerms, Party, ReplicaId, ShardId, TableTerms, Terms, Timestamp,
+    Draft, Kind, MemberId, MemberTerms, Party, Phase, ReplicaId, ShardId, TableTerms, Terms,
+    Timestamp, Write,
 };
 
 use super::paths::Path;
@@ -42,18 +43,57 @@ impl Run {
         }
     }
 
-    /// A replacement is a stale disk, so it takes the place of the shard's one fault if it has any.
+    /// A traitor's seat, or a healthy one beside it. A shard's changes are all of the same seat.
     fn seat_to_replace(&mut self, shard: u16) -> Option<ReplicaId> {
         let seat = match self.traitor(ShardId(shard)) {
             Some((_, Traitor::Twins | Traitor::WildClock)) => return None,
-            Some((traitor, _)) => traitor,
-            None => replica(shard, self.plan.setup.seed),
+            Some((traitor, _)) if self.plan.setup.seed % 2 == 0 => traitor,
+            _ => replica(shard, self.plan.setup.seed / 2),
         };
         let is_sound = self.disks[usize::from(shard)].is_none();
         (is_sound && self.dice.chance(0.6)).then(|| {
-            self.replacing.insert(seat.shard);
+            self.replacing.insert(seat);
             seat
         })
+    }
+
+    fn is_beside_a_traitor(&self, seat: ReplicaId) -> bool {
+        self.traitor(seat.shard).is_some_and(|(traitor, _)| traitor != seat)
+    }
+
+    /// Whether an honest replica has restarted in the middle of a healthy peer's replacement. Neither
+    /// key of that seat can vouch for its disk then, so it needs the traitor's word.
+    pub(super) fn lacks_a_voucher(&mut self, traitor: ReplicaId) -> bool {
+        let has_started =
+            |world: &World| traitor.peers().all(|peer| world.phase(peer) != Some(Phase::Starting));
+        self.replacing.iter().any(|seat| seat.shard == traitor.shard && *seat != traitor)
+            && !self.world.run_within(ms(1_000), has_started)
+    }
+
+    /// Has hostile members leave transactions undecided on both sides of a healthy replica's
+    /// replacement. The traitor beside it falls silent for good, and progress is owed all the same.
+    pub(super) fn straddle_replacement(&mut self) {
+        let charter = self.world.charter().clone();
+        let (Some(before), begins) = (charter.earlier(), charter.begins()) else { return };
+        let is_replaced = |seat: &ReplicaId| before.replica(*seat) != charter.replica(*seat);
+        let mut seats = Vec::from_iter(charter.replicas().filter(is_replaced));
+        seats.retain(|seat| self.is_beside_a_traitor(*seat));
+        if seats.is_empty() || begins < self.world.now() {
+            return;
+        }
+        self.coverage.add(Path::ReplacedBesideTraitor);
+        self.world.run_for(begins.since(self.world.now() + ms(50)));
+        for (traitor, _) in Vec::from_iter(seats.iter().filter_map(|it| self.traitor(it.shard))) {
+            self.world.crash(traitor);
+        }
+        for _ in 0..8 {
+            let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
+            let draft = Draft { writes: [(key, Write::Delete)].into(), ..Draft::default() };
+            let ts = self.world.now() - self.dice.pick(&[ms(0), ms(0), ms(200)]);
+            let submission = self.world.build_at(author, &draft, ts);
+            self.world.misbehave(&submission, self.dice.pick(&Misbehaviour::ALL));
+            self.world.run_for(self.dice.up_to(ms(40)));
+        }
     }
 
     fn edit(&mut self, terms: &mut Terms) {

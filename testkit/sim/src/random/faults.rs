@@ -230,7 +230,7 @@ impl Run {
     fn disk_victim(&mut self, preferred: ReplicaId) -> Option<ReplicaId> {
         let (shard, now) = (preferred.shard, self.world.now());
         match self.traitor(shard) {
-            _ if self.replacing.contains(&shard) => return None,
+            _ if self.replacing.iter().any(|seat| seat.shard == shard) => return None,
             // Twins prove each other stale, and a fence needs its replica's own clock.
             Some((_, Traitor::Twins)) => return None,
             Some((traitor, _)) if traitor == preferred => return None,

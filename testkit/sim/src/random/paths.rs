@@ -33,6 +33,7 @@ paths! {
     Scheme "attack: schemer's move",
     SecretCommit "attack: commit kept secret",
     Mutation "attack: run with mutated messages",
+    ReplacedBesideTraitor "attack: silence as a healthy peer is replaced",
     Liar "attack: shard with a liar",
     Twins "attack: shard with twins",
     Sleeper "attack: shard with a leaked key",

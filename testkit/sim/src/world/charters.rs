@@ -1,13 +1,18 @@
 //! Changes to the charter: signing them, and doing what operators do once they take effect.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
     Charter, MemberId, Party, Proposal, ReplicaId, SecretKey, Terms, Timestamp,
 };
 
 use crate::setup::key_in;
-use crate::{World, later_key};
+use crate::{World, later_key, ms};
+
+/// How often an operator looks whether its retired replica has stopped.
+const LOOK_EVERY: Duration = ms(10);
 
 impl World {
     /// The terms of the next version, with the least notice for a `ts` as late as this.
@@ -55,22 +60,50 @@ impl World {
         }
     }
 
+    /// As in the server, a retired replica runs until two of its peers turn it away.
     pub(super) fn reseat(&mut self) {
-        let in_force = self.charter.shared_at(self.now).clone();
         self.reseat_at =
             Some(self.charter.begins()).filter(|it| *it > self.now).unwrap_or(Timestamp::NEVER);
-        for replica in in_force.replicas() {
-            let installed = &self.node(replica).installed;
-            if installed.version() < in_force.version()
-                && installed.replica(replica).key != in_force.replica(replica).key
-            {
-                self.seat(replica, &in_force);
+        for replica in self.charter.clone().replicas() {
+            if !self.is_succeeded_in(replica, self.charter.at(self.now)) {
+                continue;
+            }
+            self.reseat_at = self.reseat_at.min(self.now + LOOK_EVERY);
+            let mut seats = Vec::from_iter(replica.peers().filter_map(|peer| self.seats_at(peer)));
+            seats.sort_by_key(|seats| seats.version());
+            let vouched = seats.into_iter().nth_back(VOUCH - 1);
+            if let Some(seats) = vouched.filter(|it| self.is_succeeded_in(replica, it)).cloned() {
+                self.seat(replica, &seats);
             }
         }
     }
 
+    /// Whether the key that runs as `replica` is the one for the present.
+    pub fn is_seated(&self, replica: ReplicaId) -> bool {
+        !self.is_succeeded_in(replica, self.charter.at(self.now))
+    }
+
+    fn is_succeeded_in(&self, replica: ReplicaId, charter: &Charter) -> bool {
+        let installed = &self.node(replica).installed;
+        installed.version() < charter.version()
+            && installed.replica(replica).key != charter.replica(replica).key
+    }
+
+    fn seats_at(&self, replica: ReplicaId) -> Option<&Arc<Charter>> {
+        self.node(replica).process.as_ref().map(|process| process.replica.seats())
+    }
+
+    /// Whether `judge`'s transport would have a connection with the key that runs as `other`. One
+    /// that a script has started before its time is let in, to show that nothing rests on this.
+    pub(super) fn admits(&self, judge: ReplicaId, other: ReplicaId) -> bool {
+        let installed = &self.node(other).installed;
+        let key = installed.replica(other).key;
+        self.now < installed.begins()
+            || self.seats_at(judge).is_none_or(|seats| seats.replica(other).key == key)
+    }
+
     /// Stops a replica, and starts the successor that `chain` names. That happens by itself when
-    /// the successor's time comes. Half of them get the old disk, as when a key is only rotated.
+    /// its peers are done with it. Half of them get the old disk, as when a key is only rotated.
     pub fn seat(&mut self, replica: ReplicaId, chain: &Arc<Charter>) {
         self.note(|| format!("{replica} is replaced"));
         self.crash(replica);

@@ -1,0 +1,163 @@
+//! Passing a seat to a new key beside a liar, which picks that moment to fall silent for good.
+
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request, Subject,
+    Submission, Target, Timestamp, Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Rule, Setup, World, ms, raw, replica};
+
+const KEY: &str = "rec/r0/g/x";
+
+const AUTHOR: MemberId = MemberId(6);
+const COLLUDER: MemberId = MemberId(7);
+
+/// The liar, the one that is replaced, and four that stay.
+fn cast(shard: u16) -> [ReplicaId; 6] {
+    std::array::from_fn(|seat| replica(shard, seat as u64))
+}
+
+/// Commits the replacement in every shard, silences the liars, and says when it takes effect.
+fn replace_beside_liars(world: &mut World) -> Timestamp {
+    let casts = Vec::from_iter(world.charter().shards().map(|shard| cast(shard.0)));
+    let mut terms = world.next_terms(world.now() + ms(500));
+    casts.iter().for_each(|[_, replaced, ..]| World::replace_in(&mut terms, *replaced));
+    let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&submission);
+    world.run_until(|world| world.charter().version() == 2);
+    casts.iter().for_each(|[liar, ..]| world.take_over(*liar));
+    world.charter().begins()
+}
+
+fn run_to(world: &mut World, time: Timestamp) {
+    world.run_for(time.since(world.now()));
+}
+
+fn deletion(world: &mut World, keys: &[&str], ts: Timestamp) -> Submission {
+    let writes = keys.iter().map(|key| ((*key).into(), Write::Delete)).collect();
+    world.build_at(COLLUDER, &Draft { writes, ..Default::default() }, ts)
+}
+
+fn stop_seals(world: &mut World) -> Rule {
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))))
+}
+
+/// The liars never speak again.
+#[track_caller]
+fn assert_goes_on(world: &mut World, stalled: &Header) {
+    let [_, replaced, ..] = cast(0);
+    world.run_until_sealed(stalled.ts().max(world.charter().begins()));
+    world.run_until(|world| world.is_seated(replaced));
+    world.run_until(|world| world.phase(replaced) == Some(Phase::Serving));
+    let submission = world.put(AUTHOR, KEY, "value");
+    world.commit(&submission);
+    assert_eq!(world.outcome(&submission.header), Some(Commit));
+    world.settle();
+}
+
+#[test]
+fn a_liar_cannot_strand_a_transaction_across_the_replacement_of_a_healthy_peer() {
+    // Each is sent so long before the replacement, and dated so long before it is sent.
+    for (sent, dated) in [(2_100, 0), (1_500, 0), (300, 0), (10, 0), (10, 2_200)] {
+        let mut world = World::new(Setup::default());
+        let begins = replace_beside_liars(&mut world);
+        run_to(&mut world, begins - ms(sent));
+        let ts = world.now() - ms(dated);
+        let stalled = deletion(&mut world, &[KEY], ts);
+        world.prepare(&stalled, cast(0));
+        assert_goes_on(&mut world, &stalled.header);
+    }
+}
+
+#[test]
+fn nor_one_that_the_four_who_stay_cannot_even_justify_whichever_key_it_falls_to() {
+    // Each is sent so long after the replacement, and dated so many microseconds after it.
+    for (sent, dated_us) in [(0, -1), (1_950, -1), (0, 0), (500, 500_000), (2_000, 2_000_000)] {
+        let mut world = World::new(Setup::default());
+        let begins = replace_beside_liars(&mut world);
+        run_to(&mut world, begins + ms(sent));
+        let ts = Timestamp(begins.0.saturating_add_signed(dated_us));
+        let stalled = deletion(&mut world, &[KEY], ts);
+        let [_, _, three @ .., _] = cast(0);
+        world.prepare(&stalled, three);
+        assert!(three.iter().all(|voter| world.vote(*voter, &stalled.header) == Some(Commit)));
+        assert_goes_on(&mut world, &stalled.header);
+        assert_eq!(world.outcome(&stalled.header), Some(Abort));
+    }
+}
+
+#[test]
+fn nor_one_that_needs_the_old_keys_of_two_shards() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let begins = replace_beside_liars(&mut world);
+    run_to(&mut world, begins + ms(1_000));
+    let stalled = deletion(&mut world, &[KEY, "rec/r1/g/x"], begins - ms(1));
+    world.prepare(&stalled, [0, 1].into_iter().flat_map(|shard| cast(shard).into_iter().skip(3)));
+    assert_goes_on(&mut world, &stalled.header);
+}
+
+#[test]
+fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
+    let mut world = World::new(Setup::default());
+    let [_, replaced, ..] = cast(0);
+    let begins = replace_beside_liars(&mut world);
+    run_to(&mut world, begins - ms(100));
+    world.crash(replaced);
+    let stalled = world.put(COLLUDER, KEY, "stalled");
+    world.prepare(&stalled, cast(0));
+    world.run_for(ms(30_000));
+    world.start(replaced);
+    assert_goes_on(&mut world, &stalled.header);
+}
+
+#[test]
+fn a_retired_replica_answers_no_read_and_vouches_for_no_disk() {
+    let mut world = World::new(Setup::default());
+    let [liar, replaced, peer, ..] = cast(0);
+    let begins = replace_beside_liars(&mut world);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    assert_eq!(world.phase(replaced), Some(Phase::Serving));
+
+    let query = Query { target: Target::Key(KEY.into()), at: None };
+    let replies = world.ask(raw(AUTHOR), replaced, Request::Read { tag: 1, query, full: true });
+    assert_eq!(replies, [Reply::Refused { subject: Subject::Tag(1), refusal: Refusal::NotReady }]);
+    let witnessing = world.hold_if(move |packet| {
+        packet.is_from(replaced) && matches!(packet.peer(), Some(Peer::Witnessed(_)))
+    });
+    world.restart(peer);
+    world.run_for(ms(2_000));
+    assert_eq!((world.phase(peer), world.held(witnessing).len()), (Some(Phase::Starting), 0));
+    world.start(liar);
+    world.settle();
+}
+
+#[test]
+fn seals_that_are_held_up_keep_a_successor_out_for_only_five_minutes() {
+    let mut world = World::new(Setup::default());
+    let [_, replaced, ..] = cast(0);
+    let begins = replace_beside_liars(&mut world);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(299_000));
+    assert!(!world.is_seated(replaced));
+    world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
+    world.settle();
+}
+
+#[test]
+fn a_replica_that_slept_through_a_replacement_starts_on_the_successors_word() {
+    let mut world = World::new(Setup::default());
+    let [away, replaced, other, ..] = cast(0);
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, replaced);
+    let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&submission);
+    world.crash(away);
+    world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
+
+    world.crash(other);
+    world.start(away);
+    assert!(world.run_within(ms(3_000), |world| world.phase(away) == Some(Phase::Serving)));
+    world.settle();
+}
