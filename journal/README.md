@@ -14,6 +14,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [The store holds only what is sealed](sealed-store.md)
 - [What Harbor's tables must enforce](harbor-rules.md)
 - [Changing the charter](changing-the-charter.md)
+- [Transactions that no one may decide](stranded-transactions.md)
 - [A feed that is cut on demand](change-feed.md)
 - [Backup, audit and formats](backup-and-audit.md)
 

@@ -37,6 +37,9 @@ Two scripted tests tried to keep replicas from proving a change by dropping thei
 seal. They now use two. Then the planted removal of the hand-over rule was not caught, because a replica in doubt also refuses the later seal that a hand-over
 carries. That test now holds up the seals as well.
 
+`submit` first returned as soon as it held the proof, and `fetch` goes by what replicas say of their chains, which grow a moment later. The guide's test once
+fetched in that moment, and two members then could not sign the next change. A test that asks at once failed 6 times in 6. `submit` now waits until 5 replicas of every shard have the link.
+
 ## Under load
 
 The two loaded tests in `crates/cli/tests/amending.rs`, run once with their writers' pause cut from 20 ms to 1 ms and each transaction timed. They have 2

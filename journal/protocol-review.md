@@ -82,14 +82,14 @@ link. Beside 2 replicas that missed the change and a liar, that is the fourth vo
 signed, and chain through them. The hand-over should keep even those true, but the argument for runs says that whoever signs a report has signed or seen
 sealed the ones before. Such a run now ends at the seal.
 
-**A planned replacement lets a liar stop the seals, and this is not fixed.** The old key is cut off when its time ends, and its successor is fenced. A
+**A planned replacement lets a liar stop the seals, and this review did not fix it.** The old key is cut off when its time ends, and its successor is fenced. A
 transaction that is prepared just before then has 4 honest replicas left and needs 5 acks. In the script, with the liar silent, the shard had closed
 epoch 61 and applied only 3. The threat model had this for a disk that fails by accident, and now has it for a moment that everyone knows.
 
 We tried having the shard vote abort for the 2 s before a replacement, since 4 abort votes are final and earlier transactions get time to finish. That
 passed the script at five timings. It failed the random runs (seed 81 among others), which demand that a transaction commit once the faults are over, and
 it would have stopped a shard for 2 s even to replace a dead replica. We took it out. The better cure is to keep the old key connected, for its own time only,
-until that time is sealed. That needs the transport to admit two keys for one seat.
+until that time is sealed. That needs the transport to admit two keys for one seat, we thought. [It was done later](stranded-transactions.md), with one key at a time.
 
 Sound, by reading:
 

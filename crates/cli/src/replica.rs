@@ -2,7 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use anyhow::ensure;
 use ledgerline_server::Config;
 use ledgerline_transport::{read_charter, read_key};
 
@@ -32,10 +34,17 @@ pub struct Arguments {
     /// Append to this file who read which keys, and when. It will name patients.
     #[arg(long, value_name = "FILE")]
     read_log: Option<PathBuf>,
+
+    /// Help to decide transactions from before this UTC time, although their votes may have been on
+    /// a disk that was lost. Safe for one replica of a shard, if no other lies: see docs/operating.md.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    waive_fence_before: Option<SystemTime>,
 }
 
 impl Arguments {
     pub fn config(self) -> anyhow::Result<Config> {
+        let is_past = self.waive_fence_before.is_none_or(|time| time <= SystemTime::now());
+        ensure!(is_past, "--waive-fence-before must be past, or it would cover losses yet to come");
         Ok(Config {
             charter: Arc::new(read_charter(&self.charter)?),
             key: read_key(&self.key)?,
@@ -43,6 +52,7 @@ impl Arguments {
             listen: self.listen,
             monitor: self.monitor,
             read_log: self.read_log,
+            waive_fence_before: self.waive_fence_before.map(Into::into),
         })
     }
 }

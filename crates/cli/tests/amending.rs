@@ -150,10 +150,7 @@ async fn the_liars_are_replaced_and_a_replica_that_was_away_follows_the_chain() 
     std::fs::create_dir(&first_disk).unwrap();
     std::fs::write(first_disk.join("charter.toml"), chain.to_toml()).unwrap();
     for (seat, key) in &liars {
-        let hex: String = key.expose_seed().iter().map(|byte| format!("{byte:02x}")).collect();
-        std::fs::write(cluster.replica_key_path(*seat), hex).unwrap();
-        cluster.set_subcommand(*seat, vec!["replica".into()]);
-        cluster.restart(*seat).unwrap();
+        cluster.reseat(*seat, key).unwrap();
     }
     for (seat, _) in &liars {
         until_serving(&client, *seat, 2).await;
@@ -172,6 +169,22 @@ async fn the_liars_are_replaced_and_a_replica_that_was_away_follows_the_chain() 
 
     cluster.follow(chain);
     load.audit(&cluster).await.assert_held_by(&cluster, liars[0].0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_healthy_replicas_key_is_rotated_beside_a_peer_that_never_speaks_again() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let load = Load::start(&cluster, 100).await;
+    let (silent, rotated, key) = (replica(0, 0), replica(0, 1), new_key(1));
+    cluster.kill(silent).unwrap();
+    let chain = amend(&cluster, |terms| terms.shards[0].replicas[1].key = key.public()).await;
+    eventually("the retired replica stops", || cluster.pid(rotated).is_none());
+    assert!(cluster.last_words(rotated).contains("retired"));
+
+    cluster.reseat(rotated, &key).unwrap();
+    cluster.follow(chain);
+    load.wait_for_more(50);
+    load.audit(&cluster).await.assert_held_by(&cluster, rotated);
 }
 
 #[tokio::test(flavor = "multi_thread")]

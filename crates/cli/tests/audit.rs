@@ -74,7 +74,15 @@ fn cheat(
     cluster.kill(cheat).unwrap();
     tamper(&data_dir.join("store"), alter);
     let (charter, key) = (cluster.charter().clone(), cluster.replica_key(cheat).clone());
-    let config = Config { charter, key, data_dir, listen: None, monitor: None, read_log: None };
+    let config = Config {
+        charter,
+        key,
+        data_dir,
+        listen: None,
+        monitor: None,
+        read_log: None,
+        waive_fence_before: None,
+    };
     std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
     cluster.wait_until_sealed_by(&cluster.replicas());
 }

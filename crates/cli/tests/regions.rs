@@ -100,6 +100,7 @@ impl Tapped {
             listen: None,
             monitor: None,
             read_log: None,
+            waive_fence_before: None,
         };
         let findings = Arc::<Findings>::default();
         let tap = Tap { me: replica, findings: findings.clone() };

@@ -4,12 +4,13 @@ mod common;
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use common::load::Load;
 use common::tampering::{change_the_value, find_value};
-use common::{TestCluster, eventually, files_in, replica};
+use common::{TestCluster, eventually, files_in, ledgerline, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Phase, ReplicaId};
+use ledgerline_protocol::{Health, MemberId, Phase, ReplicaId};
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -153,5 +154,30 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
 
     cluster.restart(victim).unwrap();
     eventually("the scrub has found it", || cluster.log(victim).contains("two peers agree"));
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_restarts_them() {
+    let (mut cluster, load, victim) = start().await;
+    let lost = [victim, replica(0, 3)];
+    lost.iter().for_each(|replica| cluster.pause(*replica).unwrap());
+    let paused = cluster.charter().epoch_of(SystemTime::now().into());
+    let is_stranded = |health: &Health| health.closed > paused && health.undecided > 0;
+    cluster.wait_for(&[replica(0, 0)], is_stranded).unwrap();
+    cluster.kill_together(&lost).unwrap();
+    for replica in lost {
+        fs::remove_dir_all(cluster.data_dir(replica)).unwrap();
+        restart_stale(&mut cluster, replica);
+    }
+
+    let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(6)));
+    let status = ["status", "--charter", charter.to_str().unwrap(), "--key", key.to_str().unwrap()];
+    eventually("status names them", || {
+        String::from_utf8_lossy(&ledgerline(status).stdout).contains("s0-2 and s0-3 lost the votes")
+    });
+    let now = humantime::format_rfc3339(SystemTime::now()).to_string();
+    cluster.set_subcommand(victim, vec!["replica".into(), "--waive-fence-before".into(), now]);
+    cluster.restart(victim).unwrap();
     assert_repaired(cluster, load, victim).await;
 }

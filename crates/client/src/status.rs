@@ -138,6 +138,7 @@ mod tests {
             clock: Timestamp::default(),
             closed: Epoch(applied),
             applied: Epoch(applied),
+            fence: Timestamp::default(),
             transactions: 0,
             undecided: 0,
             verifications: 0,

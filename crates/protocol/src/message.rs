@@ -269,6 +269,8 @@ pub struct Health {
     pub closed: Epoch,
     /// The newest sealed epoch that is in its store.
     pub applied: Epoch,
+    /// It has lost its votes up to this time, or they were another key's.
+    pub fence: Timestamp,
     /// Transactions that it holds in memory.
     pub transactions: u64,
     /// Of those, the ones that are prepared and undecided.

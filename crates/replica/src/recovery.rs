@@ -26,6 +26,12 @@ impl<S: Store> Recovery<S> {
         self.0.spill_beyond_bytes = bytes;
     }
 
+    /// Has it vote on and ack closed transactions that are dated before `time`, even behind its
+    /// fence. It may contradict what it has forgotten, and so is its shard's one fault for those.
+    pub fn waive_fence_before(&mut self, time: Timestamp) {
+        self.0.waived_before = time;
+    }
+
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {

@@ -65,6 +65,8 @@ pub struct Replica<S> {
     standing_changed: bool,
     /// It may not serve until the store has reached this epoch.
     pub(crate) resume_at: Epoch,
+    /// Its operator has it help to decide what is dated before this, fence or no fence.
+    pub(crate) waived_before: Timestamp,
     pub(crate) peers: Peers,
     pub(crate) lease: Lease,
 
@@ -126,6 +128,7 @@ impl<S: Store> Replica<S> {
             standing: Standing::default(),
             standing_changed: false,
             resume_at: Epoch(0),
+            waived_before: Timestamp::default(),
             peers: Peers::default(),
             lease: Lease::default(),
             ledger: Ledger::open(store),
@@ -209,6 +212,7 @@ impl<S: Store> Replica<S> {
             charter: self.charter.version(),
             closed: self.standing.closed,
             applied: self.ledger.applied(),
+            fence: self.standing.fence,
             transactions: self.transactions.len() as u64,
             undecided: self.unsettled.len() as u64,
             verifications: self.verifier.verifications(),

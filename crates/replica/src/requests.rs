@@ -99,7 +99,7 @@ impl<S: Store> Replica<S> {
         self.is_ours(header)
             && self.is_listening()
             && self.epoch_of(header.stamp()) > self.standing().sealed
-            && !self.is_fenced(header.ts())
+            && !self.is_silenced(header.ts())
             && self.amending.speaks_for(header.ts())
     }
 

@@ -56,6 +56,12 @@ impl<S: Store> Replica<S> {
         time < fence || (time == fence && fence != self.amending.seated_at())
     }
 
+    /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.
+    pub(crate) fn is_silenced(&self, time: Timestamp) -> bool {
+        self.is_fenced(time)
+            && time >= self.waived_before.min(self.charter.end_of(self.standing().closed))
+    }
+
     fn is_known_stale(&self) -> bool {
         // A key that is new to its seat takes over another's votes, as if it had lost them itself.
         self.standing().stale

@@ -124,11 +124,12 @@ impl<S: Store> Replica<S> {
     fn answer_with_vote(&mut self, to: Address, header: &Header) {
         let transaction = self.find_or_add(header);
         let (vote, outcome) = (transaction.vote, transaction.outcome_statement());
+        let is_owed = outcome.is_some() || transaction.handed_over;
         match vote {
             Some(vote) => self.send_vote(to, header, vote),
             None => add_asker(&mut transaction.pending.vote_askers, to),
         }
-        if vote.is_none() && outcome.is_some() {
+        if vote.is_none() && is_owed {
             self.due.insert(header.stamp());
         }
         self.send_statement(to, header, outcome);

@@ -76,7 +76,7 @@ impl<S: Store> Replica<S> {
         }
         matches!(self.stage, Stage::Running)
             && self.lease.holds(self.now)
-            && !self.is_fenced(earliest_time)
+            && !self.is_silenced(earliest_time)
             && earliest_time <= self.clock.max(self.charter.end_of(self.standing().closed))
     }
 

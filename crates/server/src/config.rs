@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, ReplicaId, SecretKey};
+use ledgerline_protocol::{Charter, Party, ReplicaId, SecretKey, Timestamp};
 
 pub struct Config {
     /// The data folder keeps the chain of charters as it grows, and the longer of the two is used.
@@ -16,6 +16,8 @@ pub struct Config {
     pub monitor: Option<String>,
     /// A file to append to who read what.
     pub read_log: Option<PathBuf>,
+    /// The way out for a shard whose seals two lost disks have stopped. See `docs/operating.md`.
+    pub waive_fence_before: Option<Timestamp>,
 }
 
 impl Config {

@@ -129,6 +129,7 @@ impl Server {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let mut recovery =
             Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
+        recovery.waive_fence_before(self.config.waive_fence_before.unwrap_or_default());
         let log = self.disk.replay_log(&mut recovery)?;
         let mut clock = Clock::default();
         Ok(Life { replica: recovery.start(clock.now()), log, clock, writing: Writing::Twice })

@@ -228,6 +228,13 @@ impl Cluster {
         folder::write(&self.folder.pid(replica), process)
     }
 
+    /// Starts an honest replica with a new key on a seat's disk, as when a change has retired the old.
+    pub fn reseat(&mut self, replica: ReplicaId, key: &SecretKey) -> Result<()> {
+        self.folder.write_key(replica, key)?;
+        self.set_subcommand(replica, vec!["replica".into()]);
+        self.restart(replica)
+    }
+
     /// Like `kill -9`, and returns once the process has gone. Harmless if it already has.
     pub fn kill(&mut self, replica: ReplicaId) -> Result<()> {
         self.kill_together(&[replica])

@@ -116,6 +116,7 @@ fn replies() -> Named<Reply> {
         applied: Epoch(1),
         transactions: 5,
         undecided: 6,
+        fence: TS,
         verifications: 7,
         events: vec![("sealed".into(), 8)],
         contradictions: Vec::new(),

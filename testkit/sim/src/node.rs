@@ -67,6 +67,7 @@ pub struct Node {
     pub clock: Clock,
     pub process: Option<Process>,
     pub liar: Option<Liar>,
+    pub waived_before: Timestamp,
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
     /// They outlive its processes, because each pair's key costs a scalar multiplication.
@@ -88,6 +89,7 @@ impl Node {
             clock: Clock::default(),
             process: None,
             liar: None,
+            waived_before: Timestamp::default(),
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
@@ -108,6 +110,7 @@ impl Node {
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
         // No simulation is large enough to spill for want of memory.
         recovery.spill_beyond(0);
+        recovery.waive_fence_before(self.waived_before);
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {
             recovery.log_is_damaged();

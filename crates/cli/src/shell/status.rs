@@ -13,8 +13,12 @@ use super::Member;
 use super::failure::{Exit, Failure};
 use super::output::{printable, say, say_json, say_table};
 use super::saving::keep;
+use crate::charter::time;
 
 const HEADINGS: [&str; 6] = ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "TROUBLE"];
+
+/// A fence is usually sealed past within 3 seconds.
+const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -54,6 +58,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         let rows = status.shards.iter().map(|shard| row(charter, shard));
         say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
         accusations.iter().try_for_each(say)?;
+        status.shards.iter().filter_map(|shard| stoppage(charter, shard)).try_for_each(say)?;
     }
 
     let Some(lost) = status.shards.iter().find(|shard| !shard.has_quorum()) else { return Ok(()) };
@@ -80,6 +85,20 @@ fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
         },
         troubles.join(", "),
     ]
+}
+
+/// Replicas that serve, and yet cannot help with what holds up the seals.
+fn stoppage(charter: &Charter, shard: &ShardStatus) -> Option<String> {
+    let unsealed = charter.end_of(shard.sealed.filter(|_| shard.seal_lag > Some(STOPPED_AFTER))?);
+    let is_fenced = |it: &&ReplicaStatus| it.health.as_ref().is_some_and(|it| it.fence > unsealed);
+    let fenced = shard.replicas.iter().filter(is_fenced).map(|it| it.replica.to_string());
+    let fenced = Some(Vec::from_iter(fenced).join(" and ")).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "\nShard {} has sealed nothing since {}, and {fenced} lost the votes of that time.\n\
+         If this lasts, see \"Seals that have stopped\" in docs/operating.md.",
+        shard.shard.0,
+        time(unsealed),
+    ))
 }
 
 fn trouble(status: &ReplicaStatus) -> Option<String> {

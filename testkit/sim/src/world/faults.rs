@@ -78,6 +78,13 @@ impl World {
         self.start(replica);
     }
 
+    /// Restarts it with its fence waived for all that is past, which makes it its shard's one fault.
+    pub fn waive_fence(&mut self, replica: ReplicaId) {
+        self.corrupt(replica);
+        self.node_mut(replica).waived_before = self.now;
+        self.restart(replica);
+    }
+
     pub fn pause(&mut self, replica: ReplicaId) {
         self.set_paused(replica, true);
     }

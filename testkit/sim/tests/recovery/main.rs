@@ -12,3 +12,4 @@ mod rejoining;
 mod relaying;
 mod script;
 mod sealing;
+mod two_faults;

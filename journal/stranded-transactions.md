@@ -1,0 +1,37 @@
+# Transactions that no one may decide
+
+Deciding takes 5 replicas. A fenced one is silent about earlier times, so beside one more silent replica a transaction can stay undecided, and one is
+enough to stop the seals. [The review](protocol-review.md) showed that a liar could bring this about at every planned replacement of a healthy peer.
+
+## A replacement left two gaps
+
+The known one was before the change: the old key was cut off with its last transactions undecided. Reading the code again showed a second, after it. The successor
+set its fence by the clock, like any stale disk, so nobody could speak for the time from the change until it had started. A key that has never held a lease has
+signed nothing, and witnesses show that just as they do at first boot. Its fence is now exactly the start of its time.
+
+| for the first gap | why not |
+|---|---|
+| Vote abort for 2 s before the change | Tried earlier, and taken out. It stops the shard even to replace a dead replica |
+| Both keys connected at once | Every message would have to be routed by its time, on the path of every transaction |
+| Keep the old key for a fixed few seconds | An outage in those seconds strands transactions after all |
+| **Keep the old key until its time is sealed, and only then admit the new** | Chosen. The successor could do nothing before then anyway |
+
+We expected to need each shard's seals in order to know which key to admit for it. A replica needs another shard's old key only while it has something of that time
+undecided itself, so its own seal answers for every shard.
+
+Two things looked right and were not. Having the old replica stop when it sees the last seal lets a liar complete that seal for it alone, and send it away
+early; it stops when two peers turn it away. And while peers disagree on who has the seat, both keys could witness positions, so that the two sets of a lease and a restart need not
+meet; the old key stops witnessing when its time ends.
+
+Once the random simulator drew this case, 4 seeds in 6,000 stalled, each with replicas stuck at their start. They had restarted while neither key of the seat could vouch for their disks, and
+the traitor would not. That is the same as restarting beside a stale disk and a silent peer, and the threat model now says so. A script found a real defect beside it: a replica
+that had slept through the change kept to the old key, and could not start if it needed the new one's answer.
+
+## Lost disks
+
+We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort
+fit both a fast commit and a fast abort. Making the fast abort take 5 votes would not be enough, since acks can be split two and two. A rule for the unanimous cases would be a second way
+to decide, which a hostile member could always step around.
+
+But two dead disks under load always stopped the seals for good, with no liar anywhere, and that could not stay. A replica that speaks behind its fence is no worse than a liar, and a
+shard tolerates one. So the way out is a flag, and no new argument: operators who believe that none of the others lies spend the shard's one fault on a replica that has forgotten.

@@ -1,0 +1,73 @@
+//! Two replicas that cannot say how they voted, and the operators' way out.
+
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{Header, ReplicaId, Request};
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
+
+/// Undecided transactions that `lost` and each number of the other four have voted for, then one
+/// that is saved in secret, and one whose acks are split.
+fn in_flight(world: &mut World, lost: [ReplicaId; 2]) -> Vec<Header> {
+    let [_, _, four @ ..] = cast();
+    let finishers = stop_finishers(world);
+    let mut headers = Vec::new();
+    for voters in 1..=four.len() {
+        let submission = world.put(AUTHOR, &format!("rec/r0/g/{voters}"), "saved");
+        world.prepare(&submission, lost.into_iter().chain(four.into_iter().take(voters)));
+        headers.push(submission.header);
+    }
+    assert_eq!(world.outcome(&headers[3]), Some(Commit), "its author may hold a proof");
+
+    let split = world.put(AUTHOR, KEY, "split");
+    contest(world, &split, [four[0], four[1]]);
+    log(world, &split.header, Commit, &[lost[0], four[0], four[1]]);
+    log(world, &split.header, Abort, &[lost[1], four[2], four[3]]);
+    headers.push(split.header);
+    lost.into_iter().for_each(|replica| world.wipe(replica));
+    world.lift(finishers);
+    headers
+}
+
+#[test]
+fn a_waiver_restarts_the_seals_after_two_lost_disks_or_one_beside_a_dead_replica() {
+    for other_returns in [true, false] {
+        let mut world = World::new(Setup::default());
+        let [other, r, a, ..] = cast();
+        world.run_for(ms(500));
+        let headers = in_flight(&mut world, [other, r]);
+        start_and_await(&mut world, r);
+        if other_returns {
+            start_and_await(&mut world, other);
+        }
+        world.run_for(ms(20_000));
+        assert!(world.health(a).applied < world.charter().epoch_of(headers[0].ts()));
+
+        world.waive_fence(r);
+        let waived = world.now();
+        assert!(world.run_within(ms(5_000), |world| {
+            world.health(a).applied >= world.charter().epoch_of(waived)
+        }));
+        assert_eq!(value_at(&mut world, a, "rec/r0/g/4").as_deref(), Some("saved"));
+        assert!(!has_reported(&world, r, &headers[0]));
+        save(&mut world, KEY, "later");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_waiver_does_not_cover_a_later_loss() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    world.waive_fence(r);
+    world.run_for(ms(500));
+    stop_finishers(&mut world);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+
+    world.wipe(r);
+    start_and_await(&mut world, r);
+    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
+    assert_eq!(said(&world, r, &submission.header).len(), 1);
+    world.settle();
+}
