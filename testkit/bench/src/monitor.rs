@@ -89,6 +89,10 @@ impl<'a> Monitor<'a> {
         Ok(Monitor { rig, client, meter: RefCell::default(), accused: RefCell::default() })
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// Keeps the totals up to date, so that little is lost with a replica that is killed.
     pub async fn watch(&self, generators: &[u32]) {
         let sampling = async {

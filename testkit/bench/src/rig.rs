@@ -55,6 +55,11 @@ impl Rig {
                 (temporary.path().to_owned(), Some(temporary))
             }
         };
+        let is_reused = options.cluster.is_some() || options.find_rate;
+        ensure!(
+            !(is_reused && options.faults.contains(&FaultKind::Amend)),
+            "--faults amend retires the cluster's keys, so not with --cluster or --find-rate"
+        );
         let remote = options.slice.is_some();
         let reused = remote || Cluster::exists(&dir);
         let cluster = match reused {
@@ -134,11 +139,12 @@ impl Rig {
         self.charter.replicas().filter_map(|replica| self.cluster.borrow().pid(replica)).collect()
     }
 
-    /// The replicas that have ended of their own accord, with their last words.
+    /// The replicas that have ended of their own accord, with their last words. Retiring is no death.
     pub fn deaths(&self) -> Vec<String> {
         let cluster = self.cluster.borrow();
         let death = |replica| format!("replica {replica} died: {}", cluster.last_words(replica));
-        cluster.dead().into_iter().map(death).collect()
+        let deaths = cluster.dead().into_iter().map(death);
+        deaths.filter(|words| !words.contains("this key has been retired")).collect()
     }
 }
 

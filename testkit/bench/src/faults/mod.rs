@@ -1,5 +1,6 @@
 //! Injecting faults under load, one at a time in each shard.
 
+mod amending;
 mod disk;
 mod plan;
 mod severable;
@@ -10,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
-use ledgerline_protocol::{Epoch, ReplicaId, ShardId};
+use ledgerline_protocol::{Epoch, ReplicaId, Seat, ShardId};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::Serialize;
@@ -158,10 +159,27 @@ impl<'a> Injector<'a> {
                 kill()?;
                 injected.what = format!("{victim}'s {}", disk::corrupt(&folder, &mut random)?);
             }
+            FaultKind::RollingRestart => {
+                injected.what = "every replica".into();
+                return self.restart_in_turn().await;
+            }
+            FaultKind::Amend => {
+                injected.what = "the charter".into();
+                return timeout(PATIENCE, self.amend()).await.context("it did not end")?;
+            }
             FaultKind::Rollback => self.roll_back(victim, fault.length).await?,
         }
         let restart = |replica| cluster.borrow_mut().restart(replica);
         Ok(self.struck(fault).into_iter().try_for_each(restart)?)
+    }
+
+    async fn restart_in_turn(&self) -> Result<()> {
+        for seat in Seat::all() {
+            let turn = Vec::from_iter(self.rig.honest().filter(|replica| replica.seat == seat));
+            turn.iter().try_for_each(|replica| self.rig.cluster.borrow_mut().restart(*replica))?;
+            self.monitor.wait_for(turn, Epoch(0)).await?;
+        }
+        Ok(())
     }
 
     /// Copies the folder while the replica is frozen, which gives what a crash would have left.

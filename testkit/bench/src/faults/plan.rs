@@ -36,11 +36,16 @@ pub enum FaultKind {
     KillEach,
     /// Freeze one replica in every shard at once, for a while.
     PauseEach,
+    /// Restart every replica, one seat of every shard at a time, as for an upgrade.
+    RollingRestart,
+    /// Make every kind of change to the charter, ending with the replacement of every liar.
+    Amend,
 }
 
 impl FaultKind {
     pub(crate) fn strikes_every_shard(self) -> bool {
-        matches!(self, FaultKind::RestartAll | FaultKind::KillEach | FaultKind::PauseEach)
+        use FaultKind::*;
+        matches!(self, RestartAll | KillEach | PauseEach | RollingRestart | Amend)
     }
 }
 
