@@ -27,6 +27,9 @@ Once the random simulator drew this case, 4 seeds in 6,000 stalled, each with re
 the traitor would not. That is the same as restarting beside a stale disk and a silent peer, and the threat model now says so. A script found a real defect beside it: a replica
 that had slept through the change kept to the old key, and could not start if it needed the new one's answer.
 
+With a change in every run, 2 seeds in 15,000 stalled. In one the old replica had been down through the change, and restarted with a position in its successor's time, which no one would witness. The
+other had nothing to do with seats: a replica had prepared a change that aborted, came back when its peers had pruned that epoch, and in its doubt refused every seal that could have brought it up to date.
+
 ## Lost disks
 
 We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort

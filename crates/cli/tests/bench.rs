@@ -130,6 +130,12 @@ fn service_returns_after_the_quorum_was_lost() {
     }
 }
 
+#[test]
+fn nothing_is_lost_in_a_rolling_restart_or_while_the_charter_changes() {
+    survives("rolling-restart");
+    survives("amend");
+}
+
 /// Each line touches keys of its own, so that what becomes of it does not depend on timing.
 const RULES: &str = r#"{"trace": 1, "name": "rules", "members": 3, "regions": 2}
 {"load": "rec/r0/a/large", "size": 1048576}

@@ -95,6 +95,8 @@ pub struct Welcome {
     pub position: Option<Signed>,
     /// A stale sender may have forgotten positions, so its silence about one shows nothing.
     pub stale: bool,
+    /// How long the sender's chain of charters is.
+    pub charter: u32,
     pub seal: Option<Seal>,
 }
 

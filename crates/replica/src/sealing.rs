@@ -245,7 +245,9 @@ impl<S: Store> Replica<S> {
     /// Takes in a seal of this shard if it is news, and says whether its epoch is now known sealed.
     pub(crate) fn offer_seal(&mut self, seal: Seal) -> bool {
         let (epoch, applied) = (seal.report.epoch, self.ledger.applied());
-        let is_in_doubt = self.amending.is_in_doubt(self.charter.end_of(epoch - 1));
+        // Once peers have pruned a change that aborted, only a copy of their data can end the doubt.
+        let must_copy = self.peers.oldest_kept(applied + 2) > applied + 1;
+        let is_in_doubt = self.amending.is_in_doubt(self.charter.end_of(epoch - 1)) && !must_copy;
         if seal.report.shard != self.me.shard || is_in_doubt {
             return false;
         }

@@ -27,6 +27,7 @@ pub(crate) struct Starting {
 struct Answer {
     clock: Timestamp,
     stale: bool,
+    charter: u32,
     seal: Option<Seal>,
 }
 
@@ -44,6 +45,7 @@ impl<S: Store> Replica<S> {
             clock: self.now,
             position: self.standing().witnessed[peer.seat].clone(),
             stale: self.is_known_stale() || self.is_retired(),
+            charter: self.charter.version(),
             seal: self.newest_seal().cloned(),
         };
         self.effects.tell(peer, Peer::Welcome(welcome));
@@ -82,7 +84,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn on_welcome(&mut self, peer: ReplicaId, welcome: Welcome) {
-        let Welcome { nonce, clock, position, stale, seal } = welcome;
+        let Welcome { nonce, clock, position, stale, charter, seal } = welcome;
         seal.iter().for_each(|seal| self.see_seal_while_starting(seal));
         let Stage::Starting(starting) = &mut self.stage else { return };
         if nonce != starting.nonce {
@@ -92,7 +94,7 @@ impl<S: Store> Replica<S> {
             let ours = position_in(&signed).filter(|it| it.started >= self.amending.seated_at());
             starting.proven = starting.proven.max(ours.unwrap_or_default());
         }
-        starting.answers[peer.seat] = Some(Answer { clock, stale, seal });
+        starting.answers[peer.seat] = Some(Answer { clock, stale, charter, seal });
         self.peers.hear_clock(peer.seat, clock, self.now);
         self.read_clock();
     }
@@ -128,13 +130,7 @@ impl<S: Store> Replica<S> {
             self.stage = Stage::Running;
             self.resume_unsettled();
         }
-        let after_the_last =
-            proven.max(self.standing().position).started + Duration::from_micros(1);
-        // A position counts only if it started in its key's time.
-        let clock = if self.is_retired() { after_the_last } else { self.clock };
-        // A liar may hold back a position from a lost disk. It started no later than the fence.
-        let started = clock.max(after_the_last).max(self.standing().fence);
-        self.standing_mut().position = Position { started, sequence: 0 };
+        self.begin_positions(proven, &answers);
         for seal in answers.0.into_iter().filter_map(|answer| answer?.seal) {
             self.offer_seal(seal);
         }
@@ -142,6 +138,20 @@ impl<S: Store> Replica<S> {
         self.resume_at = self.standing().sealed;
         self.lease.next_beat = self.now;
         self.wake_by(self.now);
+    }
+
+    fn begin_positions(&mut self, proven: Position, answers: &BySeat<Option<Answer>>) {
+        let after_the_last =
+            proven.max(self.standing().position).started + Duration::from_micros(1);
+        // A position counts only if it started in its key's time, which may be over unknown to us.
+        self.review_doubt();
+        let theirs = reached_by(VOUCH, answers.present().map(|answer| answer.charter));
+        let is_seated =
+            self.amending.speaks_for(self.clock) && theirs <= Some(self.charter.version());
+        let clock = if is_seated { self.clock } else { after_the_last };
+        // A liar may hold back a position from a lost disk. It started no later than the fence.
+        let started = clock.max(after_the_last).max(self.standing().fence);
+        self.standing_mut().position = Position { started, sequence: 0 };
     }
 
     /// Forgets all that a stale log said, so that the log and memory agree again.

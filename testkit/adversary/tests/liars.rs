@@ -237,7 +237,14 @@ fn stale_welcomes_a_peer_with_its_first_position() {
     for signed in [&first, &latest] {
         liar.inbound(NOW, peer(1), Peer::Position(signed.clone()).into());
     }
-    let honest = Welcome { nonce: 1, clock: NOW, position: Some(latest), stale: false, seal: None };
+    let honest = Welcome {
+        nonce: 1,
+        clock: NOW,
+        position: Some(latest),
+        stale: false,
+        charter: 1,
+        seal: None,
+    };
     let told = tell_peer(&mut liar, 1, Peer::Welcome(honest));
     assert!(matches!(&told[..], [Peer::Welcome(welcome)] if welcome.position == Some(first)));
 }

@@ -178,8 +178,14 @@ fn on_seals() -> Named<Peer> {
 
 fn on_restarts() -> Named<Peer> {
     let position = said(Statement::Position(POSITION));
-    let welcome =
-        Welcome { nonce: 7, clock: TS, position: Some(position.clone()), stale: false, seal: None };
+    let welcome = Welcome {
+        nonce: 7,
+        clock: TS,
+        position: Some(position.clone()),
+        stale: false,
+        charter: 1,
+        seal: None,
+    };
     let beacon = Beacon { clock: TS, sealed: Epoch(3), applied: Epoch(2), oldest: Epoch(1) };
     let hand_over = HandOver {
         fence: TS,

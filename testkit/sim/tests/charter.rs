@@ -359,3 +359,20 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
     assert_eq!(world.vote(slow, &early.header), None);
     world.settle();
 }
+
+#[test]
+fn a_replica_is_not_left_in_doubt_about_a_change_that_its_peers_have_long_forgotten() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 2;
+    let mut world = World::new(setup);
+    let [away, ..] = cast();
+    let change = submission(&world, &expulsion(&world));
+    stop_replicas_asking(&mut world);
+    world.prepare(&change, [away]);
+    assert_eq!(world.vote(away, &change.header), Some(Commit));
+    world.crash(away);
+    world.run_for(ms(20_000));
+    proof_in(write(&mut world, AUTHOR, KEY));
+    world.settle();
+    proof_in(write(&mut world, LODGER, KEY));
+}

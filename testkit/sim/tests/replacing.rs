@@ -99,16 +99,21 @@ fn nor_one_that_needs_the_old_keys_of_two_shards() {
 
 #[test]
 fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
-    let mut world = World::new(Setup::default());
-    let [_, replaced, ..] = cast(0);
-    let begins = replace_beside_liars(&mut world);
-    run_to(&mut world, begins - ms(100));
-    world.crash(replaced);
-    let stalled = world.put(COLLUDER, KEY, "stalled");
-    world.prepare(&stalled, cast(0));
-    world.run_for(ms(30_000));
-    world.start(replaced);
-    assert_goes_on(&mut world, &stalled.header);
+    for knows_of_its_retirement in [true, false] {
+        let mut world = World::new(Setup::default());
+        let [_, replaced, ..] = cast(0);
+        if !knows_of_its_retirement {
+            world.crash(replaced);
+        }
+        let begins = replace_beside_liars(&mut world);
+        run_to(&mut world, begins - ms(100));
+        world.crash(replaced);
+        let stalled = world.put(COLLUDER, KEY, "stalled");
+        world.prepare(&stalled, cast(0));
+        world.run_for(ms(30_000));
+        world.start(replaced);
+        assert_goes_on(&mut world, &stalled.header);
+    }
 }
 
 #[test]

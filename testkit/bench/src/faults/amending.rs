@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use ledgerline_client::Error;
 use ledgerline_protocol::{
     Charter, Epoch, Kind, MemberId, MemberTerms, Proposal, ReplicaId, Seat, SecretKey, ShardId,
-    TableTerms, Terms,
+    TableTerms, Terms, Violation,
 };
 use tokio::time::sleep;
 
@@ -69,18 +70,25 @@ impl Injector<'_> {
     }
 
     /// Returns once the change is in force.
-    async fn enact(&self, edit: impl FnOnce(&mut Terms)) -> Result<Arc<Charter>> {
+    async fn enact(&self, edit: impl Fn(&mut Terms)) -> Result<Arc<Charter>> {
         let client = self.monitor.client();
         let charter = client.charter();
-        let from = charter.epoch_of(wall_clock()) + charter.notice_epochs() + SPARE_EPOCHS;
-        let mut proposal = Proposal::new(charter.successor(from));
-        edit(&mut proposal.terms);
-        for member in (0..charter.terms().threshold).map(MemberId) {
-            proposal.sign(self.rig.cluster.borrow().member_key(member));
+        // On a busy machine its epoch may come too near first, and it is signed anew.
+        while client.charter().version() == charter.version() {
+            let from = charter.epoch_of(wall_clock()) + charter.notice_epochs() + SPARE_EPOCHS;
+            let mut proposal = Proposal::new(charter.successor(from));
+            edit(&mut proposal.terms);
+            for member in (0..charter.terms().threshold).map(MemberId) {
+                proposal.sign(self.rig.cluster.borrow().member_key(member));
+            }
+            match client.amend(&proposal).await {
+                Ok(_) | Err(Error::Denied(Violation::Notice | Violation::Superseded)) => {}
+                Err(Error::Unavailable(_) | Error::Conflict | Error::Unknown { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
         }
-        let chain = client.amend(&proposal).await?;
-        sleep(chain.begins().since(wall_clock())).await;
-        Ok(chain)
+        sleep(client.charter().begins().since(wall_clock())).await;
+        Ok(client.charter().clone())
     }
 
     /// Starts the successor on an empty disk, once the retired replica has stopped by itself.
