@@ -30,6 +30,9 @@ that had slept through the change kept to the old key, and could not start if it
 With a change in every run, 2 seeds in 15,000 stalled. In one the old replica had been down through the change, and restarted with a position in its successor's time, which no one would witness. The
 other had nothing to do with seats: a replica had prepared a change that aborted, came back when its peers had pruned that epoch, and in its doubt refused every seal that could have brought it up to date.
 
+A third seed, in 20,000, made the auditor see a seat contradict itself. The old key had missed the change and voted on its successor's time, which the successor's fence used to cover by luck. The
+auditor went by seats, and now drops what a key signed for a time that is not its own, as every verifier with the link does.
+
 ## Lost disks
 
 We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort

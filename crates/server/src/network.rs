@@ -147,8 +147,11 @@ mod tests {
         let mut terms = terms();
         terms.shards[0].replicas[0].address = endpoint.listen("127.0.0.1:0").unwrap().to_string();
         let member = Endpoint::new(Arc::new(Charter::new(terms).unwrap()), &key("m0")).unwrap();
-        let (arrived, outgoing) = Default::default();
-        (Network { me: replica(0, 0), endpoint, intercept: (), arrived, outgoing }, member)
+        let (arrived, outgoing, strangers) = Default::default();
+        (
+            Network { me: replica(0, 0), endpoint, intercept: (), arrived, outgoing, strangers },
+            member,
+        )
     }
 
     fn until(mut is_done: impl FnMut() -> bool) {

@@ -228,7 +228,14 @@ impl World {
             if previous.is_none() {
                 self.verdicts.made_by(mac_keys, &signed.signature.batch, &self.charter);
             }
-            if previous.replace(signed.statement) != Some(signed.statement) {
+            // Only a key that has not heard of its retirement may sign what no longer counts.
+            let counts_in = |chain: &Charter| {
+                chain.at(signed.statement.time(chain)).replica(id).key == mac_keys.public()
+            };
+            let is_void = signed.statement.about().is_some()
+                && counts_in(&self.nodes[index].charter)
+                && !counts_in(&self.charter);
+            if previous.replace(signed.statement) != Some(signed.statement) && !is_void {
                 let is_news = self.auditor.signed(id, signed, self.now);
                 let synced = !is_news || log.unsynced() == 0;
                 assert!(

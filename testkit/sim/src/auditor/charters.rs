@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Proposal, Terms};
+use ledgerline_protocol::{Charter, Proposal, Signed, Terms};
 
 use super::{Auditor, Case};
 use crate::trace;
@@ -25,7 +25,19 @@ impl Auditor {
                 "an uncommitted charter is believed"
             );
         }
-        self.charter = chain.clone();
+        let before = std::mem::replace(&mut self.charter, chain.clone());
+        for replica in chain.replicas() {
+            let key = before.replica(replica).key;
+            let counts = |said: &Signed| {
+                let ts = said.statement.about().map(|(stamp, _)| stamp.ts);
+                ts.is_none_or(|ts| ts < chain.begins() || chain.replica(replica).key == key)
+            };
+            // A key that had not heard of its retirement may have spoken for its successor's time.
+            self.statements.entry(replica).or_default().retain(counts);
+            for case in self.cases.values_mut() {
+                case.said.retain(|(by, said)| *by != replica || counts(said));
+            }
+        }
     }
 
     /// Checks that the committed changes form one chain, and that every author was a member by it.
