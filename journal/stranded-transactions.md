@@ -33,6 +33,9 @@ other had nothing to do with seats: a replica had prepared a change that aborted
 A third seed, in 20,000, made the auditor see a seat contradict itself. The old key had missed the change and voted on its successor's time, which the successor's fence used to cover by luck. The
 auditor went by seats, and now drops what a key signed for a time that is not its own, as every verifier with the link does.
 
+Two more failed in the next 24,000. In one a key was retired before it had rejoined, and since it no longer listened to positions it never could. The other was a run that is promised a quorum throughout,
+in which we had drawn a replacement that suspends it; such runs now replace only the traitor.
+
 ## Lost disks
 
 We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort

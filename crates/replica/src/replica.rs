@@ -318,7 +318,7 @@ impl<S: Store> Replica<S> {
             Peer::Beacon(beacon) => self.on_beacon(peer, beacon),
             Peer::WantPage { tag, query, full } => self.on_want_page(peer, tag, &query, full),
             _ if matches!(self.stage, Stage::Starting(_)) => {}
-            Peer::Position(_) | Peer::WantHandOver { .. } if self.is_retired() => {}
+            Peer::WantHandOver { .. } if self.is_retired() => {}
             Peer::Position(signed) => self.on_position(peer, signed),
             Peer::Witnessed(position) => self.lease.acknowledge(peer.seat, position),
             Peer::Fetch { stamp, with_part } => self.on_fetch(peer, stamp, with_part),

@@ -137,7 +137,9 @@ impl<S: Store> Replica<S> {
         self.witness(signed);
         // Holding a later position proves an old disk old just as well.
         if self.witnessed(peer.seat) >= Some(position) {
-            self.effects.tell_after_sync(peer, Peer::Witnessed(position));
+            if !self.is_retired() {
+                self.effects.tell_after_sync(peer, Peer::Witnessed(position));
+            }
             if let Stage::Rejoining(rejoining) = &mut self.stage {
                 rejoining.note_position_from(peer.seat);
             }

@@ -23,9 +23,10 @@ fn replace_beside_liars(world: &mut World) -> Timestamp {
     let casts = Vec::from_iter(world.charter().shards().map(|shard| cast(shard.0)));
     let mut terms = world.next_terms(world.now() + ms(500));
     casts.iter().for_each(|[_, replaced, ..]| World::replace_in(&mut terms, *replaced));
+    let version = terms.version;
     let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
     world.commit(&submission);
-    world.run_until(|world| world.charter().version() == 2);
+    world.run_until(|world| world.charter().version() == version);
     casts.iter().for_each(|[liar, ..]| world.take_over(*liar));
     world.charter().begins()
 }
@@ -114,6 +115,25 @@ fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
         world.start(replaced);
         assert_goes_on(&mut world, &stalled.header);
     }
+}
+
+#[test]
+fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
+    let mut world = World::new(Setup::default());
+    let [_, replaced, ..] = cast(0);
+    let seals = stop_seals(&mut world);
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, replaced);
+    let (first, submission) =
+        (terms.begins(), world.propose(terms).submission(AUTHOR, world.now() + ms(2)));
+    world.commit(&submission);
+    run_to(&mut world, first + ms(100));
+    let second = replace_beside_liars(&mut world);
+    let stalled = world.put(COLLUDER, KEY, "stalled");
+    world.prepare(&stalled, cast(0));
+    run_to(&mut world, second + ms(100));
+    world.lift(seals);
+    assert_goes_on(&mut world, &stalled.header);
 }
 
 #[test]

@@ -47,7 +47,10 @@ impl Run {
     fn seat_to_replace(&mut self, shard: u16) -> Option<ReplicaId> {
         let seat = match self.traitor(ShardId(shard)) {
             Some((_, Traitor::Twins | Traitor::WildClock)) => return None,
-            Some((traitor, _)) if self.plan.setup.seed.is_multiple_of(2) => traitor,
+            // A fair run keeps every quorum, and replacing a healthy seat suspends one.
+            Some((traitor, _)) if self.plan.is_fair || self.plan.setup.seed.is_multiple_of(2) => {
+                traitor
+            }
             _ => replica(shard, self.plan.setup.seed / 2),
         };
         let is_sound = self.disks[usize::from(shard)].is_none();
