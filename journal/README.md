@@ -37,6 +37,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Liars that stay alive, and scripts that can fail](adversaries.md)
 - [Abusing the budgets](abusing-the-budgets.md)
 - [Overload, desertion and a contested record](overload.md)
+- [Hot keys: who waits, and who is kept out](hot-keys.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Reading the protocol as an attacker](protocol-review.md)
 - [What hostile bytes can do to the decoders](hostile-bytes.md)

@@ -35,6 +35,7 @@ mod error;
 mod feed;
 mod memory;
 mod queues;
+mod setback;
 mod snapshot;
 mod status;
 mod transact;

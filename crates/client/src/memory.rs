@@ -91,6 +91,13 @@ impl Memory {
         is_trusted.then(|| Entry::Record { stamp: *stamp, value: value.clone() })
     }
 
+    /// What `key` held when it was last seen, trusted or not.
+    pub fn last_seen(&self, key: &Key) -> Option<Entry> {
+        let records = self.lock();
+        let Remembered { stamp, value, .. } = records.get(key)?;
+        Some(Entry::Record { stamp: *stamp, value: value.clone() })
+    }
+
     /// The version of `key` that is remembered, trusted or not.
     pub fn stamp(&self, key: &Key) -> Option<Stamp> {
         self.lock().get(key).map(|remembered| remembered.stamp)

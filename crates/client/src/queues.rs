@@ -13,9 +13,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{Error, Outage};
 
-/// After a lost race a queue rests for a random time, up to a bound that doubles from the first to
-/// the last. Otherwise each transaction in it would lose a race of its own before its time was up.
+/// After a lost race a queue rests for a random time. One loss is no sign of a crowd, so the first
+/// rest is brief. The bound then grows, from the time that a race takes, until few clients are in each.
 const REST_FIRST: Duration = Duration::from_millis(2);
+const REST_GROWTH: u32 = 4;
 const REST_LAST: Duration = Duration::from_secs(2);
 
 /// A key has a queue only while someone is in it.
@@ -105,14 +106,19 @@ impl Place<'_> {
         }
     }
 
-    pub fn lost(&mut self, now: Timestamp) {
+    pub fn lost(&mut self, race_took: Duration, now: Timestamp) {
         self.waits_out(None);
-        if self.has_followers()
-            && let Some(luck) = &mut self.turn
-        {
-            luck.longest_rest = (2 * luck.longest_rest).clamp(REST_FIRST, REST_LAST);
-            luck.rests_until = now + luck.longest_rest.mul_f64(rand::random());
-        }
+        let Some(luck) = &mut self.turn else { return };
+        luck.longest_rest = match luck.longest_rest {
+            Duration::ZERO => REST_FIRST,
+            last => (last.max(race_took) * REST_GROWTH).min(REST_LAST),
+        };
+        luck.rests_until = now + luck.longest_rest.mul_f64(rand::random());
+    }
+
+    /// Whether another client has won the last race that this queue was in.
+    pub fn is_beaten(&self) -> bool {
+        self.turn.as_ref().is_some_and(|luck| !luck.longest_rest.is_zero())
     }
 
     pub fn rests_until(&self) -> Timestamp {

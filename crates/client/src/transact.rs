@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use ledgerline_commit::{Breadth, Done, Session};
 use ledgerline_protocol::{
-    Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Proof, Reason, Refusal, Submission, Timestamp,
-    Verified, Version, Violation, Write, limits,
+    Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Proof, Reason, Submission, Timestamp, Verified,
+    Version, Violation, Write, limits,
 };
 
 use crate::admission::Pass;
 use crate::client::TIMEOUT;
 use crate::driver::{Lane, now};
 use crate::queues::Place;
-use crate::transaction::{Footprint, Reading};
+use crate::setback::{Setback, Source};
+use crate::transaction::{Footprint, Reading, Recall};
 use crate::{Client, Error, Outage, Transaction};
 
 /// In shares of the timeout: until when attempts are sent, and until when the last one's outcome is
@@ -208,54 +209,21 @@ impl Saved<()> {
     }
 }
 
-/// Why one attempt was not saved.
-struct Setback {
-    error: Error,
-    /// What the replicas said, if they agreed.
-    reason: Option<Reason>,
-    source: Source,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Source {
-    /// The replicas aborted it.
-    Votes,
-    /// It lost to another of this client's transactions, and was never sent.
-    Sibling,
-    Other,
-}
-
-impl Setback {
-    fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
-        let error = match (reason, refusal) {
-            (Some(Reason::Denied(violation)), _) => violation.into(),
-            (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
-            (_, Some(refusal)) => refusal.into(),
-            (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
-            (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
-        };
-        Setback { error, reason, source: Source::Votes }
-    }
-}
-
-impl From<Error> for Setback {
-    fn from(error: Error) -> Setback {
-        Setback { error, reason: None, source: Source::Other }
-    }
-}
-
 /// What the attempts at one transaction have in common.
 struct Run<'a> {
     client: &'a Client,
     /// For reading and sending, and for the outcome of what was sent.
     deadline: Timestamp,
     last_deadline: Timestamp,
-    /// What `deadline` becomes after a conflict.
+    /// What `deadline` is at first and after an outage, and what it is after a conflict.
+    sending_deadline: Timestamp,
     contested_deadline: Timestamp,
     checks: bool,
     /// The record whose creation makes the transaction idempotent.
     request: Option<Key>,
     attempts: u32,
+    /// When the latest attempt began.
+    began: Timestamp,
     conflicts: u32,
     /// Whether what it read has been found wanting, so that it must now ask every replica.
     reads_widely: bool,
@@ -276,14 +244,17 @@ impl<'a> Run<'a> {
             let hash = Hasher::new("idempotency key").with(key).finish();
             Key::from(format!("{IDEMPOTENCY_TABLE}/{}/{hash}", client.name()))
         });
+        let sending_deadline = now() + options.timeout.mul_f64(SENDING_SHARE);
         Run {
             client,
-            deadline: now() + options.timeout.mul_f64(SENDING_SHARE),
+            deadline: sending_deadline,
+            sending_deadline,
             contested_deadline: now() + options.timeout.mul_f64(CONTESTING_SHARE),
             last_deadline: now() + options.timeout.mul_f64(WAITING_SHARE),
             checks: !options.skip_local_checks,
             request,
             attempts: 0,
+            began: now(),
             conflicts: 0,
             reads_widely: false,
             overtaken: 0,
@@ -296,7 +267,13 @@ impl<'a> Run<'a> {
 
     fn reading(&self) -> Reading {
         let breadth = if self.reads_widely { Breadth::Wide } else { Breadth::Narrow };
-        Reading { breadth, at: None, deadline: self.deadline, recalls: !self.reads_widely }
+        let recall = match &self.places[..] {
+            _ if self.reads_widely => Recall::Nothing,
+            [] => Recall::Trusted,
+            places if places.iter().any(Place::is_beaten) => Recall::Nothing,
+            _ => Recall::Everything,
+        };
+        Reading { breadth, at: None, deadline: self.deadline, recall }
     }
 
     async fn enter(&self) -> Result<Pass<'a>, Error> {
@@ -307,7 +284,7 @@ impl<'a> Run<'a> {
     }
 
     fn begin(&mut self) -> Transaction {
-        self.attempts += 1;
+        (self.attempts, self.began) = (self.attempts + 1, now());
         let transaction = Transaction::new(self.client.clone(), self.reading());
         transaction.footprint().taken = std::mem::take(&mut self.taken);
         if let Some(request) = &self.request {
@@ -391,8 +368,11 @@ impl<'a> Run<'a> {
             }
             Error::Conflict => {
                 (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
-                self.places.iter_mut().for_each(|place| place.lost(now()));
-                self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
+                // Being overtaken calls for an earlier start, and being stale for a smaller crowd.
+                let is_overtaken = aborted && reason != Some(Reason::StaleRead);
+                let race = if is_overtaken { Duration::ZERO } else { now().since(self.began) };
+                self.places.iter_mut().for_each(|place| place.lost(race, now()));
+                self.overtaken += u32::from(is_overtaken);
                 if aborted && reason != Some(Reason::Overtaken) {
                     self.check_assumptions(footprint).await?;
                 }
@@ -413,6 +393,8 @@ impl<'a> Run<'a> {
                 return Err(error);
             }
             Error::Unavailable(outage) => {
+                // Or a passing outage could end it with much of its time unused.
+                self.deadline = self.sending_deadline;
                 self.make_way(outage, footprint);
                 OUTAGE_PAUSE
             }

@@ -20,13 +20,22 @@ pub(crate) struct Reading {
     pub breadth: Breadth,
     pub at: Option<Epoch>,
     pub deadline: Timestamp,
-    /// Whether what the client remembers will do in place of a read.
-    pub recalls: bool,
+    pub recall: Recall,
+}
+
+/// Which of the records that the client remembers will do in place of a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Recall {
+    Nothing,
+    Trusted,
+    /// For a transaction that has only waited for this client's own updates. It knows the newest
+    /// version before any other client can, and a read would throw that start away.
+    Everything,
 }
 
 impl Reading {
     pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
-        Reading { breadth, at: None, deadline: now() + timeout, recalls: false }
+        Reading { breadth, at: None, deadline: now() + timeout, recall: Recall::Nothing }
     }
 }
 
@@ -263,7 +272,12 @@ impl Transaction {
             return Ok(entry.clone());
         }
         let memory = self.0.client.memory();
-        let entry = match self.0.reading.recalls.then(|| memory.recall(&key)).flatten() {
+        let recalled = match self.0.reading.recall {
+            Recall::Nothing => None,
+            Recall::Trusted => memory.recall(&key),
+            Recall::Everything => memory.last_seen(&key),
+        };
+        let entry = match recalled {
             Some(entry) => {
                 self.footprint().recalled.push(key.clone());
                 entry

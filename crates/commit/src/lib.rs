@@ -27,6 +27,6 @@ mod tally;
 mod turn;
 
 pub use done::{Done, ReadError};
-pub use read::Breadth;
+pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};
 pub use settle::Goal;

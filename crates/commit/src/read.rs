@@ -1,5 +1,7 @@
 //! One question about committed data. Nothing is believed that fewer than 2 replicas said.
 
+use std::time::Duration;
+
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
     Answer, Digest, Entry, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp, Tag,
@@ -11,6 +13,9 @@ use crate::turn::{Turn, vouched};
 
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
+
+/// The longest that a replica keeps a read waiting for the outcome of a write.
+pub const PARKED_FOR: Duration = Duration::from_secs(1);
 
 /// How many replicas a read is put to, and so what its answer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +35,8 @@ struct Exchange {
     asked: bool,
     /// It has not answered the latest request.
     pending: bool,
+    /// It has said that it is waiting for a write to the key, and will answer then.
+    parked: bool,
     /// The latest request was for the answer itself.
     full: bool,
     /// It has been late, or withheld or garbled an answer.
@@ -84,10 +91,12 @@ impl Read {
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
         let is_first = self.replies() == 0 && !self.is_of_feed();
+        let was_held = self.is_held();
         let exchange = &mut self.exchanges[from.seat.index()];
         if from.shard != self.shard || !exchange.asked {
             return;
         }
+        let is_notice = matches!(reply, Reply::Parked { .. });
         match reply {
             Reply::Answer { digest, answer, contended, .. } => {
                 let answer = answer.filter(|answer| answer.digest() == digest);
@@ -97,14 +106,25 @@ impl Read {
                 if let Some(answer) = answer {
                     self.answers[from.seat.index()] = Some((digest, answer));
                 }
-                if is_first && !contended {
+                if is_first && !contended && !exchange.parked {
                     turn.roster.answer_took(self.shard, turn.now.since(self.started));
                 }
             }
             Reply::Refused { refusal, .. } => exchange.refusal = Some(refusal),
+            Reply::Parked { .. } => exchange.parked = true,
             _ => return,
         }
-        exchange.pending = false;
+        exchange.pending &= is_notice;
+        if self.is_held() != was_held {
+            let held_for = if was_held { Duration::ZERO } else { PARKED_FOR };
+            self.timeout_at = turn.now + held_for + turn.roster.hedge_after(self.shard);
+        }
+    }
+
+    /// Whether an honest replica is waiting for a write. Then the others would too, if asked.
+    fn is_held(&self) -> bool {
+        let is_parked = |exchange: &&Exchange| exchange.pending && exchange.parked;
+        self.exchanges.iter().filter(is_parked).count() >= VOUCH
     }
 
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Result<Answer, ReadError>> {
@@ -173,7 +193,8 @@ impl Read {
 
     fn ask(&mut self, seat: Seat, full: bool, turn: &mut Turn) {
         let exchange = &mut self.exchanges[seat.index()];
-        (exchange.asked, exchange.pending, exchange.full) = (true, true, full);
+        (exchange.asked, exchange.pending, exchange.parked, exchange.full) =
+            (true, true, false, full);
         let request = Request::Read { tag: self.tag, query: self.query.clone(), full };
         turn.send(self.shard.replica(seat), request);
     }

@@ -174,7 +174,7 @@ impl Session {
         }
         self.settling.entry(header.id()).or_default().push(tag);
         let parts = parts.into_iter().map(|(_, part)| part).collect();
-        let settle = Settle::new(header, parts, goal, self.charter.timing());
+        let settle = Settle::new(header, parts, goal, deadline, self.charter.timing());
         self.start(tag, Machine::Settle(Box::new(settle)), deadline)
     }
 

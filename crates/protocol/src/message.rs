@@ -104,6 +104,11 @@ pub enum Request {
     Amendment {
         version: u32,
     },
+    /// Asks a replica at which the transaction is still waiting its turn to vote abort. Only the
+    /// author may send it.
+    Withdraw {
+        header: Header,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -161,6 +166,10 @@ pub enum Reply {
     /// Unasked: the replica's chain of charters has been amended, and reaches this version.
     CharterVersion(u32),
     Amendment(Box<Amendment>),
+    /// The key is about to be written, and the answer will follow when it has been.
+    Parked {
+        tag: Tag,
+    },
 }
 
 /// What a reply is about.
@@ -178,6 +187,7 @@ impl Request {
         match self {
             Request::Prepare { header, .. }
             | Request::Inquire { header }
+            | Request::Withdraw { header }
             | Request::Log { header, .. }
             | Request::LogRelayed { header, .. }
             | Request::Decide { header, .. }
@@ -191,6 +201,7 @@ impl Reply {
     pub fn subject(&self) -> Option<Subject> {
         match self {
             Reply::Answer { tag, .. }
+            | Reply::Parked { tag }
             | Reply::Audit { tag, .. }
             | Reply::Header { tag, .. }
             | Reply::NewestSeal { tag, .. }

@@ -60,6 +60,9 @@ impl<S: Store> Replica<S> {
             Some(known) if known.announced => {}
             Some(known) => {
                 known.announced = true;
+                if known.part.is_some() {
+                    self.sore_keys.announced(author);
+                }
                 self.conduct.announced(author, stamp, self.now);
             }
             None => self.conduct.announced_unknown(author, stamp, self.now),
@@ -81,21 +84,32 @@ impl<S: Store> Replica<S> {
             return;
         }
         let lacking = pending.witnesses(Testimony::NoPart);
-        if lacking >= INDISPENSABLE && took > self.charter.timing().grace() / 2 {
+        let half_grace = self.charter.timing().grace() / 2;
+        let withheld = lacking >= INDISPENSABLE && took > half_grace;
+        if withheld {
             self.conduct.strike(author, stamp, Offence::Withheld, prepared_at, self.now);
         } else if !transaction.announced {
             self.conduct.strike(author, stamp, Offence::Deserted, prepared_at, self.now);
+        }
+        if pending.blocking_since.is_some() && !transaction.announced {
+            self.sore_keys.deserted(part, self.now);
         }
 
         let usual = self.finishing.usual();
         // Someone else may be holding it up in another shard, so that shard is heard first.
         let has_asked = pending.chased_at.is_some_and(|at| self.now.since(at) >= usual);
         let excused = pending.witnesses(Testimony::Blocked) >= VOUCH;
-        if took <= usual * BLAME_AFTER {
-            self.budgets.repay(author, self.now);
-        } else if let Some(since) = pending.blocking_since.filter(|_| has_asked && !excused) {
+        if took <= usual * BLAME_AFTER && !withheld {
+            // A part that was kept from us until the last moment is quickly done with, too.
+            if prepared_at <= stamp.ts + half_grace {
+                self.budgets.repay(author, self.now);
+            }
+        } else if let Some(since) =
+            pending.blocking_since.filter(|_| withheld || has_asked && !excused)
+        {
             self.events.note(Event::Blamed);
-            self.budgets.blame(author, part, since, lacking >= VOUCH, self.now);
+            self.budgets.blame(author, since, lacking >= VOUCH, self.now);
+            self.sore_keys.held(part, self.now);
         }
     }
 }

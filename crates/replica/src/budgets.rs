@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Header, Key, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
+use ledgerline_protocol::{Header, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
 
 /// What an undecided transaction costs beyond its part.
 const OVERHEAD_BYTES: usize = 2 << 10;
@@ -57,10 +57,6 @@ const DEBT_DECAY: u32 = 100;
 /// Each prompt transaction repays this much more, at most once in every interval.
 const REPAYMENT: Duration = Duration::from_millis(5);
 const REPAYMENT_INTERVAL: Duration = Duration::from_millis(25);
-
-/// How long a key stays sore, and how many can be.
-const SORE_FOR: Duration = Duration::from_secs(10);
-const SORE_KEYS: usize = 1 << 16;
 
 /// A rate limit, kept as the time by which all that was spent will have been earned.
 #[derive(Clone, Copy, Default)]
@@ -126,8 +122,6 @@ pub(crate) struct Budgets {
     signatures: HashMap<(Seat, Topic), Allowance>,
     unknowns: HashMap<Party, Allowance>,
     debts: HashMap<MemberId, Debt>,
-    /// Keys that a slow transaction held while others waited, how it held them, and when.
-    sore: HashMap<(Key, u8), Timestamp>,
 }
 
 /// The shards whose health decides how long a transaction stays undecided here.
@@ -140,10 +134,6 @@ fn accounts(header: &Header, here: ShardId) -> impl Iterator<Item = (MemberId, S
 /// What a part counts for, in bytes.
 pub(crate) fn weight(part: &Part) -> usize {
     part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES
-}
-
-fn sore_spots(part: &Part) -> impl Iterator<Item = (Key, u8)> {
-    part.items.iter().map(|item| (item.key.clone(), item.access() as u8))
 }
 
 impl Budgets {
@@ -243,22 +233,12 @@ impl Budgets {
     }
 
     /// Blames a member for a slow transaction that has been in others' way `since` some time.
-    pub fn blame(
-        &mut self,
-        member: MemberId,
-        part: &Part,
-        since: Timestamp,
-        withheld: bool,
-        now: Timestamp,
-    ) {
+    pub fn blame(&mut self, member: MemberId, since: Timestamp, withheld: bool, now: Timestamp) {
         let debt = self.debts.entry(member).or_default();
         let stalled = now.since(since.max(debt.charged_through)).min(DEBT_PER_STALL);
         let stalled = if withheld { stalled } else { stalled / BENEFIT_OF_DOUBT };
         let owed = (debt.owed(now) + stalled).min(DEBT_TOLERATED + DEBT_PER_STALL);
         (debt.owed, debt.as_of, debt.charged_through) = (owed, now, now);
-        if self.sore.len() < SORE_KEYS {
-            self.sore.extend(sore_spots(part).map(|spot| (spot, now)));
-        }
     }
 
     /// Credits a member for a transaction that was decided promptly.
@@ -270,22 +250,7 @@ impl Budgets {
         }
     }
 
-    /// Whether a member in debt wants a range, or a sore key. A key stays sore while they try.
-    pub fn bars(&mut self, member: MemberId, part: &Part, now: Timestamp) -> bool {
-        if !self.is_in_debt(member, now) {
-            return false;
-        }
-        let mut barred = !part.scans.is_empty();
-        for spot in sore_spots(part) {
-            if let Some(since) = self.sore.get_mut(&spot) {
-                (*since, barred) = (now, true);
-            }
-        }
-        barred
-    }
-
     pub fn forget_the_past(&mut self, now: Timestamp) {
-        self.sore.retain(|_, since| now.since(*since) < SORE_FOR);
         self.debts.retain(|_, debt| !debt.owed(now).is_zero());
     }
 }

@@ -190,6 +190,17 @@ impl Claims {
         }
     }
 
+    /// The last in line of the undecided transactions that would write `key`.
+    pub fn last_writer(&self, key: &Key) -> Option<Stamp> {
+        match self.keys.get(key)? {
+            OnKey::One(stamp, Access::Write, Hold::Queued | Hold::Prepared) => Some(*stamp),
+            OnKey::Many(many) => {
+                many[Access::Write as usize].undecided.iter().map(|(stamp, _)| *stamp).max()
+            }
+            _ => None,
+        }
+    }
+
     /// See [`KeyMap::rest`].
     pub fn rest(&mut self) {
         self.keys.rest();

@@ -24,12 +24,16 @@ events! {
     VotedAbort "voted_abort",
     /// A transaction waited for an earlier one.
     Waited "waited",
+    /// Its author gave up waiting.
+    Withdrawn "withdrawn",
     /// A transaction had read a version that was not here yet.
     Behind "behind",
     /// Voted abort on a transaction whose part never came.
     Abandoned "abandoned",
     /// Voted abort on a member that is in debt, or whose parts have been too dear to check.
     Throttled "throttled",
+    /// Voted abort on a member with too poor a record for a key that was lately deserted.
+    Distrusted "distrusted",
     /// Added to the debt of a member whose slow transaction kept others waiting.
     Blamed "blamed",
     /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.

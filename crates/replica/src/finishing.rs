@@ -115,9 +115,12 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Someone is waiting for a prepared transaction: a reader, or a transaction of the `victim`'s.
+    /// A prepared transaction holds up a seal, or else a read or a transaction of the `victim`'s.
     pub(crate) fn hasten(&mut self, stamp: Stamp, victim: Option<MemberId>) {
-        let delay = self.finishing.pace.usual() * (HASTEN_AFTER + self.turn(stamp));
+        let usual = self.finishing.pace.usual();
+        // Each replica must ask for itself, and before the grace is over, who lacks the part.
+        let latest = (self.charter.timing().grace() / 2).max(usual * (HASTEN_AFTER + 1));
+        let delay = (usual * (HASTEN_AFTER + self.turn(stamp))).min(latest);
         let Some(transaction) = self.transactions.get_mut(&stamp) else { return };
         let Some(prepared_at) = transaction.pending.prepared_at else { return };
         let is_wronged = |victim: MemberId| {

@@ -56,6 +56,7 @@ mod record;
 mod replica;
 mod row_cache;
 mod rows;
+mod sore_keys;
 mod transaction;
 mod transactions;
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
     Access, Address, Answer, Key, MemberId, Phase, Query, Refusal, Reply, Stamp, Subject, Tag,
     Target, Violation,
@@ -11,8 +12,10 @@ use ledgerline_protocol::{
 use crate::alarms::Alarm;
 use crate::{Event, Replica, Store};
 
-/// How long a read waits for the outcome of a prepared write, and how many reads may.
-const PARK_FOR: Duration = Duration::from_millis(40);
+/// How long a read waits for the outcome of a write: so many of the usual times, or at least this.
+const PARK_PACES: u32 = 8;
+const PARK_LEAST: Duration = Duration::from_millis(40);
+
 const PARKED_READS: usize = 16_384;
 
 /// What it costs to answer at all, in bytes of reading.
@@ -87,25 +90,28 @@ impl<S: Store> Replica<S> {
         if !may_read {
             return Err(Refusal::Denied(Violation::MayNotRead));
         }
-        let writer = match &query {
-            Query { target: Target::Key(key), at: None } => {
-                self.claims.prepared(key, Access::Write)
-            }
-            _ => None,
-        };
         let read = Read { from, tag, query, full };
-        match writer.filter(|_| self.parked.count < PARKED_READS && self.phase() == Phase::Serving)
+        if let Query { target: Target::Key(key), at: None } = &read.query
+            && let Some(writer) = self.claims.last_writer(key)
+            && self.parked.count < PARKED_READS
+            && self.phase() == Phase::Serving
         {
-            None => self.answer(&read),
-            Some(writer) => {
-                self.events.note(Event::ReadParked);
-                self.parked.count += 1;
-                self.parked.by_writer.entry(writer).or_default().push(read);
-                self.alarms.set(writer, Alarm::Reads, self.now + PARK_FOR);
-                self.hasten(writer, None);
-                Ok(())
+            if let Some(holder) = self.claims.prepared(key, Access::Write) {
+                self.hasten(holder, Some(member));
             }
+            self.park(read, writer);
+            return Ok(());
         }
+        self.answer(&read)
+    }
+
+    fn park(&mut self, read: Read, writer: Stamp) {
+        self.events.note(Event::ReadParked);
+        self.effects.reply(read.from, Reply::Parked { tag: read.tag });
+        self.parked.count += 1;
+        self.parked.by_writer.entry(writer).or_default().push(read);
+        let patience = (self.finishing.usual() * PARK_PACES).clamp(PARK_LEAST, PARKED_FOR);
+        self.alarms.set(writer, Alarm::Reads, self.now + patience);
     }
 
     pub(crate) fn release_reads(&mut self, writer: Stamp) {

@@ -27,6 +27,7 @@ use crate::reading::{Disclosure, ParkedReads};
 use crate::record::{Record, Standing};
 use crate::scrubbing::Scrubbing;
 use crate::sealing::Sealing;
+use crate::sore_keys::SoreKeys;
 use crate::spilling::SPILL_BEYOND_BYTES;
 use crate::starting::Starting;
 use crate::transactions::Transactions;
@@ -84,6 +85,7 @@ pub struct Replica<S> {
     pub(crate) alarms: Alarms,
     pub(crate) budgets: Budgets,
     pub(crate) conduct: Conduct,
+    pub(crate) sore_keys: SoreKeys,
     pub(crate) fallbacks: BTreeMap<Stamp, Box<Fallback>>,
     pub(crate) fetches: BTreeMap<Stamp, Box<Fetch>>,
     pub(crate) finishing: Finishing,
@@ -142,6 +144,7 @@ impl<S: Store> Replica<S> {
             alarms: Alarms::default(),
             budgets: Budgets::default(),
             conduct: Conduct::default(),
+            sore_keys: SoreKeys::default(),
             fallbacks: BTreeMap::new(),
             fetches: BTreeMap::new(),
             finishing: Finishing::new(charter.clone(), seed),

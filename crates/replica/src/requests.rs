@@ -54,6 +54,7 @@ impl<S: Store> Replica<S> {
                 self.hear_announcement(from, &header);
                 return self.on_decide_relayed(from, &header, &evidence, part);
             }
+            Request::Withdraw { header } => return self.on_withdraw(from, &header),
             Request::Amendment { version } => return self.on_want_amendment(from, version),
             Request::Accuse(contradiction) => return self.keep_contradiction(*contradiction),
         };

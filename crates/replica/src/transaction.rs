@@ -98,6 +98,8 @@ pub(crate) struct Pending {
     pub justification: Option<Box<Justification>>,
     /// Whether its author's budget is paying for it.
     pub charged: bool,
+    /// Whether it is to get an abort vote: its author has withdrawn it, or was not trusted with a key.
+    pub is_dismissed: bool,
     /// Whether we have asked our peers for a version that it read.
     pub waited_for_version: bool,
     /// The transaction that it is queued behind.

@@ -74,13 +74,30 @@ impl<S: Store> Replica<S> {
                 {
                     return Err(Refusal::Throttled);
                 }
+                let distrusted = self.sore_keys.turns_away(header.author(), &part, self.now);
+                if distrusted {
+                    self.events.note(Event::Distrusted);
+                }
                 self.keep_part(header, part);
-                self.find_or_add(header).pending.charged = true;
+                let pending = &mut self.find_or_add(header).pending;
+                (pending.charged, pending.is_dismissed) = (true, distrusted);
                 self.due.insert(header.stamp());
             }
         }
         self.answer_with_vote(from, header);
         Ok(())
+    }
+
+    /// An author whose time is running out would rather have an abort than no answer.
+    pub(crate) fn on_withdraw(&mut self, from: Address, header: &Header) {
+        if from.party() == Party::Member(header.author())
+            && let Some(known) = self.transactions.get_mut(&header.stamp())
+            && known.hold == Hold::Queued
+        {
+            self.events.note(Event::Withdrawn);
+            known.pending.is_dismissed = true;
+            self.due.insert(header.stamp());
+        }
     }
 
     pub(crate) fn on_inquire(&mut self, from: Address, header: &Header) -> Result<(), Refusal> {
@@ -209,13 +226,18 @@ impl<S: Store> Replica<S> {
         if self.epoch_of(stamp) <= self.standing().closed {
             return abort(Reason::Closed);
         }
-        if self.budgets.bars(header.author(), part, self.now) {
+        if self.budgets.is_in_debt(header.author(), self.now)
+            && self.sore_keys.bars_debtor(part, self.now)
+        {
             self.events.note(Event::Throttled);
             return abort(Reason::Throttled);
         }
         if !self.budgets.may_be_checked(header.author(), self.now) {
             self.events.note(Event::Throttled);
             return abort(Reason::Throttled);
+        }
+        if self.transactions[&stamp].pending.is_dismissed {
+            return abort(Reason::Overtaken);
         }
         let earlier = match self.claims.obstacle(stamp, part) {
             Some(Obstacle::Later(later)) => return Verdict::Overtaken(later),

@@ -91,6 +91,7 @@ impl<S: Store> Replica<S> {
                 self.ledger.age_snapshots(self.now);
                 self.budgets.forget_the_past(self.now);
                 self.conduct.forget_the_past(self.now);
+                self.sore_keys.forget_the_past(self.now);
             }
         }
         self.wake_by(self.lease.next_beat);

@@ -69,6 +69,7 @@ fn request(request: &Request) -> String {
         Request::Prepare { header: of, part } => {
             format!("prepare {} {}", header(of), in_detail(&(&part.items, &part.scans)))
         }
+        Request::Withdraw { header: of } => format!("withdraw {}", header(of)),
         Request::Inquire { header: of } => format!("inquire {}", header(of)),
         Request::Log { header: of, justification } => {
             format!("log {:?} {}", justification.decision(), header(of))

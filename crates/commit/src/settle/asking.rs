@@ -45,6 +45,15 @@ impl Settle {
         if !self.is_author || self.sides.iter().any(refused) {
             self.retry_when_grace_ends(turn.now);
         }
+        if turn.now < self.withdraws_at() {
+            self.retry_at = self.retry_at.min(self.withdraws_at());
+        }
+    }
+
+    /// An author waits its turn for half of its time, which leaves the rest to reach the abort.
+    fn withdraws_at(&self) -> Timestamp {
+        let started = self.started.filter(|_| self.is_author);
+        started.map_or(Timestamp::NEVER, |started| started + self.deadline.since(started) / 2)
     }
 
     /// That is when a replica without the part can be made to vote. One whose clock is behind ours
@@ -100,6 +109,9 @@ impl Settle {
                 Some(_) => turn.now < self.grace_ends,
                 None => part.bytes() <= RESENT_PART_BYTES,
             });
+            if lacks_vote && heard.blocked && turn.now >= self.withdraws_at() {
+                turn.send(replica, Request::Withdraw { header: self.header.clone() });
+            }
             let header = self.header.clone();
             match part {
                 Some(part) => turn.send(replica, Request::Prepare { header, part }),

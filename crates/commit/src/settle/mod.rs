@@ -80,6 +80,7 @@ pub(crate) struct Settle {
     log_side: usize,
     /// When the replicas could first have acted on it.
     started: Option<Timestamp>,
+    deadline: Timestamp,
     retries: u32,
     retry_at: Timestamp,
     /// The decision that the votes seem to justify, and until when something better is waited for.
@@ -93,7 +94,13 @@ pub(crate) struct Settle {
 
 impl Settle {
     /// The header must have passed [`Header::check`]. A finisher has no `parts`.
-    pub fn new(header: Header, parts: Vec<Arc<Part>>, goal: Goal, timing: &Timing) -> Settle {
+    pub fn new(
+        header: Header,
+        parts: Vec<Arc<Part>>,
+        goal: Goal,
+        deadline: Timestamp,
+        timing: &Timing,
+    ) -> Settle {
         let is_author = !parts.is_empty();
         let mut parts = parts.into_iter();
         let side = |shard| Side {
@@ -109,6 +116,7 @@ impl Settle {
             sides: header.shards().map(side).collect(),
             log_side: header.shards().take_while(|shard| *shard != header.log_shard()).count(),
             started: None,
+            deadline,
             retries: 0,
             retry_at: Timestamp::NEVER,
             patience: None,

@@ -17,6 +17,10 @@ enum Manner {
     Slow(u64),
     /// Holds this version, and a prepared write.
     Contended(u64),
+    /// Says that it is waiting for a write, and gives this version 200 ms later.
+    Parks(u64),
+    /// Says that it is waiting for a write, and no more.
+    FeignsParking,
     /// Gives this version's digest with another value.
     Garbles(u64),
     /// Gives this version's digest, and ignores a request for the value.
@@ -33,12 +37,12 @@ fn version(number: u64) -> Answer {
 fn reply(manner: Manner, tag: Tag, full: bool) -> Option<Reply> {
     let (digest, answer): (Digest, _) = match manner {
         Withholds(_) if full => return None,
-        Has(held) | Slow(held) | Contended(held) | Withholds(held) => {
+        Has(held) | Slow(held) | Parks(held) | Contended(held) | Withholds(held) => {
             (version(held).digest(), version(held))
         }
         Garbles(held) => (version(held).digest(), version(666)),
         Refuses(refusal) => return Some(Reply::Refused { subject: Subject::Tag(tag), refusal }),
-        Silent => return None,
+        Silent | FeignsParking => return None,
     };
     let contended = matches!(manner, Contended(_));
     Some(Reply::Answer { tag, digest, answer: full.then_some(answer), contended })
@@ -62,7 +66,14 @@ fn read(script: &mut Script, breadth: Breadth, manners: [Manner; 6]) -> Reading 
         for (to, request) in script.sent.drain(..) {
             let Request::Read { tag, full, .. } = request else { continue };
             let manner = manners[to.seat.index()];
-            let due_ms = now_ms + if matches!(manner, Slow(_)) { 3 } else { 1 };
+            let due_ms = match manner {
+                Slow(_) => now_ms + 3,
+                Parks(_) => now_ms + 200,
+                _ => now_ms + 1,
+            };
+            if matches!(manner, Parks(_) | FeignsParking) {
+                replies.push((now_ms + 1, to, Reply::Parked { tag }));
+            }
             asked.push((to.seat.index(), full));
             replies.extend(reply(manner, tag, full).map(|reply| (due_ms, to, reply)));
         }
@@ -91,7 +102,8 @@ fn beside_five(liar: Manner) -> [Manner; 6] {
 }
 
 const DENIED: Refusal = Refusal::Denied(Violation::MayNotRead);
-const LIARS: [Manner; 5] = [Has(9), Garbles(2), Withholds(2), Refuses(DENIED), Silent];
+const LIARS: [Manner; 6] =
+    [Has(9), Garbles(2), Withholds(2), Refuses(DENIED), Silent, FeignsParking];
 
 #[test]
 fn a_narrow_read_takes_one_value_and_one_digest_and_spreads_the_load() {
@@ -163,4 +175,24 @@ fn a_refusal_is_believed_from_two_unless_others_can_answer() {
     check(Breadth::Narrow, [not_kept, not_kept, not_kept, not_kept, Has(1), Has(1)], Ok(1));
     let starting = [Refuses(Refusal::NotReady); 6];
     check(Breadth::Narrow, starting, Err(ReadError::Refused(Refusal::NotReady)));
+}
+
+#[test]
+fn a_read_that_two_replicas_have_parked_is_put_to_no_more() {
+    let Reading { result, asked, .. } = read(&mut Script::idle(), Breadth::Narrow, [Parks(2); 6]);
+    assert_eq!((result, asked.len()), (Ok(version(2)), 2));
+}
+
+#[test]
+fn a_liar_cannot_keep_a_read_parked_for_longer_than_honest_replicas_do() {
+    for (honest, within_ms) in [(Has(2), 100), (Parks(2), 500)] {
+        let mut manners = [FeignsParking, honest, honest, honest, honest, honest];
+        for _ in 0..6 {
+            let Reading { result, took_ms, .. } =
+                read(&mut Script::idle(), Breadth::Narrow, manners);
+            assert_eq!(result, Ok(version(2)));
+            assert!(took_ms < within_ms, "{took_ms} ms");
+            manners.rotate_left(1);
+        }
+    }
 }

@@ -3,6 +3,7 @@
 
 mod budgets;
 mod cheating;
+mod hot_keys;
 mod replaying;
 mod script;
 mod stopping_others;

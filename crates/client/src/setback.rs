@@ -1,0 +1,40 @@
+//! Why one attempt at a transaction was not saved.
+
+use ledgerline_protocol::{Reason, Refusal};
+
+use crate::{Error, Outage};
+
+pub(crate) struct Setback {
+    pub error: Error,
+    /// What the replicas said, if they agreed.
+    pub reason: Option<Reason>,
+    pub source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Source {
+    /// The replicas aborted it.
+    Votes,
+    /// It lost to another of this client's transactions, and was never sent.
+    Sibling,
+    Other,
+}
+
+impl Setback {
+    pub fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
+        let error = match (reason, refusal) {
+            (Some(Reason::Denied(violation)), _) => violation.into(),
+            (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
+            (_, Some(refusal)) => refusal.into(),
+            (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
+            (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),
+        };
+        Setback { error, reason, source: Source::Votes }
+    }
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback { error, reason: None, source: Source::Other }
+    }
+}

@@ -1,0 +1,115 @@
+//! Keys that many want at once, and not all of them honestly.
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_commit::{Breadth, Done};
+use ledgerline_protocol::{Answer, Decision, Entry, MemberId, Query, Reason, Request, Target};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Rule, World, ms, raw};
+
+use crate::script::*;
+
+/// Leaves `key` prepared and undecided until the rule is lifted.
+fn block(world: &mut World, key: &str) -> Rule {
+    let held = hold_finishers(world);
+    let blocker = world.put(ATTACKER, key, "in the way");
+    world.prepare(&blocker, seats(0));
+    held
+}
+
+/// Has the replicas finish a write of [`X`] that an honest member was waiting for.
+fn desert(world: &mut World) {
+    let stall = world.put(ATTACKER, X, "deserted");
+    world.misbehave(&stall, Misbehaviour::StallEarly);
+    world.run_for(ms(2));
+    world.run(HONEST, draft([], [(X, put("kept waiting"))]));
+}
+
+#[test]
+fn one_desertion_keeps_a_crowd_of_deserters_from_the_key_for_as_long_as_they_try() {
+    let (mut world, all) = one_shard();
+    desert(&mut world);
+    for member in (2..8).cycle().take(300).map(MemberId) {
+        let stall = world.put(member, X, "deserted");
+        world.misbehave(&stall, Misbehaviour::StallEarly);
+        world.run_for(ms(100));
+        assert_eq!(world.votes(&stall.header), [Some(Decision::Abort); 6]);
+    }
+    assert_eq!(world.count(all[0], Event::Distrusted), 300);
+    world.run(HONEST, draft([], [(X, put("has a record"))]));
+    world.settle();
+}
+
+#[test]
+fn an_honest_member_with_the_worst_record_gets_a_deserted_key_at_its_fifth_try() {
+    let (mut world, _) = one_shard();
+    for number in 0..50 {
+        let orphan = world.put(RIVAL, &format!("rec/r0/g/{number}"), "lost in a crash");
+        world.misbehave(&orphan, Misbehaviour::StallEarly);
+    }
+    desert(&mut world);
+    for _ in 0..4 {
+        let attempt = world.put(RIVAL, X, "restarted");
+        assert_eq!(world.abort_reason(&attempt), Reason::Overtaken);
+        world.run_for(ms(10));
+    }
+    world.run(RIVAL, draft([], [(X, put("restarted"))]));
+    world.settle();
+}
+
+#[test]
+fn a_key_that_a_writer_deserted_is_open_to_any_reader_and_soon_to_all() {
+    let (mut world, _) = one_shard();
+    desert(&mut world);
+    let version = world.get(RIVAL, X).version();
+    world.run(RIVAL, draft([(X, version)], []));
+    world.run_for(ms(10_000));
+    world.run(MemberId(2), draft([], [(X, put("a stranger"))]));
+}
+
+#[test]
+fn an_author_that_is_kept_waiting_gets_an_abort_before_its_deadline() {
+    let (mut world, _) = one_shard();
+    let held = block(&mut world, X);
+    world.set_deadline(HONEST, ms(600));
+    let waiter = world.put(HONEST, X, "in a hurry");
+    assert_eq!(world.abort_reason(&waiter), Reason::Overtaken);
+    world.lift(held);
+    world.settle();
+}
+
+#[test]
+fn no_one_but_its_author_can_withdraw_a_waiting_transaction() {
+    let (mut world, all) = one_shard();
+    let held = block(&mut world, X);
+    let waiter = world.put(HONEST, X, "patient");
+    let ticket = world.start_commit(&waiter);
+    world.run_for(ms(20));
+    for replica in all {
+        world.send(raw(ATTACKER), replica, Request::Withdraw { header: waiter.header.clone() });
+    }
+    world.run_for(ms(20));
+    world.lift(held);
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
+
+#[test]
+fn a_read_waits_for_a_write_that_is_itself_waiting_for_a_reader() {
+    let (mut world, _) = one_shard();
+    world.run(HONEST, draft([], [(X, put("old"))]));
+    let version = world.get(RIVAL, X).version();
+    let reader = world.build(RIVAL, &draft([(X, version)], []));
+    world.prepare(&reader, seats(0));
+    let writer = world.put(HONEST, X, "new");
+    world.start_commit(&writer);
+    world.run_for(ms(5));
+
+    let query = Query { target: Target::Key(X.into()), at: None };
+    let ticket = world.start_read(MemberId(2), query, Breadth::Narrow);
+    world.run_for(ms(5));
+    world.commit(&reader);
+    let Done::Read(Ok(Answer::Entry(Entry::Record { stamp, .. }))) = world.wait(ticket) else {
+        panic!("the read failed")
+    };
+    assert_eq!(stamp, writer.header.stamp());
+}
