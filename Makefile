@@ -8,7 +8,7 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: planted matrix promises fuzz build test test-python lint demo setup
+.PHONY: install-python planted matrix promises fuzz build test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -27,18 +27,21 @@ test: lint build
 	$(MAKE) test-python
 	target/release/ledgerline-promises
 
-# Installs the package as a user would, checks its style and types, and tries it on real clusters.
+# Installs the package as a user would.
 TOOLS := $(CURDIR)/target/test-tools/bin
-test-python: build
+install-python: build
 	scripts/test-tools.sh
 	$(TOOLS)/pip install --quiet --disable-pip-version-check --force-reinstall ./python
+
+# Checks its style and types, and tries it on real clusters.
+test-python: install-python
 	cd python && $(TOOLS)/ruff format --check . && $(TOOLS)/ruff check . && $(TOOLS)/mypy
 	cd target && $(TOOLS)/stubtest ledgerline._native
 	$(TOOLS)/pytest python
 
 # Checks the promises from outside, while replicas fail under load. docs/promises.md has the flags.
-PROMISES ?= --shards 4 --seconds 120 --rate 200
-promises: build
+PROMISES ?= --shards 4 --seconds 120 --rate 200 --timed
+promises: install-python
 	target/release/ledgerline-promises $(PROMISES)
 
 # Every kind of liar and of fault on 96 real processes. It wants 32 idle cores, and about ten minutes.

@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use ledgerline_client::{Charter, Client, ReplicaId};
+use ledgerline_client::{Charter, Client, Entry, Error, Key};
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::calls::{self, Made, PATIENCE};
 use crate::disk;
-use crate::fleet::Home;
-use crate::network::Site;
+use crate::fleet::{Fleet, Home, Replica};
 use crate::record::{Disk, OfflineCheck, Purpose, Write};
 use crate::workload::{Plan, Step};
 
@@ -22,6 +22,35 @@ const AT_ONCE: usize = 64;
 const KEYS_PER_READ: usize = 20;
 const RECEIPT_EVERY: u64 = 10;
 const OFFLINE_CHECKS: usize = 40;
+
+/// Asks until there is an answer, of a cluster that is whole.
+pub async fn insist<T>(mut ask: impl AsyncFnMut() -> Result<T, Error>) -> Result<T> {
+    let mut last = None;
+    let asking = async {
+        loop {
+            match ask().await {
+                Ok(answer) => return answer,
+                Err(error) => last = Some(error),
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(2 * PATIENCE, asking).await.with_context(|| format!("the last answer was {last:?}"))
+}
+
+/// A caller that is killed leaves no header. If its transaction committed, its mark leads to one.
+pub async fn trace_orphans(auditor: &Client, made: &mut [Made]) -> Result<()> {
+    for orphan in made.iter_mut().filter(|made| made.call.orphaned) {
+        let mark = orphan.call.writes().find(|(_, write)| matches!(write, Write::Create(_)));
+        let mark = Key::from(mark.context("an orphan has no mark")?.0.as_str());
+        let entry = insist(async || auditor.entry(&mark).await).await;
+        if let Entry::Record { stamp, .. } = entry.with_context(|| format!("reading {mark}"))? {
+            let proof = insist(async || auditor.provenance(&mark, stamp).await).await;
+            orphan.sent(proof.with_context(|| format!("the writer of {mark}"))?.header.clone());
+        }
+    }
+    Ok(())
+}
 
 /// Asks for the outcome of all that was saved or unknown, and for some of their receipts too.
 pub async fn ask_again(auditor: &Client, made: &mut [Made]) {
@@ -63,7 +92,7 @@ pub fn verify_offline(
     let accepts = |bytes: &[u8]| {
         fs::write(&file, bytes)?;
         let mut verify = Command::new(&home.binary);
-        verify.args(["verify", "--charter"]).arg(home.charter(Site::Major)).arg(&file);
+        verify.args(["verify", "--charter"]).arg(home.chain()).arg(&file);
         anyhow::Ok(verify.output()?.status.success())
     };
     let proofs: Vec<_> =
@@ -79,11 +108,11 @@ pub fn verify_offline(
     Ok(checks)
 }
 
-pub fn search_disks(home: &Home, charter: &Charter) -> Result<Vec<Disk>> {
-    let search = |replica: ReplicaId| {
-        let regions_found = disk::regions_found(&home.data(replica))?;
-        let region = charter.shard(replica.shard).region.clone();
-        Ok(Disk { replica: replica.to_string(), region, regions_found })
+pub fn search_disks(fleet: &Fleet, charter: &Charter) -> Result<Vec<Disk>> {
+    let search = |replica: &Replica| {
+        let regions_found = disk::regions_found(&fleet.home.data(replica))?;
+        let region = charter.shard(replica.id.shard).region.clone();
+        Ok(Disk { replica: replica.name(), region, regions_found })
     };
-    charter.replicas().map(search).collect()
+    fleet.replicas.iter().map(search).collect()
 }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_client::{
-    Client, Error, Header, Key, KeyRange, Options, Outcome, Proof, Saved, Transaction, Value,
-    limits,
+    Charter, Client, Error, Header, Key, KeyRange, Options, Outcome, Proof, Saved, Timestamp,
+    Transaction, Value, limits,
 };
 use tokio::time::{sleep, timeout};
 
@@ -28,11 +28,11 @@ pub struct Made {
 }
 
 impl Made {
-    fn begin(client: &Client, plan: &Plan) -> Made {
+    pub fn begin(charter: &Charter, plan: &Plan) -> Made {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let shard = |step: &Step| {
             let key = Key::from(step.key());
-            client.charter().locate(&key).expect("plans use the charter's tables").shard.0
+            charter.locate(&key).expect("plans use the charter's tables").shard.0
         };
         let call = Call {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
@@ -40,20 +40,24 @@ impl Made {
             purpose: plan.purpose,
             shards: plan.steps.iter().map(shard).collect(),
             idempotency_key: plan.idempotency_key,
+            lawful_under: plan.lawful_under.clone(),
             span: Span::since(now()),
             ..Call::default()
         };
         Made { call, header: None, proof: None }
     }
 
-    fn sent(&mut self, header: Header) {
+    pub fn sent(&mut self, header: Header) {
         self.call.answer = Answer::Unknown;
-        self.call.stamp = Some(Stamp { ts: header.ts().0, id: header.id().0.0 });
+        self.call.stamp = Some(stamp(&header));
         self.header = Some(header);
     }
 
     fn saved(&mut self, saved: Saved<()>) {
-        let proof = saved.proof.into_inner();
+        self.proved(saved.proof.into_inner());
+    }
+
+    pub fn proved(&mut self, proof: Proof) {
         self.sent(proof.header.clone());
         self.call.answer = Answer::Saved;
         self.call.proof = signers(&proof);
@@ -66,7 +70,10 @@ impl Made {
             Error::Conflict => Answer::Conflict,
             Error::Denied(_) => Answer::Denied,
             Error::AlreadyExists { key } => Answer::Taken(key.to_string()),
-            Error::AlreadySaved { .. } => Answer::AlreadySaved,
+            Error::AlreadySaved { proof } => {
+                self.call.repeats = proof.map(|proof| stamp(&proof.header));
+                Answer::AlreadySaved
+            }
             other => Answer::Refused(format!("{other:?}")),
         };
     }
@@ -76,6 +83,10 @@ impl Made {
         self.call.attempts = attempts.into_inner().unwrap();
         self
     }
+}
+
+pub fn stamp(header: &Header) -> Stamp {
+    Stamp { ts: header.ts().0, id: header.id().0.0 }
 }
 
 /// The client library does not export the type of a shard's share, so this reads its encoding.
@@ -103,13 +114,30 @@ fn held(value: Option<Value>) -> Held {
     value.map_or(Held::Nothing, |value| Held::Text(value.escape_ascii().to_string()))
 }
 
+/// A scan of a list reads every slot, whether or not it found a row there.
+pub fn with_empty_slots(list: &str, mut reads: Vec<(String, Held)>) -> Vec<(String, Held)> {
+    for slot in (0..SLOTS).map(|slot| format!("{list}{slot}")) {
+        if reads.iter().all(|(key, _)| *key != slot) {
+            reads.push((slot, Held::Nothing));
+        }
+    }
+    reads
+}
+
+fn scanned(list: &str, rows: Vec<(Key, Value)>) -> Vec<(String, Held)> {
+    let rows = rows.into_iter().map(|(key, value)| (key.to_string(), held(Some(value))));
+    with_empty_slots(list, rows.collect())
+}
+
 pub async fn make(client: &Client, plan: &Plan) -> Made {
-    let mut made = Made::begin(client, plan);
+    let mut made = Made::begin(client.charter(), plan);
     let attempts = Mutex::default();
     let ask = async {
         match plan.purpose {
             Purpose::LoneRead => read_alone(client, plan, &mut made, &attempts).await,
-            Purpose::Snapshot(_) => read_snapshot(client, plan, &mut made, &attempts).await,
+            Purpose::Snapshot(_) | Purpose::Revisit(_) => {
+                read_snapshot(client, plan, &mut made, &attempts).await
+            }
             _ => transact(client, plan, &mut made, &attempts).await,
         }
     };
@@ -121,7 +149,7 @@ pub async fn make(client: &Client, plan: &Plan) -> Made {
 
 /// Sends a transaction, and returns after `lifetime` however far it has got.
 pub async fn abandon(client: &Client, plan: &Plan, lifetime: Duration) -> Made {
-    let mut made = Made::begin(client, plan);
+    let mut made = Made::begin(client.charter(), plan);
     let attempts = Mutex::default();
     let draft = client.draft(|transaction| attempt(transaction, plan, made.call.id, &attempts));
     match draft.await {
@@ -160,9 +188,9 @@ async fn transact(
     attempts: &Mutex<Vec<Attempt>>,
 ) -> Result<(), Error> {
     let options = Options {
-        idempotency_key: plan.idempotency_key.map(|key| key.to_be_bytes().into()),
+        idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
-        skip_local_checks: plan.purpose == Purpose::Forbidden,
+        skip_local_checks: matches!(plan.purpose, Purpose::Forbidden | Purpose::Probe),
     };
     let id = made.call.id;
     let work = |transaction| attempt(transaction, plan, id, attempts);
@@ -186,7 +214,7 @@ async fn attempt(
         let reads = read(&transaction, step).await?;
         let attempt = &mut attempts.lock().unwrap()[number];
         attempt.reads.extend(reads);
-        attempt.writes.extend(write(&transaction, step, &text).map(|write| (step.key(), write)));
+        attempt.writes.extend(write(&transaction, step, &text));
     }
     Ok(())
 }
@@ -198,45 +226,24 @@ async fn read(transaction: &Transaction, step: &Step) -> Result<Vec<(String, Hel
             vec![(key.clone(), Held::total(transaction.counter(key.as_str()).await?))]
         }
         Step::Scan(list) => {
-            let rows = transaction.scan(KeyRange::prefix(list.as_str()), 100).await?;
-            let rows = rows.into_iter().map(|(key, value)| (key.to_string(), held(Some(value))));
-            let mut reads: Vec<_> = rows.collect();
-            for slot in (0..SLOTS).map(|slot| format!("{list}{slot}")) {
-                if reads.iter().all(|(key, _)| *key != slot) {
-                    reads.push((slot, Held::Nothing));
-                }
-            }
-            reads
+            scanned(list, transaction.scan(KeyRange::prefix(list.as_str()), 100).await?)
         }
         _ => Vec::new(),
     })
 }
 
-fn write(transaction: &Transaction, step: &Step, text: &str) -> Option<Write> {
-    let key = step.key();
-    match *step {
-        Step::Get(_) | Step::Counter(_) | Step::Scan(_) => None,
-        Step::Put(_) => {
-            transaction.put(key, text);
-            Some(Write::Put(text.into()))
+fn write(transaction: &Transaction, step: &Step, text: &str) -> Option<(String, Write)> {
+    let (key, write) = step.write(text)?;
+    match &write {
+        _ if matches!(step, Step::PutOversized(_)) => {
+            transaction.put(key.as_str(), vec![b'x'; limits::VALUE_BYTES + 1]);
         }
-        Step::PutOversized(_) => {
-            transaction.put(key, vec![b'x'; limits::VALUE_BYTES + 1]);
-            Some(Write::Put("one byte over the limit".into()))
-        }
-        Step::Create(_) => {
-            transaction.create(key, text);
-            Some(Write::Create(text.into()))
-        }
-        Step::Delete(_) => {
-            transaction.delete(key);
-            Some(Write::Delete)
-        }
-        Step::Add(_, amount) => {
-            transaction.add(key, amount);
-            Some(Write::Add(amount))
-        }
+        Write::Put(text) => transaction.put(key.as_str(), text.as_str()),
+        Write::Create(text) => transaction.create(key.as_str(), text.as_str()),
+        Write::Delete => transaction.delete(key.as_str()),
+        Write::Add(amount) => transaction.add(key.as_str(), *amount),
     }
+    Some((key, write))
 }
 
 async fn read_alone(
@@ -258,17 +265,25 @@ async fn read_snapshot(
     made: &mut Made,
     attempts: &Mutex<Vec<Attempt>>,
 ) -> Result<(), Error> {
-    let snapshot = client.snapshot().await?;
+    let snapshot = match plan.purpose {
+        Purpose::Revisit(ts) => client.snapshot_at(client.charter().epoch_of(Timestamp(ts - 1))),
+        _ => client.snapshot().await?,
+    };
     let mut reads = Vec::new();
     for step in &plan.steps {
-        let found = match step {
-            Step::Counter(key) => Held::total(snapshot.counter(key.as_str()).await?),
-            _ => held(snapshot.get(step.key()).await?),
-        };
-        reads.push((step.key(), found));
+        let key = step.key();
+        reads.extend(match step {
+            Step::Counter(_) => vec![(key.clone(), Held::total(snapshot.counter(key).await?))],
+            Step::Scan(list) => {
+                scanned(list, snapshot.scan(KeyRange::prefix(list.as_str()), 100).await?)
+            }
+            _ => vec![(key.clone(), held(snapshot.get(key).await?))],
+        });
     }
     attempts.lock().unwrap().push(Attempt { reads, writes: Vec::new() });
-    made.call.purpose = Purpose::Snapshot(snapshot.as_of().0);
+    if let Purpose::Snapshot(ts) = &mut made.call.purpose {
+        *ts = snapshot.as_of().0;
+    }
     made.call.answer = Answer::Read;
     Ok(())
 }

@@ -58,7 +58,7 @@ pub struct Saboteur {
     pub fleet: Fleet,
     pub outages: Vec<Outage>,
     pub recoveries: Vec<Recovery>,
-    monitor: Client,
+    pub monitor: Client,
     random: StdRng,
     /// Whether every shard has a liar throughout, so that the victim is its second fault.
     has_liars: bool,
@@ -68,7 +68,7 @@ fn victim(replica: &Replica) -> bool {
     replica.rank == 0
 }
 
-fn liar(replica: &Replica) -> bool {
+pub fn liar(replica: &Replica) -> bool {
     replica.rank == LIAR_RANK
 }
 
@@ -160,6 +160,12 @@ impl Saboteur {
         let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
         self.stop_to_be(liar, |_| None)?;
         self.recover("a truce").await?;
+        self.await_seals("a truce").await;
+        self.stop_to_be(liar, |_| lie.clone())?;
+        self.recover("the end of a truce").await
+    }
+
+    pub async fn await_seals(&mut self, after: &str) {
         let (start, charter) = (now(), self.monitor.charter());
         let present = charter.epoch_of(SystemTime::now().into());
         let monitor = &self.monitor;
@@ -168,13 +174,29 @@ impl Saboteur {
             sealed.is_err().then(|| format!("the seals of shard {}", shard.0))
         });
         let missing = join_all(waits).await.into_iter().flatten().collect();
-        self.recoveries.push(Recovery {
-            after: "a truce".into(),
-            span: Span::since(start),
-            missing,
-        });
-        self.stop_to_be(liar, |_| lie.clone())?;
-        self.recover("the end of a truce").await
+        self.recoveries.push(Recovery { after: after.into(), span: Span::since(start), missing });
+    }
+
+    /// Takes the victims away until the next recovery, unless they would be a second fault.
+    pub fn kill_victims(&mut self) -> Result<()> {
+        if self.has_liars { Ok(()) } else { self.fleet.kill(victim) }
+    }
+
+    /// Gives every shard a liar, of another kind in each, unless it has one.
+    pub async fn plant_liars(&mut self) -> Result<()> {
+        if !self.has_liars {
+            let first = self.random.random_range(0..LIES.len());
+            self.stop_to_be(liar, |shard| Some(LIES[(first + shard) % LIES.len()].into()))?;
+            self.has_liars = true;
+        }
+        self.recover("the planting of liars").await
+    }
+
+    /// Starts the liars' successors, for a change that has committed. No one stops the liars.
+    pub fn replace_liars(&mut self) -> Result<()> {
+        self.fleet.replace(liar);
+        self.has_liars = false;
+        self.fleet.start()
     }
 
     async fn strike_victims(&mut self, fault: Fault) -> Result<()> {
@@ -230,10 +252,10 @@ impl Saboteur {
     fn tamper(&mut self, change: impl Fn(&Path, &mut StdRng) -> Result<()>) -> Result<()> {
         self.fleet.kill(victim)?;
         let mut victims = self.fleet.replicas.iter().filter(|replica| victim(replica));
-        victims.try_for_each(|replica| change(&self.fleet.home.data(replica.id), &mut self.random))
+        victims.try_for_each(|replica| change(&self.fleet.home.data(replica), &mut self.random))
     }
 
-    async fn recover(&mut self, after: &str) -> Result<()> {
+    pub async fn recover(&mut self, after: &str) -> Result<()> {
         let start = now();
         self.fleet.network.heal();
         self.fleet.start()?;

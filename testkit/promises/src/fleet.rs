@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use ledgerline_client::{Charter, Client, ReplicaId, read_charter, read_key};
+use ledgerline_client::{Charter, Client, ReplicaId, SecretKey, read_charter, read_key};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rustix::process::{Pid, Signal, kill_process};
@@ -15,15 +15,16 @@ use rustix::process::{Pid, Signal, kill_process};
 use crate::machine;
 use crate::network::{Network, Site, own_host};
 use crate::record::{ProcessorTime, now};
-use crate::workload::MEMBERS;
+use crate::workload::FOUNDERS;
 
 const FIRST_PORT: u16 = 9_000;
 const FOUNDING_LIMIT: Duration = Duration::from_secs(120);
 
-/// The command, and the folder that `ledgerline dev` lays out.
+/// The programs, and the folder that `ledgerline dev` lays out.
 #[derive(Clone)]
 pub struct Home {
     pub binary: PathBuf,
+    pub python: PathBuf,
     pub folder: PathBuf,
 }
 
@@ -33,13 +34,33 @@ impl Home {
         self.folder.join(format!("charter-{}.toml", site as u8))
     }
 
-    pub fn data(&self, replica: ReplicaId) -> PathBuf {
-        self.folder.join(format!("data/{replica}"))
+    /// The whole chain. Whoever can do without it is left to follow the changes by itself.
+    pub fn chain(&self) -> PathBuf {
+        self.folder.join("chain.toml")
+    }
+
+    pub fn data(&self, replica: &Replica) -> PathBuf {
+        self.folder.join(format!("data/{}", replica.name()))
+    }
+
+    pub fn key(&self, name: &str) -> PathBuf {
+        self.folder.join(format!("keys/{name}.key"))
+    }
+
+    pub fn log(&self, name: &str) -> Result<File> {
+        let path = self.folder.join(format!("logs/{name}.log"));
+        Ok(File::options().create(true).append(true).open(path)?)
+    }
+
+    pub fn new_key(&self, name: &str) -> Result<SecretKey> {
+        let made = Command::new(&self.binary).arg("keygen").arg(self.key(name)).output()?;
+        ensure!(made.status.success(), "`ledgerline keygen` failed: {made:?}");
+        Ok(read_key(self.key(name))?)
     }
 
     pub async fn client(&self, member: u16, site: Site) -> Result<Client> {
         let charter = read_charter(self.charter(site))?;
-        let key = read_key(self.folder.join(format!("keys/m{member}.key")))?;
+        let key = read_key(self.key(&format!("m{member}")))?;
         Ok(Client::connect(charter.into(), &key).await?)
     }
 
@@ -48,7 +69,7 @@ impl Home {
         let output = self.folder.with_file_name("dev.log");
         let log = File::create(&output)?;
         let mut dev = Command::new(&self.binary)
-            .args(["dev", "--shards", &shards.to_string(), "--members", &MEMBERS.to_string()])
+            .args(["dev", "--shards", &shards.to_string(), "--members", &FOUNDERS.to_string()])
             .arg("--dir")
             .arg(&self.folder)
             .stdout(log.try_clone()?)
@@ -75,11 +96,23 @@ pub struct Replica {
     pub rank: usize,
     /// How it lies, from its next start on.
     pub lie: Option<String>,
-    address: SocketAddr,
+    pub address: SocketAddr,
+    /// Whether it took its seat by a change of the charter.
+    is_successor: bool,
     process: Option<Child>,
 }
 
 impl Replica {
+    pub fn name(&self) -> String {
+        format!("{}{}", self.id, if self.is_successor { "-successor" } else { "" })
+    }
+
+    /// An honest replica for the same seat, with a key, an address and a disk of its own.
+    pub fn successor(&self) -> Replica {
+        let address = (own_host(), FIRST_PORT - 1 - self.id.shard.0).into();
+        Replica { lie: None, address, is_successor: true, process: None, ..*self }
+    }
+
     pub fn site(&self) -> Site {
         match self.rank {
             0 => Site::Victim,
@@ -89,16 +122,16 @@ impl Replica {
     }
 
     fn start(&mut self, home: &Home) -> Result<()> {
-        let log = home.folder.join(format!("logs/{}.log", self.id));
-        let log = File::options().create(true).append(true).open(log)?;
+        let log = home.log(&self.name())?;
         let mut command = Command::new(&home.binary);
         match &self.lie {
             Some(kind) => command.args(["liar", "--kind", kind]),
             None => command.arg("replica"),
         };
-        command.arg("--charter").arg(home.charter(self.site()));
-        command.arg("--key").arg(home.folder.join(format!("keys/{}.key", self.id)));
-        command.arg("--data").arg(home.data(self.id));
+        let charter = if self.is_successor { home.chain() } else { home.charter(self.site()) };
+        command.arg("--charter").arg(charter);
+        command.arg("--key").arg(home.key(&self.name()));
+        command.arg("--data").arg(home.data(self));
         command.args(["--listen", &self.address.to_string()]);
         let process = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?;
         self.process = Some(process);
@@ -110,6 +143,8 @@ pub struct Fleet {
     pub home: Home,
     pub network: Network,
     pub replicas: Vec<Replica>,
+    /// Those that were replaced. No one stops them, and no fault strikes them.
+    retired: Vec<Replica>,
     /// The honest replicas that were found to have exited by themselves.
     pub crashes: Vec<String>,
     pub processor: ProcessorTime,
@@ -125,6 +160,7 @@ impl Fleet {
             rank: (id.seat.index() + 6 - victims[usize::from(id.shard.0)]) % 6,
             lie: None,
             address: (own_host(), port).into(),
+            is_successor: false,
             process: None,
         });
         let replicas: Vec<Replica> = replicas.collect();
@@ -142,9 +178,25 @@ impl Fleet {
             home,
             network,
             replicas,
+            retired: Vec::new(),
             crashes: Vec::new(),
             processor: ProcessorTime::default(),
         })
+    }
+
+    /// A change names the hash of the charter before it, addresses included, so from the next start
+    /// on all parties have the same copy. The relay can then no longer tell who is calling.
+    pub fn share_one_charter(&self) -> Result<()> {
+        for site in [Site::Victim, Site::Minor] {
+            fs::copy(self.home.charter(Site::Major), self.home.charter(site))?;
+        }
+        Ok(())
+    }
+
+    pub fn replace(&mut self, chosen: impl Fn(&Replica) -> bool) {
+        for replica in self.replicas.iter_mut().filter(|replica| chosen(replica)) {
+            self.retired.push(std::mem::replace(replica, replica.successor()));
+        }
     }
 
     /// Starts every replica that is not running.
@@ -189,7 +241,8 @@ impl Fleet {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
-        for mut process in self.replicas.iter_mut().filter_map(|replica| replica.process.take()) {
+        let all = self.replicas.iter_mut().chain(&mut self.retired);
+        for mut process in all.filter_map(|replica| replica.process.take()) {
             let _already_gone = process.kill().and_then(|()| process.wait());
         }
     }

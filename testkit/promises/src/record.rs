@@ -3,10 +3,11 @@
 //! It is plain data, so that the checks share no code with what they judge.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The time since the run began, on the one monotonic clock that the whole record uses.
 pub fn now() -> Duration {
@@ -26,6 +27,41 @@ pub struct Record {
     pub crashes: Vec<String>,
     pub offline_checks: Vec<OfflineCheck>,
     pub disks: Vec<Disk>,
+    pub calendar: Calendar,
+    pub feeds: Vec<Feed>,
+    /// When the load began again, for the charter to be changed under it.
+    pub second_act: Duration,
+    pub motions: Vec<Motion>,
+    /// The chain of charters, as each of several clients had it in the end. The auditor's is first.
+    pub chains: Vec<Vec<Link>>,
+}
+
+/// Relates the record's clock to timestamps, which are microseconds since 1970, and to epochs.
+#[derive(Default, Serialize)]
+pub struct Calendar {
+    /// The timestamp at which the run began.
+    pub began: u64,
+    /// The timestamp at which epoch 1 began.
+    pub founded: u64,
+    pub epoch_micros: u64,
+}
+
+impl Calendar {
+    pub fn epoch_of(&self, ts: u64) -> u64 {
+        ts.saturating_sub(self.founded) / self.epoch_micros + 1
+    }
+
+    pub fn end_of(&self, epoch: u64) -> u64 {
+        self.founded + epoch * self.epoch_micros
+    }
+
+    pub fn ts_at(&self, time: Duration) -> u64 {
+        self.began + time.as_micros() as u64
+    }
+
+    pub fn time_of(&self, ts: u64) -> Duration {
+        Duration::from_micros(ts.saturating_sub(self.began))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -59,19 +95,39 @@ pub struct ProcessorTime {
     pub waiting: Duration,
 }
 
-/// One call to the client library.
+/// A way in, with a caller of its own that can be killed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub enum Door {
+    Rust,
+    Python,
+    Http,
+}
+
+impl Door {
+    pub const ALL: [Door; 3] = [Door::Rust, Door::Python, Door::Http];
+}
+
+/// One call to the client library, or the requests that make one transaction over HTTP.
 #[derive(Clone, Default, Serialize)]
 pub struct Call {
     pub id: u64,
     pub member: u16,
+    /// The main load has none: it shares one runtime, and is never killed.
+    pub door: Option<Door>,
     pub purpose: Purpose,
     pub shards: BTreeSet<u16>,
     pub idempotency_key: Option<u64>,
+    /// The versions of the charter that let its key make this call, if not all do.
+    pub lawful_under: Option<RangeInclusive<u32>>,
     pub span: Span,
     pub attempts: Vec<Attempt>,
     pub answer: Answer,
-    /// The last attempt's, if it ended as saved or unknown.
+    /// Whether its caller was killed before it had an answer.
+    pub orphaned: bool,
+    /// The last attempt's, if it ended as saved or unknown. An orphan has one only if it committed.
     pub stamp: Option<Stamp>,
+    /// The transaction whose proof came with `AlreadySaved`.
+    pub repeats: Option<Stamp>,
     /// Each shard in the commit proof, and who signed for it.
     pub proof: Vec<(u16, Signed)>,
     /// What the cluster said, each time that it was later asked for the outcome.
@@ -105,8 +161,18 @@ pub enum Purpose {
     /// A transaction on keys that no one else touches, which has no cause to conflict.
     Private,
     LoneRead,
-    /// Reads of the state before this timestamp.
+    /// Reads of the state before this timestamp, which is the newest that was on offer.
     Snapshot(u64),
+    /// The same, at an earlier timestamp of the caller's choosing.
+    Revisit(u64),
+    /// A payment that is repeated, under one idempotency key, until it is known to be saved.
+    Errand,
+    /// A lawful write, sent to a gateway with the wrong token.
+    Trespass,
+    /// A write that only some versions of the charter allow, sent with the client's own checks off.
+    Probe,
+    /// A write to one shard, while its quorum needs the replica that replaced the liar.
+    Succession,
     /// A transaction that breaks a rule, sent with the client's own checks off.
     Forbidden,
     /// A transaction whose client is destroyed in mid-commit.
@@ -115,14 +181,23 @@ pub enum Purpose {
     ReadBack,
 }
 
-#[derive(Clone, Default, Serialize)]
+impl Purpose {
+    pub fn snapshot(self) -> Option<u64> {
+        match self {
+            Purpose::Snapshot(ts) | Purpose::Revisit(ts) => Some(ts),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Default, Deserialize, Serialize)]
 pub struct Attempt {
     pub reads: Vec<(String, Held)>,
     pub writes: Vec<(String, Write)>,
 }
 
 /// What a key holds. A counter at 0 holds nothing.
-#[derive(Clone, Debug, PartialEq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize, Serialize)]
 pub enum Held {
     Nothing,
     Text(String),
@@ -136,7 +211,7 @@ impl Held {
 }
 
 /// No two attempts write the same text, so a read names its writer.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 pub enum Write {
     Put(String),
     Create(String),
@@ -144,7 +219,7 @@ pub enum Write {
     Add(i64),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 pub enum Answer {
     Saved,
     /// A lone read or a snapshot returned.
@@ -155,6 +230,8 @@ pub enum Answer {
     AlreadySaved,
     Refused(String),
     Unknown,
+    /// No answer that the documents list: another exception or status, or a caller that died.
+    Garbled(String),
     /// The call outlived its own timeout many times over.
     #[default]
     Never,
@@ -211,4 +288,49 @@ pub struct Disk {
     pub region: String,
     /// The regions whose keys appear anywhere in its files.
     pub regions_found: BTreeSet<String>,
+}
+
+/// All that one member was told of one prefix, by one caller after another.
+#[derive(Clone, Serialize)]
+pub struct Feed {
+    pub door: Door,
+    pub member: u16,
+    pub prefix: String,
+    /// From its first caller's start to the end of the load. It catches up afterwards.
+    pub live: Span,
+    pub changes: Vec<Change>,
+    /// Every error but a passing outage. No cursor is old enough to expire.
+    pub errors: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct Change {
+    pub key: String,
+    pub epoch: u64,
+    pub value: Option<String>,
+    /// Python does not tell.
+    pub writer: Option<[u8; 32]>,
+    pub shard: u16,
+    pub arrived: Duration,
+    /// Whether it is the first that a new caller got from a dead one's cursor.
+    pub resumed: bool,
+}
+
+/// One version of the charter.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Link {
+    pub version: u32,
+    pub fingerprint: [u8; 32],
+    /// The first timestamp that it governs.
+    pub begins: u64,
+}
+
+/// A proposal that was submitted.
+#[derive(Serialize)]
+pub struct Motion {
+    pub link: Link,
+    /// Why it must not commit, if it must not.
+    pub flaw: Option<&'static str>,
+    pub answer: Answer,
 }

@@ -1,23 +1,38 @@
 //! What the members ask for: few keys, much contention, and most transactions across shards.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::time::SystemTime;
 
-use ledgerline_client::Charter;
+use ledgerline_client::{Charter, Epoch, Key, ShardId};
 use rand::RngExt;
 use rand::rngs::StdRng;
+use serde::Serialize;
 
-use crate::record::{Purpose, now};
+use crate::record::{Door, Purpose, Write, now};
 
+/// The members of the main load.
 pub const MEMBERS: u16 = 12;
 pub const HONEST: Range<u16> = 0..8;
 pub const VANISHING: Range<u16> = 8..11;
 pub const CHEAT: u16 = 11;
+/// Their callers are killed in mid-payment, for which replicas may suspend them.
+pub const PAYERS: Range<u16> = 15..18;
+pub const FOUNDERS: u16 = 18;
 /// A list holds the keys `0..SLOTS` at most, so a scan says of each whether it is there.
 pub const SLOTS: u32 = 4;
 /// Written once before the load, for the cheat to try to change.
 pub const DEED: &str = "once/r0/deeds/1";
 
-#[derive(Clone)]
+/// What a mark holds. Its key is used once, so that alone names its writer.
+const MARK: &str = "mark";
+
+/// The hospital that calls and follows feeds through a door.
+pub fn visitor(door: Door) -> u16 {
+    MEMBERS + door as u16
+}
+
+#[derive(Clone, Serialize)]
 pub enum Step {
     Get(String),
     Counter(String),
@@ -25,6 +40,8 @@ pub enum Step {
     Put(String),
     PutOversized(String),
     Create(String),
+    /// Creates a record by which the transaction can be found if its caller dies.
+    Mark(String),
     Delete(String),
     Add(String, i64),
 }
@@ -38,30 +55,47 @@ impl Step {
             | Step::Put(key)
             | Step::PutOversized(key)
             | Step::Create(key)
+            | Step::Mark(key)
             | Step::Delete(key)
             | Step::Add(key, _) => key.clone(),
         }
     }
+
+    /// What it writes in an attempt whose text this is.
+    pub fn write(&self, text: &str) -> Option<(String, Write)> {
+        let write = match *self {
+            Step::Get(_) | Step::Counter(_) | Step::Scan(_) => return None,
+            Step::Put(_) => Write::Put(text.into()),
+            Step::PutOversized(_) => Write::Put("one byte over the limit".into()),
+            Step::Create(_) => Write::Create(text.into()),
+            Step::Mark(_) => Write::Create(MARK.into()),
+            Step::Delete(_) => Write::Delete,
+            Step::Add(_, amount) => Write::Add(amount),
+        };
+        Some((self.key(), write))
+    }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize)]
 pub struct Plan {
     pub member: u16,
     pub purpose: Purpose,
     /// Reads come before writes, so every read is of committed data.
     pub steps: Vec<Step>,
-    /// A plan that has one is run twice at once.
+    /// In the main load, a plan that has one is run twice at once.
     pub idempotency_key: Option<u64>,
+    pub lawful_under: Option<RangeInclusive<u32>>,
 }
 
 impl Plan {
     pub fn new(member: u16, purpose: Purpose, steps: Vec<Step>) -> Plan {
-        Plan { member, purpose, steps, idempotency_key: None }
+        Plan { member, purpose, steps, idempotency_key: None, lawful_under: None }
     }
 }
 
 pub struct Workload {
     pub random: StdRng,
+    pub charter: Arc<Charter>,
     shards: usize,
     regions: usize,
 }
@@ -71,8 +105,9 @@ fn account(member: u16) -> String {
 }
 
 impl Workload {
-    pub fn new(charter: &Charter, random: StdRng) -> Workload {
-        Workload { random, shards: charter.shards().len(), regions: charter.regions().len() }
+    pub fn new(charter: &Arc<Charter>, random: StdRng) -> Workload {
+        let (shards, regions) = (charter.shards().len(), charter.regions().len());
+        Workload { random, charter: charter.clone(), shards, regions }
     }
 
     pub fn next(&mut self) -> Plan {
@@ -93,6 +128,67 @@ impl Workload {
             80..94 => Plan::new(member, Purpose::LoneRead, vec![Step::Get(self.hot())]),
             94..96 => Plan::new(member, Purpose::Snapshot(0), self.report()),
             _ => Plan::new(CHEAT, Purpose::Forbidden, self.forbidden()),
+        }
+    }
+
+    /// What comes through a door: the same keys as the main load, and claims, which few may read.
+    pub fn visit(&mut self, door: Door) -> Plan {
+        let member = visitor(door);
+        let contended = |steps| Plan::new(member, Purpose::Contended, steps);
+        match self.random.random_range(0..100) {
+            0..15 => contended(self.update_and_pay(member)),
+            15..25 => contended(self.write_skew()),
+            25..35 => contended(self.scan_and_change()),
+            35..40 => contended(self.race_to_create()),
+            40..45 => contended(self.read_only()),
+            // Other members use the same key just now, which must not count against this one.
+            45..50 => {
+                let idempotency_key = Some(now().as_secs() / 5);
+                Plan { idempotency_key, ..contended(self.pay(member)) }
+            }
+            _ => {
+                let mut tour = self.tour(door);
+                tour.swap_remove(self.random.random_range(0..tour.len()))
+            }
+        }
+    }
+
+    /// One of each kind of call that nothing can get in the way of.
+    pub fn tour(&mut self, door: Door) -> Vec<Plan> {
+        let member = visitor(door);
+        let patient = self.fresh("claim");
+        let claim = format!("{}/m{member}/m0/1", patient.trim_end_matches("/0"));
+        let mut report = self.report();
+        report.push(Step::Scan(self.list()));
+        let mut tour = vec![
+            (Purpose::Private, vec![Step::Create(claim), Step::Put(self.fresh("rec"))]),
+            (Purpose::LoneRead, vec![Step::Get(self.hot())]),
+            (Purpose::Snapshot(0), report.clone()),
+            (Purpose::Forbidden, vec![Step::Put(DEED.into()), Step::Put(self.hot())]),
+        ];
+        if door != Door::Python {
+            let age = self.random.random_range(11..45);
+            let epoch = self.charter.epoch_of(SystemTime::now().into()).0.saturating_sub(age);
+            tour.push((Purpose::Revisit(self.charter.end_of(Epoch(epoch.max(1))).0), report));
+        }
+        if door == Door::Http {
+            tour.push((Purpose::Trespass, vec![Step::Put(self.fresh("rec"))]));
+        }
+        tour.into_iter().map(|(purpose, steps)| Plan::new(member, purpose, steps)).collect()
+    }
+
+    /// Each repeat differs from the last, so that nothing but its key can tell that it is one.
+    pub fn errand(&mut self, payer: u16, key: u64) -> Plan {
+        let steps = [self.pay(payer), vec![Step::Mark(self.fresh("once"))]].concat();
+        Plan { idempotency_key: Some(key), ..Plan::new(payer, Purpose::Errand, steps) }
+    }
+
+    pub fn fresh_in(&mut self, shard: ShardId) -> String {
+        loop {
+            let key = self.fresh("rec");
+            if self.charter.locate(&Key::from(key.as_str())).is_ok_and(|at| at.shard == shard) {
+                return key;
+            }
         }
     }
 
@@ -186,7 +282,7 @@ impl Workload {
         format!("{}{}", self.list(), self.random.random_range(0..SLOTS))
     }
 
-    fn fresh(&mut self, table: &str) -> String {
+    pub fn fresh(&mut self, table: &str) -> String {
         let region = self.random.random_range(0..self.regions);
         format!("{table}/r{region}/{:x}/0", self.random.random::<u64>())
     }

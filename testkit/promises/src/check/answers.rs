@@ -47,7 +47,8 @@ pub fn outcomes_are_final(record: &Record) -> Finding {
 pub fn at_most_once(record: &Record) -> Finding {
     let prizes = |call: &Call| -> Vec<String> {
         let created = call.writes().filter(|(_, write)| matches!(write, Write::Create(_)));
-        let request = call.idempotency_key.map(|key| format!("idempotency key {key}"));
+        let request =
+            call.idempotency_key.map(|key| format!("m{}'s idempotency key {key}", call.member));
         created.map(|(key, _)| key.clone()).chain(request).collect()
     };
     let mut finding = Finding::default();
@@ -87,7 +88,7 @@ pub fn minorities_answer_nothing(record: &Record) -> Finding {
         let exposed = record.calls.iter().filter(|call| {
             (dark.start..dark.end).contains(&call.span.start)
                 && !call.shards.is_disjoint(&outage.shards)
-                && !matches!(call.purpose, Purpose::Snapshot(_))
+                && call.purpose.snapshot().is_none()
         });
         for call in exposed {
             let served = matches!(call.answer, Answer::Saved | Answer::Read);

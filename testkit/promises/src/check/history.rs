@@ -12,11 +12,11 @@ use super::{Finding, describe};
 use crate::record::{Answer, Call, Held, Purpose, Record, Stamp, Write};
 
 pub fn serializable(record: &Record) -> Finding {
-    replay(record, |purpose| !matches!(purpose, Purpose::Snapshot(_) | Purpose::ReadBack))
+    replay(record, |purpose| purpose.snapshot().is_none() && purpose != Purpose::ReadBack)
 }
 
 pub fn snapshots_are_exact(record: &Record) -> Finding {
-    replay(record, |purpose| matches!(purpose, Purpose::Snapshot(_)))
+    replay(record, |purpose| purpose.snapshot().is_some())
 }
 
 pub fn writes_survive(record: &Record) -> Finding {
@@ -66,14 +66,14 @@ pub fn respects_real_time(record: &Record) -> Finding {
     Finding { evidence: calls.len(), violations: violations.collect() }
 }
 
-fn committed(record: &Record) -> impl Iterator<Item = &Call> {
+pub fn committed(record: &Record) -> impl Iterator<Item = &Call> {
     record.calls.iter().filter(|call| call.committed())
 }
 
 /// The stamp that committed each text under each key.
-type Writers<'a> = HashMap<(&'a String, &'a String), Stamp>;
+pub type Writers<'a> = HashMap<(&'a String, &'a String), Stamp>;
 
-fn writers(record: &Record) -> Writers<'_> {
+pub fn writers(record: &Record) -> Writers<'_> {
     let mut writers = Writers::new();
     for call in committed(record) {
         for (key, write) in call.writes() {
@@ -88,7 +88,9 @@ fn writers(record: &Record) -> Writers<'_> {
 /// Runs all that committed on a map, in stamp order, and compares the reads of the `judged` calls.
 fn replay(record: &Record, judged: impl Fn(Purpose) -> bool) -> Finding {
     let place = |call: &Call| match call.purpose {
-        Purpose::Snapshot(ts) => Some(Stamp { ts, id: [0; 32] }),
+        Purpose::Snapshot(ts) | Purpose::Revisit(ts) if call.answer == Answer::Read => {
+            Some(Stamp { ts, id: [0; 32] })
+        }
         // After everything, whatever stamp it was given.
         Purpose::ReadBack if call.committed() => Some(Stamp { ts: u64::MAX, id: [0; 32] }),
         _ => call.stamp.filter(|_| call.committed()),

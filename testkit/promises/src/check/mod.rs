@@ -1,6 +1,9 @@
 //! Judges a record against each promise. Nothing here knows the client library.
 
 mod answers;
+mod charter;
+mod doors;
+mod feeds;
 mod history;
 mod progress;
 #[cfg(test)]
@@ -8,14 +11,18 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use crate::record::{Answer, Call, Record};
+pub use feeds::owed;
+
+use crate::record::{Answer, Call, Feed, Record};
 
 const VIOLATIONS_SHOWN: usize = 5;
 
 type Check = fn(&Record) -> Finding;
 
-/// Each promise, what is counted as evidence for it, and its check.
-const PROMISES: [(&str, &str, Check); 15] = [
+/// A promise, what is counted as evidence for it, and its check.
+type Promise = (&'static str, &'static str, Check);
+
+const CORE: [Promise; 15] = [
     ("A proof has a quorum of every shard", "proofs", answers::proofs_have_quorums),
     ("A proof verifies offline, unless altered", "proofs", answers::proofs_verify_offline),
     ("Outcomes can be learned, and never change", "outcomes", answers::outcomes_are_final),
@@ -31,6 +38,36 @@ const PROMISES: [(&str, &str, Check); 15] = [
     ("With a quorum, unopposed ones are saved", "calls", progress::unopposed_are_saved),
     ("Replicas stay up, and come back", "recoveries", progress::replicas_come_back),
     ("Records stay in their region", "disks", answers::records_stay_in_region),
+];
+
+const DOORS: [Promise; 4] = [
+    ("Every door answers, and as documented", "calls", doors::answers_are_documented),
+    ("A gateway does nothing without its token", "denials", doors::tokens_are_needed),
+    ("A payment outlives its caller, exactly once", "killed callers", doors::errands_pay_once),
+    ("A repeat gets the first one's proof", "proofs", doors::repeats_get_the_first_proof),
+];
+
+const FEEDS: [Promise; 5] = [
+    ("A feed has every change once, and no other", "changes", feeds::feeds_are_exact),
+    ("A feed is in order of epoch and key", "changes", feeds::feeds_are_ordered),
+    ("A cursor outlives callers and replicas", "resumptions", feeds::cursors_resume),
+    ("A feed withholds what may not be read", "changes withheld", feeds::feeds_leak_nothing),
+    ("A read is as new as the feed", "reads", feeds::reads_follow_the_feed),
+];
+
+const CHARTER: [Promise; 5] = [
+    ("Only a lawful proposal commits", "flawed proposals", charter::flawed_motions_fail),
+    ("Everyone comes to hold the same chain", "chains", charter::chains_agree),
+    ("Rights begin and end with their charter", "attempts without", charter::rights_hold),
+    ("A successor takes the liar's place", "shards", charter::successors_count),
+    ("A proof outlives its charter", "proofs", charter::old_proofs_verify),
+];
+
+/// A slow machine can break these, so they are judged only on request.
+const TIMED: [Promise; 3] = [
+    ("Doors and changes keep to seconds too", "calls", progress::the_rest_end_too),
+    ("Snapshots are fresh, and stay readable", "snapshots", progress::snapshots_are_on_offer),
+    ("Feeds are seconds behind", "changes", progress::feeds_keep_up),
 ];
 
 #[derive(Debug, Default)]
@@ -54,20 +91,26 @@ impl Finding {
     }
 }
 
-pub fn all(record: &Record) -> Vec<(&'static str, Finding)> {
-    PROMISES.iter().map(|&(promise, _, check)| (promise, check(record))).collect()
+pub fn all(record: &Record, timed: bool) -> Vec<(&'static str, &'static str, Finding)> {
+    let promises = [&CORE[..], &DOORS, &FEEDS, &CHARTER, if timed { &TIMED } else { &[] }].concat();
+    promises.into_iter().map(|(promise, unit, check)| (promise, unit, check(record))).collect()
 }
 
-pub fn report(record: &Record, findings: &[(&str, Finding)]) -> String {
-    let mut lines = vec![String::new(), answers_given(record), progress::summary(record)];
-    lines.push(format!("\n{:<44}{:>8}{:<17}verdict", "promise", "evidence", ""));
-    for ((promise, finding), (_, unit, _)) in findings.iter().zip(PROMISES) {
+pub fn report(record: &Record, findings: &[(&str, &str, Finding)]) -> String {
+    let mut lines = vec![
+        String::new(),
+        answers_given(record),
+        doors::summary(record),
+        progress::summary(record),
+    ];
+    lines.push(format!("\n{:<44}{:>8}{:<18}verdict", "promise", "evidence", ""));
+    for (promise, unit, finding) in findings {
         let verdict = match finding.violations.len() {
             0 if finding.kept() => "kept".into(),
             0 => "NO EVIDENCE".into(),
             count => format!("BROKEN {count} times"),
         };
-        lines.push(format!("{promise:<44}{:>8} {unit:<16}{verdict}", finding.evidence));
+        lines.push(format!("{promise:<44}{:>8} {unit:<17}{verdict}", finding.evidence));
         let shown = finding.violations.iter().take(VIOLATIONS_SHOWN);
         lines.extend(shown.map(|violation| format!("    {violation}")));
     }
@@ -80,6 +123,7 @@ fn answers_given(record: &Record) -> String {
         let name = match &call.answer {
             Answer::Taken(_) => "Taken".into(),
             Answer::Refused(_) => "Refused".into(),
+            Answer::Garbled(_) => "Garbled".into(),
             Answer::Unknown if call.committed() => "Unknown and committed".into(),
             other => format!("{other:?}"),
         };
@@ -91,8 +135,13 @@ fn answers_given(record: &Record) -> String {
 
 fn describe(call: &Call) -> String {
     let Call { id, member, purpose, shards, answer, span, .. } = call;
+    let door = call.door.map(|door| format!(" through {door:?}")).unwrap_or_default();
     let (start, length) = (span.start, span.length());
     format!(
-        "call {id} ({purpose:?} by m{member} on {shards:?} at {start:.2?}: {answer:?} after {length:.2?})"
+        "call {id} ({purpose:?} by m{member}{door} on {shards:?} at {start:.2?}: {answer:?} after {length:.2?})"
     )
+}
+
+fn describe_feed(Feed { door, member, prefix, .. }: &Feed) -> String {
+    format!("m{member}'s feed of {prefix} through {door:?}")
 }

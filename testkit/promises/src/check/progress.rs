@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use super::{Finding, describe};
+use super::{Finding, describe, describe_feed};
 use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
 
 /// "A few seconds": the client's timeout of 3, and slack for a busy machine.
 const LIMIT: Duration = Duration::from_millis(5_500);
+/// "A few seconds" behind: the 3 that a seal takes, and time for a follower to be restarted.
+const LAG_LIMIT: Duration = Duration::from_secs(10);
 
 /// A contended transaction may end in a conflict, but must end, and must know how.
 pub fn transactions_end(record: &Record) -> Finding {
-    let mut finding = judge(record, Purpose::Contended);
+    let mut finding = judge(record, &[Purpose::Contended], is_main);
     let hung = record.calls.iter().filter(|call| call.answer == Answer::Never);
     finding.violations.extend(hung.map(describe));
     finding
@@ -18,7 +20,56 @@ pub fn transactions_end(record: &Record) -> Finding {
 
 /// Without this, a cluster that aborted everything would pass.
 pub fn unopposed_are_saved(record: &Record) -> Finding {
-    judge(record, Purpose::Private)
+    judge(record, &[Purpose::Private], is_main)
+}
+
+/// The same two promises, for the calls through the doors and those while the charter changes.
+pub fn the_rest_end_too(record: &Record) -> Finding {
+    judge(record, &[Purpose::Contended, Purpose::Private], |record, call| !is_main(record, call))
+}
+
+/// A snapshot is a few seconds old, and can be read for about a minute.
+pub fn snapshots_are_on_offer(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    for call in &record.calls {
+        let (oldest, ts) = match call.purpose {
+            Purpose::Snapshot(ts) => (call.span.start.saturating_sub(LAG_LIMIT), ts),
+            Purpose::Revisit(ts) => (record.calendar.time_of(ts), ts),
+            _ => continue,
+        };
+        if is_calm(record, Span { start: oldest.saturating_sub(LAG_LIMIT), end: call.span.end }) {
+            let is_fresh = record.calendar.time_of(ts) >= oldest;
+            finding.expect(call.answer == Answer::Read && is_fresh, || describe(call));
+        }
+    }
+    finding
+}
+
+pub fn feeds_keep_up(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    for feed in &record.feeds {
+        for change in &feed.changes {
+            let start = record.calendar.time_of(record.calendar.end_of(change.epoch));
+            let due = Span { start, end: start + LAG_LIMIT };
+            if feed.live.contains(due) && is_calm(record, due) {
+                finding.expect(change.arrived <= due.end, || {
+                    format!("{} got {change:?}, of {start:.1?}", describe_feed(feed))
+                });
+            }
+        }
+    }
+    finding
+}
+
+/// Any outage can hold up the seals of every shard.
+fn is_calm(record: &Record, span: Span) -> bool {
+    let stalled: Duration = record.machine_stalls.iter().map(|stall| stall.overlap(span)).sum();
+    stalled < span.length() / 3 && record.outages.iter().all(|it| it.span.overlap(span).is_zero())
+}
+
+/// Whether it is of the main load, in the first act.
+fn is_main(record: &Record, call: &Call) -> bool {
+    call.door.is_none() && call.span.start < record.second_act
 }
 
 pub fn replicas_come_back(record: &Record) -> Finding {
@@ -55,9 +106,10 @@ pub fn summary(record: &Record) -> String {
     )
 }
 
-fn judge(record: &Record, purpose: Purpose) -> Finding {
+fn judge(record: &Record, purposes: &[Purpose], chosen: fn(&Record, &Call) -> bool) -> Finding {
     let mut finding = Finding::default();
-    for call in promised(record, purpose).filter(|call| !is_excused(record, call)) {
+    let calls = purposes.iter().flat_map(|&purpose| promised(record, purpose));
+    for call in calls.filter(|call| chosen(record, call) && !is_excused(record, call)) {
         finding.expect(ended_well(call), || describe(call));
     }
     finding

@@ -1,12 +1,19 @@
-//! One honest record, doctored in each of the ways that a check has to notice.
+//! Honest records, doctored in each of the ways that a check has to notice.
+
+mod charter;
+mod doors;
+mod feeds;
+mod timed;
 
 use std::time::Duration;
 
 use super::answers::*;
 use super::history::*;
 use super::progress::*;
-use super::{Check, PROMISES};
+use super::{CORE, Check, Promise};
 use crate::record::*;
+
+const MICROS: u64 = 1_000_000;
 
 const WRITER: usize = 0;
 const UPDATER: usize = 1;
@@ -92,15 +99,44 @@ fn honest() -> Record {
             accepts_altered: false,
         }],
         disks: vec![Disk { replica, region, regions_found: ["r0".into()].into() }],
+        second_act: Duration::MAX,
         ..Record::default()
     }
 }
 
 #[track_caller]
 fn catches(check: Check, doctor: impl FnOnce(&mut Record)) {
-    let mut record = honest();
+    catches_in(honest(), check, doctor);
+}
+
+#[track_caller]
+fn catches_in(mut record: Record, check: Check, doctor: impl FnOnce(&mut Record)) {
     doctor(&mut record);
     assert!(!check(&record).violations.is_empty());
+}
+
+#[track_caller]
+fn keeps_what_an_empty_record_does_not(honest: &Record, promises: &[Promise]) {
+    for (promise, _, check) in promises {
+        assert!(check(honest).kept(), "{promise}: {:?}", check(honest));
+        assert!(!check(&Record::default()).kept(), "{promise}");
+    }
+}
+
+/// Timestamps count from the start of the run, and epoch 1 is its first second.
+fn calendar() -> Calendar {
+    Calendar { began: 0, founded: 0, epoch_micros: MICROS }
+}
+
+/// Like [`call`], with a timestamp that fits the calendar.
+fn dated(
+    index: usize,
+    how: (Purpose, Answer),
+    reads: &[(&str, Held)],
+    writes: &[(&str, Write)],
+) -> Call {
+    let call = call(index, how, reads, writes);
+    Call { stamp: call.stamp.map(|it| Stamp { ts: it.ts * MICROS, id: [index as u8; 32] }), ..call }
 }
 
 #[track_caller]
@@ -110,10 +146,7 @@ fn catches_reading(check: Check, call: usize, read: usize, held: Held) {
 
 #[test]
 fn the_honest_record_keeps_every_promise_and_an_empty_one_keeps_none() {
-    for (promise, _, check) in PROMISES {
-        assert!(check(&honest()).kept(), "{promise}: {:?}", check(&honest()));
-        assert!(!check(&Record::default()).kept(), "{promise}");
-    }
+    keeps_what_an_empty_record_does_not(&honest(), &CORE);
 }
 
 #[test]
@@ -179,6 +212,7 @@ fn a_forged_aborted_or_misplaced_value() {
 fn a_snapshot_too_new_or_too_old() {
     catches_reading(snapshots_are_exact, SNAPSHOT, 0, text("two"));
     catches_reading(snapshots_are_exact, SNAPSHOT, 0, Held::Nothing);
+    catches(snapshots_are_exact, |record| record.calls[SNAPSHOT].purpose = Purpose::Revisit(20));
 }
 
 #[test]
@@ -188,6 +222,11 @@ fn two_winners_or_none() {
     catches(at_most_once, |record| {
         record.calls[WRITER].idempotency_key = Some(7);
         record.calls[UPDATER].idempotency_key = Some(7);
+    });
+    catches(at_most_once, |record| {
+        record.calls[WRITER].idempotency_key = Some(7);
+        let other = call(9, (Purpose::Contended, Answer::AlreadySaved), &[], &[]);
+        record.calls.push(Call { member: 1, idempotency_key: Some(7), ..other });
     });
 }
 
