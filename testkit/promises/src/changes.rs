@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::audit::insist;
 use crate::calls::{Made, PATIENCE};
-use crate::faults::{Fault, Saboteur, liar};
+use crate::faults::{CALM, Fault, Saboteur, liar};
 use crate::fleet::Home;
 use crate::probes::{Right, until_saved};
 use crate::record::{Answer, Link, Motion, Purpose, now};
@@ -78,6 +78,7 @@ impl Clerk<'_> {
 
     /// Rivals race for it. The victims are down from before it is submitted until after it governs.
     async fn admit(&mut self, keys: &[SecretKey]) -> Result<()> {
+        sleep(CALM).await;
         self.saboteur.kill_victims()?;
         self.amend("Admit three members, and add a table", 2, |Proposal { terms, .. }| {
             for (name, key) in NEWCOMERS.iter().zip(keys) {
@@ -101,6 +102,7 @@ impl Clerk<'_> {
 
     /// Every shard has a liar, and every replica is killed before the change governs.
     async fn expel(&mut self) -> Result<()> {
+        sleep(CALM).await;
         self.saboteur.plant_liars().await?;
         let key = self.home().new_key("mover-again")?;
         self.amend(

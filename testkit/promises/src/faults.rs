@@ -28,7 +28,8 @@ pub const LIES: [&str; 9] = [
 const LONG: Duration = Duration::from_secs(6);
 /// Longer than the second of writes that a disk may lose unnoticed.
 const SHORT: Duration = Duration::from_secs(2);
-const CALM: Duration = Duration::from_secs(1);
+/// Between two faults, so that clients have dialled again whoever came back from the first.
+pub const CALM: Duration = Duration::from_secs(1);
 const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 /// The rank of the replica in each shard that lies for a whole run, if any does.
 const LIAR_RANK: usize = 5;
