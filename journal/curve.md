@@ -62,3 +62,9 @@ The field is held to big integers, with limbs at both ends of their range. Sums 
 can reach and in every place of a batch, and to four of RFC 8032's signatures. Verdicts are held to ed25519-zebra: ZIP-215's 196 small-order cases, each of the
 1,024 bits of a signed message, and random mixtures. Since a wrong sum would hide behind the library, the tests also demand that honest signatures never reach it.
 We planted ten mistakes by hand, and the tests caught each. They also pass under Valgrind, whose processor has no AVX-512; there they check only the fallback.
+
+## A second reading
+
+A reviewer who had not written it worked through the bounds on limbs and columns, the recoding of scalars, the final reduction, the square root, the pairing of
+lanes, the two `unsafe` calls, and how a key finds its table, and found nothing to change. No `z` can be zero, since a table is made only from a decompressed point
+and the addition is complete. A key of mixed order is no special case: the digits add up to `k` itself and not only modulo the group's order, and equal bytes leave no remainder at all.

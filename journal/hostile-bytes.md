@@ -28,3 +28,14 @@ The vote log's target first managed 22 inputs a second, and found nothing: the s
 that a note of all ones left no number to use. It now goes by the names of the files alone.
 
 The fuzzer could not have found the first problem above, since its inputs stop at about 4 KB.
+
+## TLS records
+
+Our own [record layer](cold-connections.md) cannot be fuzzed from the wire, where every mutation stops at the first tag. So `tls/records/hostile.rs` lets plain rustls
+play either end of a handshake, opens its records with its own secrets, tampers with them, and seals them again under any of its keys or none. It splits, joins,
+reorders, retypes and injects records on both sides of each change of key. A stream must not panic, finish a handshake that was altered, take data that was not under a
+traffic key, lose data and carry on, or refuse a lawful peer. Every test run makes 4,000 such connections, and one run made 100,000. They found nothing, and nor did a reading for
+reused nonces, truncation and reused slots.
+
+Left as it is: a connection can hold 16 KiB of a record, 16 KiB of a handshake message and 65 KiB of sealed output, which are bounded by the number of
+connections and not counted in the endpoint's 256 MiB.

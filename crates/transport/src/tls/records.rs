@@ -207,4 +207,6 @@ impl Records {
 }
 
 #[cfg(test)]
+mod hostile;
+#[cfg(test)]
 mod tests;
