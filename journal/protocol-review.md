@@ -103,3 +103,21 @@ Sound, by reading:
 
 Left as it is: a replica that has not heard of a change can keep a seal with a retired key's signature, since adopting the link drops reports but not seals.
 The seal is true, and its peers hold good ones. We did not script this.
+
+## A third reading: passing over
+
+We found no way to get a part kept or voted on that should not be, to escape a budget, or to send a part to another shard. But the rule had assumed that the replica
+which is passed over is the faulty one. A hostile member can choose it: it shows one honest replica a later rival, twice, and that replica's abort votes count as lapses.
+So can an honest restart. The liar is then one of the five, and had two new powers. Each has a script in `voting_attacks/passing_over.rs` that failed before its fix.
+
+**It could hold up every commit.** The slow path takes 5 acks and only five were asked. A liar that voted promptly and never acked was never counted as lapsing, and a
+save in the script took 106 ms, where it now takes under 20. All 6 are now asked for acks, which costs one more message in a transaction whose log shard has someone passed over.
+We did not build the alternative, asking the sixth once the fifth ack is late: it needs a timer, and the liar could still use up all of that wait.
+
+**It could have an honest author barred.** Two witnesses to a missing part made a stall cost four times as much, and the replica that was passed over is a truthful one. With the liar's
+word added, an author whose acks were slow was refused its key within six transactions. It now takes 3. The price is that an author who really does withhold its part from just 2 pays the lower rate.
+
+**The simulator reached the new path but did not watch it.** Its check that no data leaves a shard did not look at parts that come with outcomes, and its attacker never sent one. Both now do.
+
+Left as it is: while an honest replica is passed over, a liar that keeps back its vote when the other four disagree costs that transaction one retry, of 100 ms or more. And a strike for
+withholding now rests on one honest replica that was sent the part and lacked it, where it used to take two.

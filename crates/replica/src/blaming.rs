@@ -16,7 +16,8 @@ const BLAME_AFTER: u32 = 4;
 /// for replicas would have finished it.
 const BEYOND_BLAME: Duration = Duration::from_secs(2);
 
-/// Without the votes of so many of a shard's replicas, no one can commit a transaction.
+/// Without the votes of so many of a shard's replicas, no one can commit a transaction. Fewer
+/// that lack its part prove nothing: one may be lying, and an honest author passes one over.
 const INDISPENSABLE: usize = REPLICAS - OVERLAP + 1;
 
 /// What a replica has told our finisher about a transaction that it has not voted on.
@@ -108,7 +109,7 @@ impl<S: Store> Replica<S> {
             pending.blocking_since.filter(|_| withheld || has_asked && !excused)
         {
             self.events.note(Event::Blamed);
-            self.budgets.blame(author, since, lacking >= VOUCH, self.now);
+            self.budgets.blame(author, since, lacking >= INDISPENSABLE, self.now);
             self.sore_keys.held(part, self.now);
         }
     }

@@ -24,8 +24,9 @@ impl Settle {
     }
 
     /// Asks the log shard for its acks. It checks the votes itself, so we verify nothing yet.
+    /// No one is passed over here: five must ack, and one of the other five may be the liar.
     pub(super) fn relay_votes(&self, basis: Basis, turn: &mut Turn) {
-        for replica in self.sides[self.log_side].asked() {
+        for replica in self.header.log_shard().replicas() {
             let recipient = self.log_side * REPLICAS + replica.seat.index();
             let votes = self.relayed(self.voters(basis), Word::Vote(basis.decision()), recipient);
             turn.send(replica, Request::LogRelayed { header: self.header.clone(), votes });

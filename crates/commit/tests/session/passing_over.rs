@@ -33,7 +33,7 @@ fn brings_part(request: &Request) -> bool {
 }
 
 #[test]
-fn it_is_asked_nothing_and_gets_its_own_part_with_the_outcome() {
+fn it_is_asked_for_no_vote_and_gets_its_own_part_with_the_outcome() {
     let mut script = passing_over();
     script.commits(0, &FIVE);
     script.commits(1, &ALL);
@@ -43,7 +43,7 @@ fn it_is_asked_nothing_and_gets_its_own_part_with_the_outcome() {
 
     assert_eq!(script.announced(), Some((Commit, Path::Slow)));
     assert_eq!(script.asked(0, is_prepare), FIVE);
-    assert!(!script.asked(0, is_log).contains(&5));
+    assert_eq!(script.asked(script.log_shard(), is_log), ALL);
     assert_eq!(script.asked(1, is_prepare), ALL);
     let brought = Vec::from_iter(script.sent.iter().filter(|(_, request)| brings_part(request)));
     let [(to, Request::DecideRelayed { header, part: Some(part), .. })] = brought[..] else {

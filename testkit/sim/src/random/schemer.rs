@@ -3,10 +3,12 @@
 //! It assembles whatever it can for either decision, and shows it to some replicas whether or not
 //! it is enough. So a quorum that is one too small is found by being offered one signature too few.
 
+use std::sync::Arc;
+
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, Justification, Mac, Message, Peer, Relayed,
-    ReplicaId, Request, Seal, ShardId, Signed, Statement, View,
+    Address, Certificate, Decision, Evidence, Header, Justification, Mac, Message, Part, Peer,
+    Relayed, ReplicaId, Request, Seal, ShardId, Signed, Statement, View,
 };
 
 use super::paths::Path;
@@ -185,11 +187,22 @@ impl Run {
         for replica in shard.replicas() {
             if self.dice.chance(share) {
                 let evidence = self.relay(header, statement, replica);
-                let request =
-                    Request::DecideRelayed { header: header.clone(), evidence, part: None };
+                let part = self.any_part(header);
+                let request = Request::DecideRelayed { header: header.clone(), evidence, part };
                 self.world.send(self.accomplice(header), replica, request);
             }
         }
+    }
+
+    /// None, or a part for any shard, of this transaction or of another.
+    fn any_part(&mut self, header: &Header) -> Option<Arc<Part>> {
+        let owner = match self.dice.within(1..=3) {
+            1 => header.clone(),
+            2 => self.any_header()?,
+            _ => return None,
+        };
+        let shard = self.dice.pick(&owner.shards().collect::<Vec<_>>());
+        self.world.auditor.case(&owner)?.parts.get(&shard).cloned()
     }
 
     fn faulty_replica(&self, shard: ShardId) -> Option<ReplicaId> {

@@ -116,7 +116,10 @@ impl World {
     pub(super) fn overhear(&mut self, to: ReplicaId, message: &Message) {
         let (auditor, now) = (&mut self.auditor, self.now);
         match message {
-            Message::Request(Request::Prepare { header, part }) => {
+            Message::Request(
+                Request::Prepare { header, part }
+                | Request::DecideRelayed { header, part: Some(part), .. },
+            ) => {
                 auditor.learn_part(header, to.shard, part, now);
             }
             Message::Request(request) => {

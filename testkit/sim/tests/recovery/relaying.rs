@@ -216,6 +216,7 @@ fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
     assert_eq!(deliver(&mut world, passed_over, &submission), 0, "on four acks");
     log(&mut world, &header, Commit, &[d]);
     assert_eq!(deliver(&mut world, passed_over, &other), 0, "another transaction's");
+    assert_eq!(deliver(&mut world, a, &submission), 1, "its own");
     world.settle();
     assert_eq!(world.count(passed_over, Event::PartFetched), 1);
 }

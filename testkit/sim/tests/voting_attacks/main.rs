@@ -4,6 +4,7 @@
 mod budgets;
 mod cheating;
 mod hot_keys;
+mod passing_over;
 mod replaying;
 mod script;
 mod stopping_others;
