@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use ledgerline_client::Error;
@@ -17,8 +16,6 @@ use crate::clock::wall_clock;
 
 /// Epochs allowed for signing and submitting, on top of the notice.
 const SPARE_EPOCHS: u64 = 1;
-
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 fn new_key() -> SecretKey {
     SecretKey::from_seed(rand::random())
@@ -91,11 +88,10 @@ impl Injector<'_> {
         Ok(client.charter().clone())
     }
 
-    /// Starts the successor on an empty disk, once the retired replica has stopped by itself.
+    /// Starts the successor on an empty disk, once the old key is needed no more. A liar may never stop.
     async fn succeed(&self, seat: ReplicaId, key: &SecretKey, chain: &Charter) -> Result<()> {
-        while self.rig.cluster.borrow().pid(seat).is_some() {
-            sleep(LOOK_EVERY).await;
-        }
+        self.monitor.wait_for(seat.peers(), chain.epoch_of(chain.begins()) - 1).await?;
+        self.rig.cluster.borrow_mut().kill(seat)?;
         let folder = self.rig.cluster.borrow().data_dir(seat);
         fs::remove_dir_all(&folder)?;
         fs::create_dir(&folder)?;
