@@ -49,3 +49,14 @@ shards, a liar in each, and 4 writers. The machine was shared, at a load average
 |---|---|---|---|---|---|
 | add, expel, rotate and add a table; then change a grant | 9,325 in 22 s | 0 | 5 ms | 36 ms | 108 ms |
 | replace both liars; then kill a replica and change the threshold | 7,186 in 17 s | 0 | 3 ms | 114 ms | 274 ms |
+
+Later the benchmark learned to make the changes itself, on 16 shards with 340 members at 3,000 transactions a second. Each row is one run, and each audit was clean.
+
+| `ledgerline bench --rate 3000` | saved | p50 | p99 | p99 of the worst second | slowest |
+|---|---|---|---|---|---|
+| `--seconds 26 --liars mixed --faults amend` | 100% | 21 ms | 497 ms | 705 ms | 776 ms |
+| `--seconds 20 --liars silent --faults amend` | 100% | 19 ms | 506 ms | 629 ms | 858 ms |
+| `--seconds 16 --faults rolling-restart`, three times round, no liars | 100% | 23 ms | 229 ms | 317 ms | 794 ms |
+
+Each change costs one slow second, when it commits. We did not profile it; every client then checks the link's signatures, and a generator runs 34 clients. The first run with silent liars
+never ended its fault, because the benchmark waited for them to stop by themselves, and a replica that asks for nothing never learns that it has been retired.
