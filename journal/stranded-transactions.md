@@ -36,6 +36,9 @@ auditor went by seats, and now drops what a key signed for a time that is not it
 Two more failed in the next 24,000. In one a key was retired before it had rejoined, and since it no longer listened to positions it never could. The other was a run that is promised a quorum throughout,
 in which we had drawn a replacement that suspends it; such runs now replace only the traitor.
 
+One is still open. In 1 of 12,000 ordinary seeds (300291), a change was proved only after it had taken effect, and a client that had not heard of it took the old key's vote as the fourth of an abort. With no liar
+the other three make the abort certain, but beside one they would not. The cure is probably for witnesses to give an unaware key no lease past its time.
+
 ## Lost disks
 
 We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort
