@@ -162,7 +162,10 @@ impl Trial<'_> {
         ensure!(most_clients > 0, "{descriptors} open files are too few for even one member");
         let hosts = usize::from(self.slice.of);
         let rate = job.arrivals.len() as f64 * 1e6 / self.duration_us as f64 / hosts as f64;
-        let needed = ((rate / RATE_PER_GENERATOR).ceil() as usize).clamp(1, machine::cores());
+        // Beside the replicas they need under half of the cores, and more of them would only spread a
+        // large member's traffic over more connections.
+        let most = if self.rig.remote { machine::cores() } else { machine::cores().div_ceil(2) };
+        let needed = ((rate / RATE_PER_GENERATOR).ceil() as usize).clamp(1, most);
         Ok(job.split(hosts * self.options.generators.map_or(needed, usize::from), most_clients))
     }
 
