@@ -37,6 +37,9 @@ const LONGEST_ROUND: Duration = Duration::from_millis(8);
 /// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
 const OUTCOME_PATIENCE: u32 = 3;
 
+/// A replica that was passed over holds no keys for the transaction, so it can wait this much longer.
+const DELIVERY_PATIENCE: u32 = 10;
+
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 
@@ -275,10 +278,14 @@ impl Driver {
         let step = self.session.step(now, &mut self.verifier);
         let patience =
             Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
-        let outcomes_by = patience.map(|patience| std::time::Instant::now() + patience);
+        let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
-            let deadline = outcomes_by.filter(|_| matches!(request, Request::DecideRelayed { .. }));
+            let deadline = patience.and_then(|patience| match request {
+                Request::DecideRelayed { part: None, .. } => Some(sent_at + patience),
+                Request::DecideRelayed { .. } => Some(sent_at + patience * DELIVERY_PATIENCE),
+                _ => None,
+            });
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);

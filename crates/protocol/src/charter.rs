@@ -471,11 +471,15 @@ impl Charter {
             return Err(Violation::TooLarge);
         }
         let mut segments = [""; limits::KEY_SEGMENTS];
-        let mut count = 0;
-        for segment in text.split('/') {
-            let plain = !segment.is_empty() && !segment.bytes().any(|b| b.is_ascii_control());
-            *segments.get_mut(count).filter(|_| plain).ok_or(Violation::BadKey)? = segment;
-            count += 1;
+        let (mut count, mut start) = (0, 0);
+        for end in memchr::memchr_iter(b'/', text.as_bytes()).chain([text.len()]) {
+            let room = segments.get_mut(count).filter(|_| start < end);
+            *room.ok_or(Violation::BadKey)? = &text[start..end];
+            (count, start) = (count + 1, end + 1);
+        }
+        // Unlike `any`, this looks at many bytes at once.
+        if text.bytes().fold(false, |found, byte| found | byte.is_ascii_control()) {
+            return Err(Violation::BadKey);
         }
         let number = self.tables.iter().position(|table| table.name == segments[0]);
         Ok((number.ok_or(Violation::UnknownTable)?, segments, count))

@@ -1,6 +1,6 @@
 //! Finishing transactions that their authors left undecided. Section 5 of the protocol.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,6 +26,10 @@ const IDLE_AFTER: u32 = 6;
 const IDLE_PATIENCE: Duration = Duration::from_millis(400);
 const IDLE_STAGGER: Duration = Duration::from_millis(50);
 
+/// Nearly all are decided by this age, so only older ones get an alarm. There is a tick at least as
+/// often, and so no alarm is set too late.
+const FRESH_FOR: Duration = Duration::from_millis(200);
+
 /// A finisher takes about this many of the usual times, so under load the turns are that far apart.
 const FINISHING_TAKES: u32 = 3;
 
@@ -45,6 +49,8 @@ pub(crate) struct Finishing {
     /// The search for the proof of a change to the charter.
     proving: Option<Tag>,
     pace: Pace,
+    /// What was lately prepared, and when.
+    fresh: VecDeque<(Timestamp, Stamp)>,
 }
 
 impl Finishing {
@@ -56,6 +62,7 @@ impl Finishing {
             headers,
             proving,
             pace: Pace::new(),
+            fresh: VecDeque::new(),
         }
     }
 
@@ -102,16 +109,27 @@ impl<S: Store> Replica<S> {
     pub(crate) fn watch(&mut self, stamp: Stamp) {
         let transaction = self.transactions.get_mut(&stamp).expect("it is prepared");
         transaction.pending.prepared_at = Some(self.now);
-        let log_shard_goes_first =
-            if transaction.header.log_shard() == self.me.shard { 0 } else { 3 };
-        let usual = self.finishing.pace.usual();
-        let patience = IDLE_PATIENCE.max(usual * IDLE_AFTER)
-            + IDLE_STAGGER.max(usual * FINISHING_TAKES) * (self.turn(stamp) + log_shard_goes_first);
-        self.alarms.set(stamp, Alarm::Finish, self.now + patience);
+        self.finishing.fresh.push_back((self.now, stamp));
 
         let waiters = self.waiters_of(stamp).filter_map(|waiter| self.transactions.get(&waiter));
         for member in Vec::from_iter(waiters.map(|waiter| waiter.header.author())) {
             self.hasten(stamp, Some(member));
+        }
+    }
+
+    /// Sets the time at which to finish what is no longer fresh, even if no one waits for it.
+    pub(crate) fn set_finishing_alarms(&mut self) {
+        let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + FRESH_FOR <= self.now;
+        while let Some((prepared_at, stamp)) = self.finishing.fresh.pop_front_if(is_old) {
+            if !self.unsettled.contains(&stamp) {
+                continue;
+            }
+            let is_of_log_shard = self.transactions[&stamp].header.log_shard() == self.me.shard;
+            let turn = self.turn(stamp) + if is_of_log_shard { 0 } else { 3 };
+            let usual = self.finishing.pace.usual();
+            let patience = IDLE_PATIENCE.max(usual * IDLE_AFTER)
+                + IDLE_STAGGER.max(usual * FINISHING_TAKES) * turn;
+            self.alarms.set(stamp, Alarm::Finish, prepared_at + patience);
         }
     }
 

@@ -13,6 +13,7 @@ use ledgerline_protocol::{
 use crate::key_map::KeyMap;
 use crate::row_cache::RowCache;
 use crate::rows::{self, Mark, Stored};
+use crate::unsealed::Unsealed;
 use crate::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -31,8 +32,7 @@ pub(crate) struct Ledger<S> {
     pub store: S,
     pub mark: Mark,
     /// Committed writes that are not in the store's data yet, unless they have been spilled.
-    /// Each key's are in serial order.
-    recent: KeyMap<VecDeque<(Stamp, Write)>>,
+    recent: KeyMap<Unsealed>,
     /// Exactly what the store's data holds now, for some keys.
     cache: RefCell<RowCache>,
     /// No transaction after this epoch is spilled. `None` if none is.
@@ -112,8 +112,7 @@ impl<S: Store> Ledger<S> {
     pub fn insert(&mut self, stamp: Stamp, part: &Part) {
         for (key, write) in part.writes() {
             self.recent.update(key, |writes| {
-                let place = writes.partition_point(|(other, _)| *other < stamp);
-                writes.insert(place, (stamp, write.clone()));
+                writes.insert(stamp, write.clone());
                 true
             });
         }
@@ -121,12 +120,7 @@ impl<S: Store> Ledger<S> {
 
     pub fn remove(&mut self, stamp: Stamp, part: &Part) {
         for (key, _) in part.writes() {
-            self.recent.update(key, |writes| {
-                if let Ok(place) = writes.binary_search_by_key(&stamp, |(other, _)| *other) {
-                    writes.remove(place);
-                }
-                !writes.is_empty()
-            });
+            self.recent.update(key, |writes| writes.remove(stamp));
         }
     }
 
@@ -233,7 +227,7 @@ impl<S: Store> Ledger<S> {
             writes.push((stamp, write));
             if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let mut newest_first = self.recent.get(key).into_iter().flatten().rev();
+        let mut newest_first = self.recent.get(key).into_iter().flat_map(Unsealed::newest_first);
         let _ = newest_first.try_for_each(|(stamp, write)| take(*stamp, write.clone()));
         if self.spilled_through.is_some() {
             let from = rows::keyed(rows::SPILLED_WRITES, key.as_str());

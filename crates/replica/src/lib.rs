@@ -59,6 +59,7 @@ mod rows;
 mod sore_keys;
 mod transaction;
 mod transactions;
+mod unsealed;
 
 pub use disk::{Change, Log, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};

@@ -31,7 +31,10 @@ impl Pace {
 
     pub fn observe(&mut self, author: MemberId, took: Duration, now: Timestamp) {
         let heard_after = now - VOICE_LIFE;
-        self.latest.retain(|(member, at, _)| *member != author && *at > heard_after);
+        if let Some(place) = self.latest.iter().rposition(|(member, ..)| *member == author) {
+            self.latest.remove(place);
+        }
+        while self.latest.pop_front_if(|(_, at, _)| *at <= heard_after).is_some() {}
         if self.latest.len() == VOICES {
             self.latest.pop_front();
         }

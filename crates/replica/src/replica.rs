@@ -180,6 +180,7 @@ impl<S: Store> Replica<S> {
             self.start_up();
         }
         if !matches!(self.stage, Stage::Starting(_)) {
+            self.set_finishing_alarms();
             self.ring_alarms();
             self.step_finishers();
             self.close_epochs();

@@ -5,7 +5,8 @@ mod governing;
 mod lifecycle;
 mod reading;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::io;
 use std::mem;
 use std::net::SocketAddr;
@@ -79,7 +80,7 @@ pub struct Endpoint {
     readable: Vec<ConnectionId>,
     staging: Staging,
     /// Connections with a message that is waiting for company, and until when.
-    deferred: VecDeque<(Instant, ConnectionId)>,
+    deferred: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
     /// What the next poll will return.
     events: Vec<Event>,
     scratch: Box<[u8]>,
@@ -109,7 +110,7 @@ impl Endpoint {
             round: 0,
             readable: Vec::new(),
             staging: Staging::default(),
-            deferred: VecDeque::new(),
+            deferred: BinaryHeap::new(),
             events: Vec::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
             frames: Vec::new(),
@@ -141,7 +142,7 @@ impl Endpoint {
     }
 
     /// Like [`send`](Self::send), but with a `deadline` the message waits until then for another to
-    /// share its write. Deadlines must not go backwards by much.
+    /// share its write.
     pub fn send_by(&mut self, to: Address, message: &Message, deadline: Option<Instant>) {
         let frame = Frame::Message(message);
         let account = self.accounts.get_mut(to.party());
@@ -163,9 +164,9 @@ impl Endpoint {
         match deadline {
             Some(deadline) if connection.staged_bytes == 0 => {
                 connection.outbox.push(&frame);
-                if connection.deferred_until.is_none() {
+                if connection.deferred_until.is_none_or(|until| deadline < until) {
                     connection.deferred_until = Some(deadline);
-                    self.deferred.push_back((deadline, id));
+                    self.deferred.push(Reverse((deadline, id)));
                 }
             }
             _ => connection.staged_bytes += self.staging.push(id, &frame),
@@ -195,13 +196,13 @@ impl Endpoint {
 
     /// Writes the messages whose deadline has come by `now`, or without it, all that have one.
     pub fn flush_deferred(&mut self, now: Option<Instant>) {
-        while let Some((deadline, id)) = self.deferred.front().copied() {
+        while let Some(Reverse((deadline, id))) = self.deferred.peek().copied() {
             let waits =
                 self.connections.get(id).is_some_and(|it| it.deferred_until == Some(deadline));
             if waits && now.is_some_and(|now| now < deadline) {
                 return;
             }
-            self.deferred.pop_front();
+            self.deferred.pop();
             if waits {
                 self.write(id);
             }
@@ -258,7 +259,7 @@ impl Endpoint {
             return Some(Instant::now());
         }
         let timer = self.timers.first().map(|(due, _)| *due);
-        let deferred = self.deferred.front().map(|(due, _)| *due);
+        let deferred = self.deferred.peek().map(|Reverse((due, _))| *due);
         timer
             .into_iter()
             .chain(deferred)
