@@ -129,7 +129,6 @@ impl<S: Store> Replica<S> {
     }
 
     fn apply_slice(&mut self, slice: &[Stamp], history_row: Vec<u8>) {
-        self.warm_transactions(slice, true);
         let transactions: Vec<_> = slice.iter().map(|stamp| self.evict(*stamp)).collect();
         let mut writes = Vec::new();
         for (stamp, transaction) in slice.iter().zip(&transactions) {

@@ -178,10 +178,6 @@ impl Claims {
         self.work_bytes.take()
     }
 
-    pub fn has(&self, key: &Key) -> bool {
-        self.keys.get(key).is_some()
-    }
-
     /// A prepared transaction that would change `key` in this way.
     pub fn prepared(&self, key: &Key, access: Access) -> Option<Stamp> {
         match self.keys.get(key)? {

@@ -186,14 +186,6 @@ impl<S: Store> Ledger<S> {
         self.get(at, &rows::keyed(rows::DATA, key.as_str()))
     }
 
-    pub fn has_unsealed(&self, key: &Key) -> bool {
-        self.recent.get(key).is_some()
-    }
-
-    pub fn has_cached(&self, key: &Key) -> bool {
-        self.cache.borrow().get(key).is_some()
-    }
-
     /// What a key holds in a snapshot, or now.
     pub fn entry(&self, at: Option<Epoch>, key: &Key) -> Entry {
         self.look_at(at, key).map_or(Entry::Absent, Entry::from)

@@ -60,7 +60,6 @@ mod sore_keys;
 mod transaction;
 mod transactions;
 mod unsealed;
-mod warming;
 
 pub use disk::{Change, Log, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};

@@ -279,7 +279,6 @@ impl<S: Store> Replica<S> {
             }
         }
         self.verifier.verify_expected();
-        self.warm_for(&inbox);
         for (from, message) in inbox.drain(..) {
             // A bad signature is free to make and dear to find out, and no honest party sends one.
             if !self.budgets.is_forging(from.party(), self.now) {
