@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{ReplicaId, Request, Timestamp};
 
 use super::{COMMIT_VOTE, Settle, Side};
@@ -26,8 +26,6 @@ impl Settle {
             let shard = side.tally.shard;
             if let Some(seat) = side.part.as_ref().and_then(|_| turn.roster.pass_over(shard)) {
                 side.seats[seat.index()].passed_over = true;
-                let spare = seat.index() + 1 + usize::from(self.header.author().0) % (REPLICAS - 1);
-                side.seats[spare % REPLICAS].passed_over = true;
             }
             for replica in side.asked() {
                 let header = self.header.clone();
