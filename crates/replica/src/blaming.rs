@@ -61,12 +61,13 @@ impl<S: Store> Replica<S> {
             Some(known) if known.announced => {}
             Some(known) => {
                 known.announced = true;
-                if known.part.is_some() {
-                    self.sore_keys.announced(author);
-                }
+                self.sore_keys.announced(author, known.part.is_some());
                 self.conduct.announced(author, stamp, self.now);
             }
-            None => self.conduct.announced_unknown(author, stamp, self.now),
+            None => {
+                self.sore_keys.announced(author, false);
+                self.conduct.announced_unknown(author, stamp, self.now);
+            }
         }
     }
 

@@ -62,9 +62,12 @@ impl SoreKeys {
         barred
     }
 
-    /// A member has told us the outcome of its part.
-    pub fn announced(&mut self, member: MemberId) {
-        self.add_trust(member, 2);
+    /// A member has told us the outcome of a transaction. Unless we `have_part`, it may be made up,
+    /// and earns no more than lets one in. But it may as well be one that we refused or have sealed,
+    /// and an honest member must not serve one penalty only to begin on the next.
+    pub fn announced(&mut self, member: MemberId, have_part: bool) {
+        let trust = self.trust.get(&member).copied().unwrap_or_default();
+        self.add_trust(member, if have_part { 2 } else { (1 - trust).clamp(0, 2) });
     }
 
     /// A slow transaction has kept others waiting for these keys.
