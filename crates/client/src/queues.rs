@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use ledgerline_protocol::{Key, Timestamp};
+use ledgerline_protocol::{Key, Timestamp, Version};
 use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
 use tokio::time::{Instant, timeout_at};
 
@@ -34,6 +34,8 @@ struct Queue {
 /// How the queue has fared against other clients since it last won.
 #[derive(Default)]
 struct Luck {
+    /// The version that it had read when it last lost.
+    lost_with: Option<Version>,
     longest_rest: Duration,
     rests_until: Timestamp,
 }
@@ -106,19 +108,23 @@ impl Place<'_> {
         }
     }
 
-    pub fn lost(&mut self, race_took: Duration, now: Timestamp) {
+    /// An attempt that had `read` this version was aborted. If the last had read the same, then
+    /// some other key is to blame, and resting would help no one.
+    pub fn lost(&mut self, read: Version, race_took: Duration, now: Timestamp) {
         self.waits_out(None);
         let Some(luck) = &mut self.turn else { return };
-        luck.longest_rest = match luck.longest_rest {
-            Duration::ZERO => REST_FIRST,
-            last => (last.max(race_took) * REST_GROWTH).min(REST_LAST),
+        luck.longest_rest = match luck.lost_with.replace(read) {
+            Some(last) if last != read => {
+                (luck.longest_rest.max(race_took) * REST_GROWTH).min(REST_LAST)
+            }
+            _ => REST_FIRST,
         };
         luck.rests_until = now + luck.longest_rest.mul_f64(rand::random());
     }
 
-    /// Whether another client has won the last race that this queue was in.
+    /// Whether it has lost the last race that it was in.
     pub fn is_beaten(&self) -> bool {
-        self.turn.as_ref().is_some_and(|luck| !luck.longest_rest.is_zero())
+        self.turn.as_ref().is_some_and(|luck| luck.lost_with.is_some())
     }
 
     pub fn rests_until(&self) -> Timestamp {

@@ -368,11 +368,12 @@ impl<'a> Run<'a> {
             }
             Error::Conflict => {
                 (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
-                // Being overtaken calls for an earlier start, and being stale for a smaller crowd.
-                let is_overtaken = aborted && reason != Some(Reason::StaleRead);
-                let race = if is_overtaken { Duration::ZERO } else { now().since(self.began) };
-                self.places.iter_mut().for_each(|place| place.lost(race, now()));
-                self.overtaken += u32::from(is_overtaken);
+                for place in &mut self.places {
+                    if let Some(read) = footprint.seen.get(place.key()) {
+                        place.lost(read.version(), now().since(self.began), now());
+                    }
+                }
+                self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
                 if aborted && reason != Some(Reason::Overtaken) {
                     self.check_assumptions(footprint).await?;
                 }
