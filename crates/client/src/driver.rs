@@ -289,7 +289,7 @@ impl Driver {
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
         self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
-        self.gauges.is_pressed.store(patience.is_some(), Ordering::Relaxed);
+        self.gauges.is_pressed.store(!self.cadence.patience().is_zero(), Ordering::Relaxed);
         step.done
     }
 
