@@ -64,7 +64,7 @@ lost a race of its own. Now the queue itself rests after a loss.
 | before | 215,000; 155,000 | 115; 56 | 13 ms; 42 ms |
 | with rests | 42,000; 27,000 | 119; 52 | 11 ms; 31 ms |
 
-We had hoped for more updates, and got only less waste. Their rate follows the time of a round trip, which is to say how busy the cores were.
+We had hoped for more updates, and got only less waste ([later](hot-keys.md) we got them). Their rate follows the time of a round trip, which is to say how busy the cores were.
 
 ## Honest members that stayed out
 

@@ -34,6 +34,8 @@ struct Queue {
 /// How the queue has fared against other clients since it last won.
 #[derive(Default)]
 struct Luck {
+    /// Whether other clients have been seen racing for the key. A win does not change that.
+    is_contested: bool,
     /// The version that it had read when it last lost.
     lost_with: Option<Version>,
     longest_rest: Duration,
@@ -104,7 +106,7 @@ impl Place<'_> {
     pub fn won(&mut self) {
         self.waits_out(None);
         if let Some(luck) = &mut self.turn {
-            **luck = Luck::default();
+            **luck = Luck { is_contested: luck.is_contested, ..Luck::default() };
         }
     }
 
@@ -115,6 +117,7 @@ impl Place<'_> {
         let Some(luck) = &mut self.turn else { return };
         luck.longest_rest = match luck.lost_with.replace(read) {
             Some(last) if last != read => {
+                luck.is_contested = true;
                 (luck.longest_rest.max(race_took) * REST_GROWTH).min(REST_LAST)
             }
             _ => REST_FIRST,
@@ -131,8 +134,10 @@ impl Place<'_> {
         self.turn.as_ref().map(|luck| luck.rests_until).unwrap_or_default()
     }
 
-    pub fn has_followers(&self) -> bool {
-        self.queues.lock()[&self.key].places > 1
+    /// Whether others are waiting for the key, in this client or in others.
+    pub fn is_awaited(&self) -> bool {
+        self.turn.as_ref().is_some_and(|luck| luck.is_contested)
+            || self.queues.lock()[&self.key].places > 1
     }
 }
 
@@ -150,8 +155,26 @@ impl Drop for Place<'_> {
 #[cfg(test)]
 mod tests {
     use futures::poll;
+    use ledgerline_protocol::Stamp;
 
     use super::*;
+
+    #[test]
+    fn a_queue_rests_long_only_if_its_own_record_keeps_changing() {
+        let (queues, key, now) = (Queues::default(), Key::from("a"), Timestamp(0));
+        let mut place = queues.take_front([&key].into_iter()).unwrap().remove(0);
+        let longest_rest = |place: &mut Place, version| {
+            let read = Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
+            place.lost(read, Duration::from_millis(100), now);
+            place.turn.as_ref().unwrap().longest_rest.as_millis()
+        };
+        assert_eq!([1, 1, 1].map(|version| longest_rest(&mut place, version)), [2, 2, 2]);
+        assert!(place.is_beaten() && !place.is_awaited());
+        assert_eq!([2, 3, 4].map(|version| longest_rest(&mut place, version)), [400, 1_600, 2_000]);
+
+        place.won();
+        assert!(!place.is_beaten() && place.is_awaited() && place.rests_until() == now);
+    }
 
     #[tokio::test]
     async fn turns_come_in_order_and_an_empty_queue_is_forgotten() {

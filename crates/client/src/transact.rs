@@ -340,7 +340,7 @@ impl<'a> Run<'a> {
             }
             Ok(submission)
         };
-        let is_awaited = self.places.iter().any(Place::has_followers);
+        let is_awaited = self.places.iter().any(Place::is_awaited);
         let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
         let result = self.client.send(lane, self.last_deadline, build).await;
         // One that was overtaken is slow on purpose, and the express lane skips the queues.
