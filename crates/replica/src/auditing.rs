@@ -7,7 +7,8 @@ use ledgerline_protocol::{
     Report, Selection, Tag, Tallies, Walk,
 };
 
-use crate::{Replica, Store, pages};
+use crate::paging::{Purpose, Summary};
+use crate::{Replica, Store};
 
 /// The reports in one answer, and what each costs, in bytes of reading.
 const REPORTS: usize = 256;
@@ -32,6 +33,17 @@ struct Step {
     trail: Digest,
 }
 
+/// A question about a page that is being cut.
+pub(crate) struct Tallying {
+    from: Address,
+    member: MemberId,
+    tag: Tag,
+    walk: Walk,
+    number: u64,
+    at: Epoch,
+    this: Step,
+}
+
 impl<S: Store> Replica<S> {
     pub(crate) fn on_audit(
         &mut self,
@@ -41,17 +53,21 @@ impl<S: Store> Replica<S> {
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
         self.require_work_budget(from)?;
-        let (answer, work_bytes) = match query {
+        match query {
             AuditQuery::Reports { through } => {
                 let reports = self.reports_through(through)?;
-                let work_bytes = reports.len() * REPORT_WORK_BYTES;
-                (AuditAnswer::Reports(reports), work_bytes)
+                self.budgets.spend_work(from.party(), self.now, reports.len() * REPORT_WORK_BYTES);
+                let answer = Box::new(AuditAnswer::Reports(reports));
+                self.effects.reply(from, Reply::Audit { tag, answer });
+                Ok(())
             }
-            AuditQuery::Page { walk, number, at } => self.tally_page(member, walk, number, at)?,
-        };
-        self.budgets.spend_work(from.party(), self.now, work_bytes);
-        self.effects.reply(from, Reply::Audit { tag, answer: Box::new(answer) });
-        Ok(())
+            AuditQuery::Page { walk, number, at } => {
+                let this = self.step_of(member, walk, number).ok_or(Refusal::NotKept)?;
+                let query = PageQuery { at, selection: this.selection.clone() };
+                let tallying = Tallying { from, member, tag, walk, number, at, this };
+                self.order_page(from.party(), query, Purpose::Audit(tallying))
+            }
+        }
     }
 
     fn reports_through(&self, through: Epoch) -> Result<Vec<Report>, Refusal> {
@@ -64,24 +80,15 @@ impl<S: Store> Replica<S> {
         if reports.is_empty() { Err(Refusal::NotKept) } else { Ok(reports) }
     }
 
-    fn tally_page(
-        &mut self,
-        member: MemberId,
-        walk: Walk,
-        number: u64,
-        at: Epoch,
-    ) -> Result<(AuditAnswer, usize), Refusal> {
-        let this = self.step_of(member, walk, number).ok_or(Refusal::NotKept)?;
-        let missing = if at > self.ledger.applied() { Refusal::NotReady } else { Refusal::NotKept };
-        let page =
-            self.page(&PageQuery { at, selection: this.selection.clone() }).ok_or(missing)?;
+    pub(crate) fn tally_page(&mut self, tallying: Tallying, page: Summary) {
+        let Tallying { from, member, tag, walk, number, at, this } = tallying;
         let trail = Hasher::new("audit trail").with(&(this.trail, member, walk, at)).finish();
-        let next = pages::continuation(&page).filter(|_| page.more);
-        let next = next.map(|selection| Step { selection, trail });
+        let next = page.rest.map(|selection| Step { selection, trail });
         self.walks.insert(member, Progress { walk, number, this, next });
 
-        let macs = self.mac_keys.tallies(self.charter.end_of(at), trail, pages::digest(&page));
-        Ok((AuditAnswer::Page(Tallies { macs, more: page.more }), pages::work_bytes(&page)))
+        let macs = self.mac_keys.tallies(self.charter.end_of(at), trail, page.digest);
+        let answer = Box::new(AuditAnswer::Page(Tallies { macs, more: page.more }));
+        self.effects.reply(from, Reply::Audit { tag, answer });
     }
 
     fn step_of(&self, member: MemberId, walk: Walk, number: u64) -> Option<Step> {

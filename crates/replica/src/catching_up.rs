@@ -4,6 +4,8 @@
 //! come from a snapshot for as long as peers keep it, and then from a newer one. A key is therefore
 //! never older than the last change that we have replayed, and once the history has been replayed
 //! through the newest snapshot used, the store is exact.
+//!
+//! Several pages are on their way at once, all from one snapshot, so their order does not matter.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,19 +15,30 @@ use ledgerline_protocol::{
     Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seat, Selection, Tag, Timestamp,
 };
 
-use crate::pages::{self, PAGE_ROWS};
+use crate::pages;
 use crate::peers::BySeat;
 use crate::rows::{self, History, Mark};
 use crate::sealing::SEALS_AHEAD;
+use crate::stretches::Stretches;
 use crate::{Change, Event, Replica, Store};
 
 /// How long we wait for a missing transaction or seal to turn up before we copy its epoch.
 const PATIENCE: Duration = Duration::from_millis(300);
 
+pub(crate) const PAGES_AT_ONCE: usize = 8;
+
+/// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
+const KEYS_AT_ONCE: usize = 512;
+
 /// How long the two chosen peers get before every peer is asked, and how long they all get. A page
 /// that times out gets longer next time, in case the network is just that slow.
 const WIDEN_AFTER: Duration = Duration::from_millis(300);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
+
+/// Both waits are longer by this many times what a first answer usually takes, since asking more
+/// peers whose disks are slow would only slow them further.
+const USUAL_TIMES: u32 = 4;
+
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 /// The delay that counts against a peer for a page that it did not supply.
@@ -57,9 +70,13 @@ struct Replay {
     row: u32,
     /// The history has been copied to its end in this snapshot.
     complete_at: Option<Epoch>,
-    /// Named by the history so far, and still to be copied.
+    /// What is left of a full copy. The mark has only the first, so a restart copies some again.
+    stretches: Stretches,
+    /// Named by the history so far, and still to be asked for.
     keys: BTreeSet<Key>,
-    request: Option<PageRequest>,
+    requests: Vec<PageRequest>,
+    /// How long the quicker of two peers takes over a page, which a liar cannot make longer.
+    usual: Duration,
     failures: u32,
     retry_at: Timestamp,
 }
@@ -83,6 +100,30 @@ impl PageRequest {
             .clone()
             .copied()
             .find(|it| digests.clone().filter(|other| *other == it).count() >= VOUCH)
+    }
+}
+
+impl Replay {
+    /// When a request is next to be widened, or given up.
+    fn deadline(&self, request: &PageRequest) -> Timestamp {
+        let give_up_after = GIVE_UP_AFTER * (1 + self.failures.min(4));
+        let patience = if request.widened { give_up_after } else { WIDEN_AFTER };
+        request.sent_at + patience + self.usual * USUAL_TIMES
+    }
+
+    fn awaits(&self, is_it: impl Fn(&Selection) -> bool) -> bool {
+        self.requests.iter().any(|request| is_it(&request.query.selection))
+    }
+
+    /// Gives up on the snapshot, and on all that was asked of it.
+    fn fail(&mut self, now: Timestamp) {
+        for request in self.requests.drain(..) {
+            if let Selection::Keys(keys) = request.query.selection {
+                self.keys.extend(keys);
+            }
+        }
+        (self.at, self.failures) = (None, self.failures.saturating_add(1));
+        self.retry_at = now + RETRY_AFTER;
     }
 }
 
@@ -124,22 +165,16 @@ impl<S: Store> Replica<S> {
         else {
             return;
         };
-        if let Some(request) = replay.request.take() {
-            self.await_page(&mut replay, request);
-        }
-        let done = replay.keys.is_empty() && replay.complete_at >= Some(self.ledger.mark.frontier);
+        self.await_pages(&mut replay);
+        let done = replay.keys.is_empty()
+            && replay.requests.is_empty()
+            && replay.complete_at >= Some(self.ledger.mark.frontier);
         if let (true, Some(epoch)) = (done, replay.complete_at) {
             return self.end_replay(epoch);
         }
-        if replay.request.is_none() {
-            self.request_page(&mut replay);
-        }
-        let patience = |request: &PageRequest| {
-            if request.widened { give_up_after(replay.failures) } else { WIDEN_AFTER }
-        };
-        self.wake_by(
-            replay.request.as_ref().map_or(replay.retry_at, |it| it.sent_at + patience(it)),
-        );
+        self.request_pages(&mut replay);
+        let deadlines = replay.requests.iter().map(|request| replay.deadline(request));
+        self.wake_by(deadlines.min().unwrap_or(replay.retry_at));
         self.catching_up.replay = Some(replay);
     }
 
@@ -159,14 +194,20 @@ impl<S: Store> Replica<S> {
             self.wake_by(since + PATIENCE);
             return None;
         }
+        let stretches = match self.ledger.mark.copying.clone() {
+            Some(Selection::Data { after }) => Stretches::all_after(after),
+            _ => Stretches::default(),
+        };
         Some(Replay {
             at: None,
             kept: Epoch(1),
             epoch: (applied + 1).max(self.ledger.mark.oldest),
             row: 0,
             complete_at: None,
+            stretches,
             keys: BTreeSet::new(),
-            request: None,
+            requests: Vec::new(),
+            usual: Duration::ZERO,
             failures: 0,
             retry_at: self.now,
         })
@@ -188,7 +229,7 @@ impl<S: Store> Replica<S> {
         self.ledger.store.flush();
     }
 
-    fn request_page(&mut self, replay: &mut Replay) {
+    fn request_pages(&mut self, replay: &mut Replay) {
         if self.now < replay.retry_at {
             return;
         }
@@ -200,7 +241,16 @@ impl<S: Store> Replica<S> {
             replay.retry_at = self.now + RETRY_AFTER;
             return;
         };
-        let query = PageQuery { at, selection: self.next_selection(replay, at) };
+        while replay.requests.len() < PAGES_AT_ONCE
+            && let Some(selection) = self.next_selection(replay, at)
+        {
+            replay.requests.push(self.request_page(PageQuery { at, selection }));
+        }
+    }
+
+    /// Being asked counts against a peer until it answers, which spreads the pages over them all.
+    fn request_page(&mut self, query: PageQuery) -> PageRequest {
+        let at = query.at;
         let tag = self.catching_up.fresh_tag();
         let mut asked_in_full = BySeat::<bool>::default();
         let has_it =
@@ -214,15 +264,7 @@ impl<S: Store> Replica<S> {
                 .tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
         }
         let (widened, answers, pages) = Default::default();
-        replay.request = Some(PageRequest {
-            tag,
-            query,
-            sent_at: self.now,
-            asked_in_full,
-            widened,
-            answers,
-            pages,
-        });
+        PageRequest { tag, query, sent_at: self.now, asked_in_full, widened, answers, pages }
     }
 
     /// An epoch that enough peers say they have reached. They may not all have kept its snapshot, so
@@ -234,25 +276,33 @@ impl<S: Store> Replica<S> {
         usable.get((1 + failures as usize) % usable.len().max(1)).copied()
     }
 
-    fn next_selection(&mut self, replay: &mut Replay, at: Epoch) -> Selection {
+    fn next_selection(&mut self, replay: &mut Replay, at: Epoch) -> Option<Selection> {
         let (kept, mark) = (replay.kept, &self.ledger.mark);
         let is_empty = mark.frontier == Epoch(0);
         let history_is_gone = replay.epoch < kept && mark.base + 1 < kept;
         if history_is_gone || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
             self.begin_full_copy(replay, at);
         }
-        if let Some(rest) = &self.ledger.mark.copying {
-            return rest.clone();
+        if self.ledger.mark.copying.is_some() {
+            let cursors = replay.stretches.cursors().cloned();
+            let mut pages = cursors.map(|after| Selection::Data { after });
+            return pages.find(|page| !replay.awaits(|asked| asked == page));
         }
         if !replay.keys.is_empty() {
-            return Selection::Keys(replay.keys.iter().take(PAGE_ROWS).cloned().collect());
+            let keys = std::iter::from_fn(|| replay.keys.pop_first());
+            return Some(Selection::Keys(keys.take(KEYS_AT_ONCE).collect()));
+        }
+        if replay.complete_at >= Some(at)
+            || replay.awaits(|asked| matches!(asked, Selection::History { .. }))
+        {
+            return None;
         }
         // After a full copy, the history from before it is only wanted as far as it is still kept.
         if replay.epoch < kept && kept <= self.ledger.mark.base + 1 {
             self.drop_history_before(kept);
             (replay.epoch, replay.row) = (kept, 0);
         }
-        Selection::History { epoch: replay.epoch, row: replay.row }
+        Some(Selection::History { epoch: replay.epoch, row: replay.row })
     }
 
     fn begin_full_copy(&mut self, replay: &mut Replay, at: Epoch) {
@@ -261,7 +311,9 @@ impl<S: Store> Replica<S> {
         let copying = Some(Selection::Data { after: None });
         self.ledger.empty(Mark { base: at, frontier: at, copying, ..Mark::default() });
         (replay.epoch, replay.row, replay.complete_at) = (Epoch(1), 0, None);
+        replay.stretches = Stretches::all_after(None);
         replay.keys.clear();
+        replay.requests.clear();
     }
 
     pub(crate) fn on_page(
@@ -271,11 +323,12 @@ impl<S: Store> Replica<S> {
         digest: Option<Digest>,
         page: Option<Page>,
     ) {
-        let request = self.catching_up.replay.as_mut().and_then(|replay| replay.request.as_mut());
-        let Some(request) = request.filter(|it| it.tag == tag && it.pages[peer.seat].is_none())
-        else {
-            return;
-        };
+        let Some(Replay { requests, usual, .. }) = &mut self.catching_up.replay else { return };
+        let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.pages[peer.seat].is_none();
+        let Some(request) = requests.iter_mut().find(is_awaited) else { return };
+        if digest.is_some() && !request.widened && request.answers.present().next().is_none() {
+            *usual = (*usual * 3 + self.now.since(request.sent_at)) / 4;
+        }
         let mut seal_holds = |(key, value): &(Vec<u8>, Option<Vec<u8>>)| {
             let seal = value.as_deref().and_then(|value| pages::seal_in(key, value));
             seal.is_none_or(|seal| seal.verify(&mut self.verifier).is_ok())
@@ -293,51 +346,62 @@ impl<S: Store> Replica<S> {
         request.pages[peer.seat] = page;
     }
 
-    /// Stores the page if it is in and vouched for. Otherwise asks more widely, waits, or gives up.
-    fn await_page(&mut self, replay: &mut Replay, mut request: PageRequest) {
-        let vouched = request.vouched_digest();
-        let agrees = |seat: Seat| vouched.is_some() && request.answers[seat] == Some(vouched);
-        if let Some(source) =
-            Seat::all().find(|seat| agrees(*seat) && request.pages[*seat].is_some())
-        {
-            for seat in Seat::all()
-                .filter(|seat| matches!(request.answers[*seat], Some(Some(_))) && !agrees(*seat))
-            {
-                self.events.note(Event::PageDisputed);
-                self.catching_up.delays[seat] += PENALTY;
+    /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
+    fn await_pages(&mut self, replay: &mut Replay) {
+        let mut has_failed = false;
+        for mut request in std::mem::take(&mut replay.requests) {
+            if let Some(page) = self.take_vouched_page(&mut request) {
+                replay.failures = 0;
+                self.store_page(replay, request.query, page);
+                continue;
             }
-            replay.failures = 0;
-            let page = request.pages[source].take().expect("it has the page");
-            return self.store_page(replay, &request.query, page);
-        }
-        let (answers, waited) =
-            (request.answers.present().count(), self.now.since(request.sent_at));
-        if !request.widened && (answers >= VOUCH || waited >= WIDEN_AFTER) {
-            for peer in self.me.peers().filter(|peer| request.pages[peer.seat].is_none()) {
-                (request.asked_in_full[peer.seat], request.answers[peer.seat]) = (true, None);
-                let query = request.query.clone();
-                self.effects.tell(peer, Peer::WantPage { tag: request.tag, query, full: true });
+            let answers = request.answers.present().count();
+            let is_late = self.now >= replay.deadline(&request);
+            if request.widened {
+                has_failed |= answers == REPLICAS - 1 || is_late;
+            } else if answers >= VOUCH || is_late {
+                self.widen(&mut request);
             }
-            request.widened = true;
-        } else if request.widened
-            && (answers == REPLICAS - 1 || waited >= give_up_after(replay.failures))
-        {
-            (replay.at, replay.failures) = (None, replay.failures.saturating_add(1));
-            replay.retry_at = self.now + RETRY_AFTER;
-            return;
+            replay.requests.push(request);
         }
-        replay.request = Some(request);
+        if has_failed {
+            replay.fail(self.now);
+        }
     }
 
-    fn store_page(&mut self, replay: &mut Replay, query: &PageQuery, page: Page) {
-        let rest = pages::continuation(&page);
-        match &query.selection {
-            Selection::Data { .. } => self.ledger.mark.copying = rest.filter(|_| page.more),
-            Selection::Keys(keys) => keys.iter().zip(&page.rows).for_each(|(key, _)| {
-                replay.keys.remove(key);
-            }),
+    fn take_vouched_page(&mut self, request: &mut PageRequest) -> Option<Page> {
+        let vouched = request.vouched_digest()?;
+        let agrees = |seat: &Seat| request.answers[*seat] == Some(Some(vouched));
+        let source = Seat::all().filter(agrees).find(|seat| request.pages[*seat].is_some())?;
+        let has_answered = |seat: &Seat| matches!(request.answers[*seat], Some(Some(_)));
+        for seat in Seat::all().filter(|seat| has_answered(seat) && !agrees(seat)) {
+            self.events.note(Event::PageDisputed);
+            self.catching_up.delays[seat] += PENALTY;
+        }
+        request.pages[source].take()
+    }
+
+    fn widen(&mut self, request: &mut PageRequest) {
+        for peer in self.me.peers().filter(|peer| request.pages[peer.seat].is_none()) {
+            (request.asked_in_full[peer.seat], request.answers[peer.seat]) = (true, None);
+            let query = request.query.clone();
+            self.effects.tell(peer, Peer::WantPage { tag: request.tag, query, full: true });
+        }
+        request.widened = true;
+    }
+
+    fn store_page(&mut self, replay: &mut Replay, query: PageQuery, page: Page) {
+        match query.selection {
+            Selection::Data { after } => {
+                if replay.stretches.advance(&after, pages::ends(&page), PAGES_AT_ONCE) {
+                    self.events.note(Event::CopySplit);
+                }
+                let first = replay.stretches.cursors().next().cloned();
+                self.ledger.mark.copying = first.map(|after| Selection::Data { after });
+            }
+            Selection::Keys(keys) => replay.keys.extend(keys.into_iter().skip(page.rows.len())),
             Selection::History { .. } => {
-                if let Some(Selection::History { epoch, row }) = rest {
+                if let Some(Selection::History { epoch, row }) = pages::continuation(&page) {
                     (replay.epoch, replay.row) = (epoch, row);
                 }
                 replay.complete_at = (!page.more).then_some(query.at);
@@ -371,8 +435,4 @@ impl<S: Store> Replica<S> {
         }
         changed
     }
-}
-
-fn give_up_after(failures: u32) -> Duration {
-    GIVE_UP_AFTER * (1 + failures.min(4))
 }

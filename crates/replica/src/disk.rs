@@ -39,6 +39,16 @@ pub trait Store {
     /// Visits the rows from `from` up to but not including `before`, in order.
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
 
+    /// Whether reads of the newest state have lately had to wait for the disk.
+    fn is_cold(&self) -> bool;
+
+    /// Reads the newest state of every key. Their waits for the disk overlap.
+    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>>;
+
+    /// Runs an errand soon, without holding up the caller, on the snapshot pinned `at` an epoch.
+    /// That must exist now, and may be unpinned meanwhile. The caller bounds how many wait.
+    fn read_aside(&self, at: Epoch, errand: Errand);
+
     /// Makes the changes atomically, and in order.
     fn write(&mut self, batch: Vec<Change>);
 
@@ -57,6 +67,16 @@ pub trait Store {
 
     fn check(&self) -> Result<(), StoreError>;
 }
+
+/// One pinned state of a [`Store`]. It reads, and fails, as the store does.
+pub trait Snapshot {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+}
+
+/// Reading that is too long for a tick.
+pub type Errand = Box<dyn FnOnce(&dyn Snapshot) + Send>;
 
 /// Takes a row's key and value, and says whether to go on.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

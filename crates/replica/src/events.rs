@@ -39,6 +39,8 @@ events! {
     /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.
     MemberSuspended "member_suspended",
     ReadParked "read_parked",
+    /// Fetched several rows at once from a store that has been waiting for its disk.
+    ReadAhead "read_ahead",
     AbortWithinGrace "abort_within_grace",
     /// Relayed MACs did not convince it.
     MacsGarbled "macs_garbled",
@@ -69,6 +71,8 @@ events! {
     FullCopy "full_copy",
     /// Copied a page that was not the last of its kind.
     FullPageCopied "full_page_copied",
+    /// A copy of the data began on a further stretch of keys, beside the others.
+    CopySplit "copy_split",
     /// A copy went on from a newer snapshot than it began with.
     SnapshotChanged "snapshot_changed",
     /// A peer's page, or its digest, was not the one that others vouched for.

@@ -182,6 +182,24 @@ impl<S: Store> Ledger<S> {
         Some(stored)
     }
 
+    /// Whether a key can be looked at without asking the store.
+    pub fn is_at_hand(&self, key: &Key) -> bool {
+        self.recent.get(key).is_some() || self.cache.borrow().get(key).is_some()
+    }
+
+    /// Fetches the keys' rows together into the cache, and returns the sizes of their values.
+    pub fn bring_to_hand<'a>(&mut self, keys: impl Iterator<Item = &'a Key> + Clone) -> Vec<usize> {
+        let wanted = keys.clone().map(|key| rows::keyed(rows::DATA, key.as_str()));
+        let found = self.store.get_together(wanted.collect());
+        let keep = |(key, row): (&Key, Option<Vec<u8>>)| {
+            let stored: Option<Stored> = row.and_then(|row| self.parse(&row));
+            let value_bytes = stored.as_ref().map_or(0, Stored::value_bytes);
+            self.cache.get_mut().put(key, stored);
+            value_bytes
+        };
+        keys.zip(found).map(keep).collect()
+    }
+
     fn fetch(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
         self.get(at, &rows::keyed(rows::DATA, key.as_str()))
     }

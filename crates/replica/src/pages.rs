@@ -2,12 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{
-    Digest, Page, PageQuery, Party, Peer, ReplicaId, Seal, Selection, Tag, decode, encode,
-};
+use ledgerline_protocol::{Digest, Key, Page, PageQuery, Seal, Selection, decode, encode};
 
+use crate::Snapshot;
 use crate::rows::{self, History};
-use crate::{Replica, Store};
 
 /// A page ends with the row that takes it to either limit.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
@@ -60,55 +58,41 @@ pub(crate) fn continuation(page: &Page) -> Option<Selection> {
     }
 }
 
-impl<S: Store> Replica<S> {
-    pub(crate) fn on_want_page(
-        &mut self,
-        peer: ReplicaId,
-        tag: Tag,
-        query: &PageQuery,
-        full: bool,
-    ) {
-        let party = Party::Replica(peer);
-        let page =
-            self.budgets.may_ask_for_work(party, self.now).then(|| self.page(query)).flatten();
-        let Some(page) = page else { return self.effects.tell(peer, Peer::NoPage { tag }) };
-        self.budgets.spend_work(party, self.now, work_bytes(&page));
-        self.effects
-            .tell(peer, Peer::Page { tag, digest: digest(&page), page: full.then_some(page) });
-    }
+/// The first and last keys of a page of data, if more come after it.
+pub(crate) fn ends(page: &Page) -> Option<(Key, Key)> {
+    let ((first, _), (last, _)) = page.rows.first().zip(page.rows.last()).filter(|_| page.more)?;
+    rows::key_of(first).zip(rows::key_of(last))
+}
 
-    pub(crate) fn page(&self, query: &PageQuery) -> Option<Page> {
-        let at = Some(query.at).filter(|epoch| self.ledger.has_snapshot(*epoch))?;
-        let is_history = matches!(query.selection, Selection::History { .. });
-        let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
-        let (mut page, mut bytes) = (Page::default(), 0);
-        let mut add = |key: &[u8], value: Option<Vec<u8>>| {
-            // Honest replicas hold a seal with different signatures, so its size must not count.
-            let counted = value.as_ref().filter(|_| !is_seal_row(key));
-            bytes += key.len() + counted.map_or(0, Vec::len);
-            page.rows.push((key.to_vec(), value));
-            page.more = page.rows.len() >= most_rows || bytes >= PAGE_BYTES;
-            if page.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        let store = &self.ledger.store;
-        let (from, before) = match &query.selection {
-            Selection::Keys(keys) => {
-                let mut rows = keys.iter().map(|key| rows::keyed(rows::DATA, key.as_str()));
-                let _ = rows.try_for_each(|row| add(&row, store.get(Some(at), &row)));
-                return Some(page);
-            }
-            Selection::Data { after: None } => (rows::start(rows::DATA), rows::end(rows::DATA)),
-            Selection::Data { after: Some(key) } => {
-                (rows::after_keyed(rows::DATA, key.as_str()), rows::end(rows::DATA))
-            }
-            Selection::History { epoch, .. } if *epoch < self.ledger.oldest_at(at) => return None,
-            Selection::History { epoch, row } => {
-                (rows::history(*epoch, *row), rows::history(at + 1, 0))
-            }
-        };
-        if from < before {
-            store.scan(Some(at), &from, &before, &mut |key, value| add(key, Some(value.to_vec())));
+/// The page that a query selects from its snapshot.
+pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery) -> Page {
+    let is_history = matches!(query.selection, Selection::History { .. });
+    let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
+    let (mut page, mut bytes) = (Page::default(), 0);
+    let mut add = |key: &[u8], value: Option<Vec<u8>>| {
+        // Honest replicas hold a seal with different signatures, so its size must not count.
+        let counted = value.as_ref().filter(|_| !is_seal_row(key));
+        bytes += key.len() + counted.map_or(0, Vec::len);
+        page.rows.push((key.to_vec(), value));
+        page.more = page.rows.len() >= most_rows || bytes >= PAGE_BYTES;
+        if page.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    let (from, before) = match &query.selection {
+        Selection::Keys(keys) => {
+            let mut rows = keys.iter().map(|key| rows::keyed(rows::DATA, key.as_str()));
+            let _ = rows.try_for_each(|row| add(&row, snapshot.get(&row)));
+            return page;
         }
-        Some(page)
+        Selection::Data { after: None } => (rows::start(rows::DATA), rows::end(rows::DATA)),
+        Selection::Data { after: Some(key) } => {
+            (rows::after_keyed(rows::DATA, key.as_str()), rows::end(rows::DATA))
+        }
+        Selection::History { epoch, row } => {
+            (rows::history(*epoch, *row), rows::history(query.at + 1, 0))
+        }
+    };
+    if from < before {
+        snapshot.scan(&from, &before, &mut |key, value| add(key, Some(value.to_vec())));
     }
+    page
 }

@@ -22,6 +22,7 @@ use crate::finishing::Finishing;
 use crate::hand_over::Rejoining;
 use crate::history::Archive;
 use crate::ledger::Ledger;
+use crate::paging::Paging;
 use crate::peers::Peers;
 use crate::reading::{Disclosure, ParkedReads};
 use crate::record::{Record, Standing};
@@ -99,6 +100,7 @@ pub struct Replica<S> {
     pub(crate) spill_beyond_bytes: usize,
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
+    pub(crate) paging: Paging,
     pub(crate) scrubbing: Scrubbing,
     pub(crate) walks: Walks,
 }
@@ -155,6 +157,7 @@ impl<S: Store> Replica<S> {
             spill_beyond_bytes: SPILL_BEYOND_BYTES,
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),
+            paging: Paging::default(),
             scrubbing: Scrubbing::default(),
             walks: Walks::new(),
             charter,
@@ -195,6 +198,7 @@ impl<S: Store> Replica<S> {
             self.spill();
             self.scrub();
         }
+        self.deliver_pages();
         self.answer_released_reads();
         self.end_tick()
     }
@@ -271,6 +275,7 @@ impl<S: Store> Replica<S> {
     fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
         self.effects.expect(inbox.len());
+        self.read_ahead(&inbox);
         for (from, message) in &inbox {
             if let Message::Request(request) = message
                 && !self.budgets.has_forged(from.party(), self.now)
@@ -320,7 +325,7 @@ impl<S: Store> Replica<S> {
             Peer::Hello { nonce } => self.on_hello(peer, nonce),
             Peer::Welcome(welcome) => self.on_welcome(peer, welcome),
             Peer::Beacon(beacon) => self.on_beacon(peer, beacon),
-            Peer::WantPage { tag, query, full } => self.on_want_page(peer, tag, &query, full),
+            Peer::WantPage { tag, query, full } => self.on_want_page(peer, tag, query, full),
             _ if matches!(self.stage, Stage::Starting(_)) => {}
             Peer::WantHandOver { .. } if self.is_retired() => {}
             Peer::Position(signed) => self.on_position(peer, signed),

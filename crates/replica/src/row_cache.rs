@@ -18,7 +18,7 @@ const ROW_BYTES: usize = 320;
 
 #[derive(Default)]
 pub(crate) struct RowCache {
-    /// `None` for a key that was deleted.
+    /// `None` for a key that is known to be absent.
     rows: HashMap<Key, Option<Stored>>,
     oldest_first: VecDeque<Key>,
     bytes: usize,

@@ -1,10 +1,13 @@
 //! Looking for silent corruption, a page at a time, by comparing the store with the peers'.
 
 use ledgerline_protocol::quorum::VOUCH;
-use ledgerline_protocol::{Digest, PageQuery, Peer, Phase, ReplicaId, Selection, Tag, Timestamp};
+use ledgerline_protocol::{
+    Digest, Epoch, PageQuery, Party, Peer, Phase, ReplicaId, Selection, Tag, Timestamp,
+};
 
+use crate::paging::{Purpose, Summary};
 use crate::peers::BySeat;
-use crate::{Event, Replica, Store, pages};
+use crate::{Event, Replica, Store};
 
 /// Epochs between pages. At a megabyte a page, a terabyte takes about three weeks.
 const EPOCHS_PER_PAGE: u32 = 2;
@@ -31,18 +34,30 @@ impl<S: Store> Replica<S> {
         }
         self.scrubbing.next_at = self.now + self.charter.timing().epoch() * EPOCHS_PER_PAGE;
         let at = self.ledger.applied().min(self.peers.applied_by(VOUCH + 1).unwrap_or_default());
-        let oldest = self.ledger.mark.oldest.max(self.peers.oldest_kept(at));
-        let start_of_history = Selection::History { epoch: oldest, row: 0 };
+        let oldest = self.oldest_kept_by_all(at);
         let selection = match self.ledger.mark.scrubbing.clone() {
             None => Selection::Data { after: None },
-            Some(Selection::History { epoch, .. }) if epoch < oldest => start_of_history.clone(),
+            Some(Selection::History { epoch, .. }) if epoch < oldest => {
+                Selection::History { epoch: oldest, row: 0 }
+            }
             Some(selection) => selection,
         };
         let query = PageQuery { at, selection };
-        let Some(page) = self.page(&query) else { return };
+        // If it cannot be had now, it is tried again at the next turn.
+        let _ = self.order_page(Party::Replica(self.me), query.clone(), Purpose::Scrub(query));
+    }
+
+    fn oldest_kept_by_all(&self, at: Epoch) -> Epoch {
+        self.ledger.mark.oldest.max(self.peers.oldest_kept(at))
+    }
+
+    /// Asks our peers about a page that we have cut.
+    pub(crate) fn compare_page(&mut self, query: PageQuery, page: Summary) {
         let next = match query.selection {
-            _ if page.more => pages::continuation(&page),
-            Selection::Data { .. } => Some(start_of_history),
+            _ if page.more => page.rest,
+            Selection::Data { .. } => {
+                Some(Selection::History { epoch: self.oldest_kept_by_all(query.at), row: 0 })
+            }
             _ => None,
         };
 
@@ -55,7 +70,7 @@ impl<S: Store> Replica<S> {
         {
             self.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: false });
         }
-        let (ours, theirs) = (pages::digest(&page), BySeat::default());
+        let (ours, theirs) = (page.digest, BySeat::default());
         self.scrubbing.check = Some(Check { tag, query, ours, theirs, asked_all, next });
     }
 

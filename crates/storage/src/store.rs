@@ -6,18 +6,32 @@
 
 mod flusher;
 mod options;
+mod readers;
+mod warmth;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Store, StoreError, Visit};
-use rocksdb::{DB, ErrorKind, ReadOptions, Snapshot, WriteBatch, WriteOptions};
+use ledgerline_replica::{Change, Errand, Snapshot, Store, StoreError, Visit};
+use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::directory;
 use flusher::Flusher;
+use readers::Readers;
+use warmth::Warmth;
+
+/// Threads that fetch a tick's rows. They mostly wait, so this is the depth of the disk's queue.
+const ROW_READERS: usize = 16;
+
+/// Many of them will be found in memory, which is quicker than waking a reader.
+const KEYS_FOR_A_READER: usize = 3;
+
+/// Threads for errands. A rebuilding peer keeps about three pages waiting at each replica.
+const ERRAND_READERS: usize = 3;
 
 /// What a row takes in a batch beyond its key and value, at most.
 const ROW_OVERHEAD_BYTES: usize = 16;
@@ -26,6 +40,9 @@ const ROW_OVERHEAD_BYTES: usize = 16;
 struct Database {
     rocks: DB,
     failure: OnceLock<StoreError>,
+    /// For reading the newest state, kept so that each read need not allocate its own.
+    of_newest: ReadOptions,
+    warmth: Warmth,
 }
 
 impl Database {
@@ -36,23 +53,59 @@ impl Database {
         }
         action(&self.rocks).map_err(|error| self.failure.get_or_init(|| classify(error))).ok()
     }
+
+    fn get_newest(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.warmth.observe(|| self.attempt(|rocks| rocks.get_opt(key, &self.of_newest)))?
+    }
+
+    fn scan(&self, mut options: ReadOptions, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        self.attempt(|rocks| {
+            options.set_iterate_upper_bound(before);
+            let mut rows = rocks.raw_iterator_opt(options);
+            rows.seek(from);
+            while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+                rows.next();
+            }
+            rows.status()
+        });
+    }
 }
+
+type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
 self_cell::self_cell!(
     struct Pinned {
         owner: Arc<Database>,
         #[covariant]
-        dependent: Snapshot,
+        dependent: RocksSnapshot,
     }
 );
 
+impl Pinned {
+    fn options(&self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        options.set_snapshot(self.borrow_dependent());
+        options
+    }
+}
+
+impl Snapshot for Pinned {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.borrow_owner().attempt(|rocks| rocks.get_opt(key, &self.options()))?
+    }
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        self.borrow_owner().scan(self.options(), from, before, visit);
+    }
+}
+
 pub struct RocksStore {
     database: Arc<Database>,
-    pins: BTreeMap<Epoch, Pinned>,
-    /// For reading the newest state, kept so that each read need not allocate its own.
-    of_newest: ReadOptions,
+    pins: BTreeMap<Epoch, Arc<Pinned>>,
     of_writing: WriteOptions,
     flusher: Flusher,
+    row_readers: Readers,
+    errand_readers: Readers,
 }
 
 impl RocksStore {
@@ -70,16 +123,18 @@ impl RocksStore {
     }
 
     fn new(rocks: DB) -> Result<RocksStore, StoreError> {
-        let database = Arc::new(Database { rocks, failure: OnceLock::new() });
+        let (failure, of_newest, warmth) = Default::default();
+        let database = Arc::new(Database { rocks, failure, of_newest, warmth });
         let shared = Arc::clone(&database);
         let flusher =
             Flusher::start(move || shared.attempt(DB::flush).is_some()).map_err(failed)?;
         Ok(RocksStore {
             database,
             pins: BTreeMap::new(),
-            of_newest: ReadOptions::default(),
             of_writing: options::write_options(),
             flusher,
+            row_readers: Readers::new("store-rows", ROW_READERS),
+            errand_readers: Readers::new("store-errands", ERRAND_READERS),
         })
     }
 
@@ -93,34 +148,52 @@ impl RocksStore {
         unless_absent(fs::remove_dir_all(&discarded))
     }
 
-    fn read_options(&self, at: Option<Epoch>) -> ReadOptions {
-        let mut options = ReadOptions::default();
-        if let Some(epoch) = at {
-            let pinned = self.pins.get(&epoch).expect("the replica reads only what it has pinned");
-            options.set_snapshot(pinned.borrow_dependent());
-        }
-        options
+    fn pinned(&self, at: Epoch) -> &Arc<Pinned> {
+        self.pins.get(&at).expect("the replica reads only what it has pinned")
     }
 }
 
 impl Store for RocksStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
-        let of_snapshot = at.map(|_| self.read_options(at));
-        let options = of_snapshot.as_ref().unwrap_or(&self.of_newest);
-        self.database.attempt(|rocks| rocks.get_opt(key, options))?
+        match at {
+            Some(epoch) => self.database.warmth.observe(|| self.pinned(epoch).get(key)),
+            None => self.database.get_newest(key),
+        }
     }
 
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        self.database.attempt(|rocks| {
-            let mut options = self.read_options(at);
-            options.set_iterate_upper_bound(before);
-            let mut rows = rocks.raw_iterator_opt(options);
-            rows.seek(from);
-            while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-                rows.next();
+        let options = at.map(|epoch| self.pinned(epoch).options()).unwrap_or_default();
+        self.database.scan(options, from, before, visit);
+    }
+
+    fn is_cold(&self) -> bool {
+        self.database.warmth.is_cold()
+    }
+
+    /// This thread takes keys too, so it never waits for a reader that has not begun.
+    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>> {
+        let count = keys.len();
+        let (found, results) = mpsc::channel();
+        let (database, queue) = (Arc::clone(&self.database), Arc::new((keys, AtomicUsize::new(0))));
+        let read = move || {
+            let (keys, next) = &*queue;
+            let places = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+            for place in places.take_while(|place| *place < count) {
+                let _ = found.send((place, database.get_newest(&keys[place])));
             }
-            rows.status()
-        });
+        };
+        for _ in 0..(count / KEYS_FOR_A_READER).min(ROW_READERS) {
+            self.row_readers.run(read.clone());
+        }
+        read();
+        let mut rows = vec![None; count];
+        results.iter().take(count).for_each(|(place, row)| rows[place] = row);
+        rows
+    }
+
+    fn read_aside(&self, at: Epoch, errand: Errand) {
+        let pinned = Arc::clone(self.pinned(at));
+        self.errand_readers.run(move || errand(&*pinned));
     }
 
     /// This is also where a failure of background compaction comes to light.
@@ -145,7 +218,7 @@ impl Store for RocksStore {
 
     fn pin(&mut self, epoch: Epoch) {
         let pinned = Pinned::new(Arc::clone(&self.database), |database| database.rocks.snapshot());
-        self.pins.insert(epoch, pinned);
+        self.pins.insert(epoch, Arc::new(pinned));
         self.flusher.pin(epoch);
     }
 

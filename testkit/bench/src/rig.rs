@@ -2,10 +2,11 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ledgerline_cluster::{Cluster, Plan};
 use ledgerline_history::Trace;
 use ledgerline_protocol::quorum::REPLICAS;
@@ -14,6 +15,7 @@ use tempfile::TempDir;
 
 use crate::Options;
 use crate::faults::FaultKind;
+use crate::slice::Slice;
 
 pub(crate) const MEMBERS: u16 = 340;
 
@@ -30,7 +32,20 @@ pub(crate) struct Rig {
     liars: BTreeMap<ReplicaId, String>,
     /// Those that someone else does.
     lying: BTreeSet<ReplicaId>,
+    _turn: File,
     _temporary: Option<TempDir>,
+}
+
+/// Another run would move money while this one reads the balances back, and so spoil its audit.
+/// Every run has a first slice, so it is enough that no slice runs twice from one folder.
+fn take_turn(dir: &Path, slice: Slice) -> Result<File> {
+    let path = dir.join(format!("bench-{}.lock", slice.number));
+    let file = File::create(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("another run is still using {}", dir.display()),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
 }
 
 fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
@@ -66,6 +81,7 @@ impl Rig {
             true => Cluster::open(dir)?,
             false => Cluster::create(dir, &plan(options, trace)?)?,
         };
+        let _turn = take_turn(cluster.dir(), options.slice.unwrap_or(Slice::WHOLE))?;
         let charter = cluster.charter().clone();
         let mut liars = BTreeMap::new();
         for shard in charter.shards() {
@@ -85,7 +101,17 @@ impl Rig {
         };
         let lying = options.lying.iter().map(named).collect::<Result<_>>()?;
         let (cluster, binary) = (cluster.into(), binary.to_owned());
-        Ok(Rig { cluster, charter, binary, reused, remote, liars, lying, _temporary: temporary })
+        Ok(Rig {
+            cluster,
+            charter,
+            binary,
+            reused,
+            remote,
+            liars,
+            lying,
+            _turn,
+            _temporary: temporary,
+        })
     }
 
     /// Starts the cluster unless it is running, and seats again any liar that was reformed.
@@ -157,4 +183,17 @@ pub(crate) fn switch(cluster: &Cluster, replica: ReplicaId) -> PathBuf {
 pub(crate) fn charter_of(shards: u16, members: u16) -> Arc<Charter> {
     let dir = tempfile::tempdir().unwrap();
     Cluster::create(&dir, &Plan::new(shards, members)).unwrap().charter().clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_slices_of_a_run_share_a_folder_but_two_runs_do_not() {
+        let dir = tempfile::tempdir().unwrap();
+        let take = |slice: &str| take_turn(dir.path(), slice.parse().unwrap());
+        let _run = [take("1/2").unwrap(), take("2/2").unwrap()];
+        assert!(take("1/1").unwrap_err().to_string().starts_with("another run"));
+    }
 }

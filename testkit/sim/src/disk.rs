@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
-use ledgerline_replica::{Change, Log, Store, StoreError, Visit};
+use ledgerline_replica::{Change, Errand, Log, Snapshot, Store, StoreError, Visit};
 
 type Bytes = Rc<[u8]>;
 
@@ -23,6 +23,8 @@ pub struct Hardware {
     pub flush_every: Duration,
     /// The log prunes whole segments of this many records.
     pub segment_records: usize,
+    /// How long the store takes over an errand. Unless that is no time, it also says that it is cold.
+    pub errand: Duration,
 }
 
 impl Default for Hardware {
@@ -32,6 +34,7 @@ impl Default for Hardware {
             flush: Duration::from_millis(20),
             flush_every: Duration::from_secs(2),
             segment_records: 1,
+            errand: Duration::ZERO,
         }
     }
 }
@@ -141,6 +144,40 @@ struct Contents {
     newly_pinned: Vec<(Epoch, Moment)>,
     corrupt: Vec<Corruption>,
     error: Option<StoreError>,
+    errands: Errands,
+}
+
+/// They belong to a process, so a copy of the disk has none.
+#[derive(Default)]
+struct Errands {
+    now: Timestamp,
+    each_takes: Duration,
+    waiting: VecDeque<(Timestamp, Moment, Errand)>,
+}
+
+impl Clone for Errands {
+    fn clone(&self) -> Errands {
+        Errands::default()
+    }
+}
+
+struct Past<'a>(&'a Contents, Moment);
+
+impl Snapshot for Past<'_> {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        let Past(contents, moment) = *self;
+        let row = contents.rows.get(key).filter(|_| contents.error.is_none())?;
+        value_at(row, moment).map(<[u8]>::to_vec)
+    }
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        let Past(contents, moment) = *self;
+        if contents.error.is_none() {
+            let rows = contents.rows.range::<[u8], _>(between(from, before));
+            let mut rows = rows.filter_map(|(key, row)| Some((key, value_at(row, moment)?)));
+            let _ = rows.try_for_each(|(key, value)| visit(key, value));
+        }
+    }
 }
 
 /// A row that was silently changed.
@@ -159,6 +196,13 @@ impl Contents {
     fn moment(&self, at: Option<Epoch>) -> Moment {
         let Some(epoch) = at else { return self.written };
         *self.pins.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} is read but not pinned"))
+    }
+
+    fn run_due_errands(&mut self) {
+        let now = self.errands.now;
+        while let Some((_, moment, errand)) = self.errands.waiting.pop_front_if(|it| it.0 <= now) {
+            errand(&Past(self, moment));
+        }
     }
 
     fn is_corrupt_at(&self, moment: Moment) -> bool {
@@ -200,9 +244,11 @@ impl MemoryStore {
         MemoryStore(Rc::new(RefCell::new(self.0.borrow().clone())))
     }
 
-    /// Lets flushes begin and end.
+    /// Lets flushes begin and end, and errands be done.
     pub(crate) fn pass_time(&self, now: Timestamp, hardware: &Hardware) {
         let contents = &mut *self.0.borrow_mut();
+        (contents.errands.now, contents.errands.each_takes) = (now, hardware.errand);
+        contents.run_due_errands();
         if let Some((moment, _)) = contents.flushing.take_if(|(_, done)| *done <= now) {
             contents.flushed = moment;
         }
@@ -285,19 +331,27 @@ impl MemoryStore {
 impl Store for MemoryStore {
     fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
         let contents = self.0.borrow();
-        let moment = contents.moment(at);
-        let row = contents.rows.get(key).filter(|_| contents.error.is_none())?;
-        value_at(row, moment).map(<[u8]>::to_vec)
+        Past(&contents, contents.moment(at)).get(key)
     }
 
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         let contents = self.0.borrow();
-        let moment = contents.moment(at);
-        if contents.error.is_none() {
-            let rows = contents.rows.range::<[u8], _>(between(from, before));
-            let mut rows = rows.filter_map(|(key, row)| Some((key, value_at(row, moment)?)));
-            let _ = rows.try_for_each(|(key, value)| visit(key, value));
-        }
+        Past(&contents, contents.moment(at)).scan(from, before, visit);
+    }
+
+    fn is_cold(&self) -> bool {
+        !self.0.borrow().errands.each_takes.is_zero()
+    }
+
+    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>> {
+        keys.iter().map(|key| self.get(None, key)).collect()
+    }
+
+    fn read_aside(&self, at: Epoch, errand: Errand) {
+        let contents = &mut *self.0.borrow_mut();
+        let due = contents.errands.now + contents.errands.each_takes;
+        contents.errands.waiting.push_back((due, contents.moment(Some(at)), errand));
+        contents.run_due_errands();
     }
 
     fn write(&mut self, batch: Vec<Change>) {

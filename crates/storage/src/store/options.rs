@@ -4,6 +4,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
     WriteOptions,
 };
+use rustix::process::{Resource, getrlimit};
 
 /// The cache and the memtables are all the memory that the store keeps, however large it grows.
 const CACHE_BYTES: usize = 64 << 20;
@@ -21,7 +22,15 @@ const BLOB_COLLECTION_SHARE: f64 = 0.05;
 /// them first, though a read must then ask more filters.
 const NEWEST_FILES: i32 = 8;
 
-const OPEN_FILES: i32 = 256;
+/// Neighbouring keys have their values in different blob files, and reading from one that is not
+/// open costs two more reads. So the store may keep this share of the process's descriptors.
+const DESCRIPTORS_ONE_IN: u64 = 4;
+const MOST_OPEN_FILES: u64 = 1 << 17;
+
+fn open_files() -> i32 {
+    let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    (descriptors / DESCRIPTORS_ONE_IN).min(MOST_OPEN_FILES) as i32
+}
 
 pub fn options() -> Options {
     let mut options = Options::default();
@@ -43,7 +52,7 @@ pub fn options() -> Options {
     options.set_level_zero_file_num_compaction_trigger(NEWEST_FILES);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);
-    options.set_max_open_files(OPEN_FILES);
+    options.set_max_open_files(open_files());
     options.set_table_cache_num_shard_bits(2);
     // Deleting files is left to the background, and a big file goes out a little at a time, so that
     // neither holds up the tick or the vote log's syncs.

@@ -92,7 +92,7 @@ impl Plan {
                 members: 8,
                 timing,
                 tables: vec![],
-                hardware: hardware(dice),
+                hardware: hardware(dice, seed),
             },
             weather: weather(dice, is_fair),
             skew_ms: dice.pick(&[0, 2, timing.skew_ms.into()]),
@@ -128,12 +128,13 @@ fn timing(dice: &mut Dice, is_long: bool) -> Timing {
     }
 }
 
-fn hardware(dice: &mut Dice) -> Hardware {
+fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
     Hardware {
         sync: ms(dice.pick(&[0, 1, 8])),
         flush: ms(dice.pick(&[0, 20, 400])),
         flush_every: ms(dice.pick(&[100, 1_000, 10_000])),
         segment_records: dice.pick(&[1, 1, 16]),
+        errand: ms([0, 0, 3, 30][(seed % 4) as usize]),
     }
 }
 

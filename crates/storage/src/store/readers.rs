@@ -1,0 +1,78 @@
+//! Threads that wait for the disk so that the tick need not. None is started until it is needed.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+
+type Job = Box<dyn FnOnce() + Send>;
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    threads: Vec<JoinHandle<()>>,
+    idle: usize,
+    is_closed: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn next_job(&self) -> Option<Job> {
+        let mut state = self.lock();
+        state.idle += 1;
+        let waited = self.changed.wait_while(state, |it| it.jobs.is_empty() && !it.is_closed);
+        let mut state = waited.unwrap_or_else(PoisonError::into_inner);
+        state.idle -= 1;
+        state.jobs.pop_front()
+    }
+}
+
+pub struct Readers {
+    name: &'static str,
+    most: usize,
+    shared: Arc<Shared>,
+}
+
+impl Readers {
+    pub fn new(name: &'static str, most: usize) -> Readers {
+        Readers { name, most, shared: Arc::default() }
+    }
+
+    /// If no thread can be had at all, the caller does the job itself.
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.lock();
+        if state.idle <= state.jobs.len() && state.threads.len() < self.most {
+            let shared = Arc::clone(&self.shared);
+            let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+            state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(work));
+        }
+        if state.threads.is_empty() {
+            drop(state);
+            return job();
+        }
+        state.jobs.push_back(Box::new(job));
+        drop(state);
+        self.shared.changed.notify_one();
+    }
+}
+
+impl Drop for Readers {
+    /// Waits for the jobs that have begun, so that the store is closed and can be opened again.
+    fn drop(&mut self) {
+        let State { threads, .. } = {
+            let mut state = self.shared.lock();
+            let closed = State { idle: state.idle, is_closed: true, ..State::default() };
+            std::mem::replace(&mut *state, closed)
+        };
+        self.shared.changed.notify_all();
+        threads.into_iter().for_each(|thread| drop(thread.join()));
+    }
+}
