@@ -21,6 +21,10 @@ const MESSAGES_PER_SLICE: usize = SLICE_TRANSACTIONS;
 /// replica seals at the same moment, and a burst of work would show in every commit of that moment.
 const SPREAD_OVER: f64 = 0.7;
 
+/// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
+/// waiting for this one to be applied, a tick applies at least this many.
+const SLICES_WHEN_LATE: usize = 64;
+
 pub(crate) struct Applying {
     seal: Seal,
     next_row: u32,
@@ -36,10 +40,12 @@ impl Applying {
 impl<S: Store> Replica<S> {
     /// Applies as much as keeps up with a tick of so many `messages`.
     pub(crate) fn apply_for(&mut self, messages: usize) {
-        for _ in 0..=messages / MESSAGES_PER_SLICE {
+        let is_late = self.standing().closed > self.ledger.applied() + 1;
+        let least = if is_late { SLICES_WHEN_LATE } else { 1 };
+        for _ in 0..least + messages / MESSAGES_PER_SLICE {
             if let Some(applying) = &self.applying
                 && self.now < applying.next_slice_at
-                && self.standing().closed == applying.epoch()
+                && !is_late
             {
                 return self.wake_by(applying.next_slice_at);
             }
