@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Report, Selection, Tag, Tallies, Walk,
 };
 
-use crate::paging::{Purpose, Summary};
+use crate::paging::{Cut, Purpose};
 use crate::{Replica, Store};
 
 /// The reports in one answer, and what each costs, in bytes of reading.
@@ -80,7 +80,7 @@ impl<S: Store> Replica<S> {
         if reports.is_empty() { Err(Refusal::NotKept) } else { Ok(reports) }
     }
 
-    pub(crate) fn tally_page(&mut self, tallying: Tallying, page: Summary) {
+    pub(crate) fn tally_page(&mut self, tallying: Tallying, page: Cut) {
         let Tallying { from, member, tag, walk, number, at, this } = tallying;
         let trail = Hasher::new("audit trail").with(&(this.trail, member, walk, at)).finish();
         let next = page.rest.map(|selection| Step { selection, trail });

@@ -86,14 +86,16 @@ impl<S: Store> Replica<S> {
         wait.max(self.finishing.usual() * LEAST_WAIT_PACES)
     }
 
-    /// Starts telling our peers our stance. That alone moves no one to another view.
+    /// Someone has asked for our ack again. Under load that is mostly because the first was still on
+    /// its way, and talk of it would cost every replica more than the transaction did. So we wait
+    /// as long as is usual before we tell our peers our stance.
     pub(crate) fn suspect_split(&mut self, stamp: Stamp) {
-        let has_stance = self.transactions.get(&stamp).is_some_and(|known| known.stance.is_some());
-        if has_stance {
-            self.speak_up(stamp);
+        if !self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks) {
+            self.alarms.set(stamp, Alarm::Fallback, self.now + self.paced(Duration::ZERO));
         }
     }
 
+    /// Starts telling our peers our stance. That alone moves no one to another view.
     fn speak_up(&mut self, stamp: Stamp) {
         if !std::mem::replace(&mut self.fallbacks.entry(stamp).or_default().speaks, true) {
             self.announce_stance(stamp);

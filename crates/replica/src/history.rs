@@ -6,14 +6,18 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Decision, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds,
-    Seat, ShardId, Stamp, Tag, Timestamp,
+    Seat, ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode,
 };
 
+use crate::errands::Finding;
 use crate::rows::{self, History};
 use crate::{Change, Event, Replica, Store};
 
 /// Epochs whose Merkle trees are kept in memory.
 const REMEMBERED_EPOCHS: usize = 8;
+
+/// The most questions that wait for one epoch to be read back.
+const RECALL_ASKERS: usize = 256;
 
 /// What it costs to read and hash one header, in bytes of reading.
 const HEADER_WORK_BYTES: usize = 512;
@@ -24,6 +28,8 @@ const PRUNING_STEPS: u64 = 16;
 #[derive(Default)]
 pub(crate) struct Archive {
     remembered: VecDeque<(Seal, Arc<SealedIds>)>,
+    /// The epochs that an errand is reading back, and who has asked about what in each.
+    recalling: BTreeMap<Epoch, Vec<(Address, TransactionId)>>,
     /// The newest seal that we have seen of each other shard.
     sealed_elsewhere: BTreeMap<ShardId, Epoch>,
     /// The epoch that we are waiting for other shards to seal, in order to prune.
@@ -37,10 +43,10 @@ impl Archive {
         self.remembered.push_front((seal, ids));
     }
 
-    fn receipt(&self, epoch: Epoch, header: &Header) -> Option<Reply> {
+    fn receipt(&self, epoch: Epoch, id: TransactionId) -> Option<Reply> {
         let (seal, ids) = self.remembered.iter().find(|(seal, _)| seal.report.epoch == epoch)?;
-        let receipt = Receipt { seal: seal.clone(), membership: ids.membership(header.id()) };
-        Some(Reply::Sealed { id: header.id(), receipt: Box::new(receipt) })
+        let receipt = Receipt { seal: seal.clone(), membership: ids.membership(id) };
+        Some(Reply::Sealed { id, receipt: Box::new(receipt) })
     }
 }
 
@@ -51,29 +57,43 @@ impl<S: Store> Replica<S> {
         header: &Header,
     ) -> Result<(), Refusal> {
         let epoch = self.epoch_of(header.stamp());
-        let mut reply = self.archive.receipt(epoch, header);
-        if reply.is_none() {
-            let headers = self.sealed_headers(from, epoch)?;
-            let seal = self.sealed_with(epoch).ok_or(Refusal::NotKept)?;
-            let ids = SealedIds::new(headers.iter().map(Header::id));
-            if !ids.matches(&seal.report) {
-                self.ledger.condemn("an epoch's headers do not match its seal");
-            }
-            self.archive.remember(seal, Arc::new(ids));
-            reply = self.archive.receipt(epoch, header);
+        if let Some(reply) = self.archive.receipt(epoch, header.id()) {
+            self.events.note(Event::AnsweredFromSeal);
+            self.effects.reply(from, reply);
+            return Ok(());
         }
-        self.events.note(Event::AnsweredFromSeal);
-        self.effects.reply(from, reply.expect("it was just remembered"));
+        if !self.archive.recalling.contains_key(&epoch) {
+            self.read_headers(from, epoch, move |headers| {
+                Finding::Ids(epoch, SealedIds::new(headers.iter().map(Header::id)))
+            })?;
+        }
+        let askers = self.archive.recalling.entry(epoch).or_default();
+        if askers.len() == RECALL_ASKERS {
+            return Err(Refusal::Throttled);
+        }
+        askers.push((from, header.id()));
         Ok(())
+    }
+
+    /// Answers those who were waiting for an epoch's ids. If it was pruned meanwhile, they ask again.
+    pub(crate) fn on_recalled(&mut self, epoch: Epoch, ids: SealedIds) {
+        let askers = self.archive.recalling.remove(&epoch).unwrap_or_default();
+        let Some(seal) = self.sealed_with(epoch) else { return };
+        if !ids.matches(&seal.report) {
+            return self.ledger.condemn("an epoch's headers do not match its seal");
+        }
+        self.archive.remember(seal, Arc::new(ids));
+        for (asker, id) in askers {
+            self.events.note(Event::AnsweredFromSeal);
+            self.effects.reply(asker, self.archive.receipt(epoch, id).expect("just remembered"));
+        }
     }
 
     /// Tells whoever is still waiting on a transaction what its seal says.
     pub(crate) fn send_receipts(&mut self, stamp: Stamp) {
         let transaction = &self.transactions[&stamp];
         for asker in transaction.pending.vote_askers.iter().chain(&transaction.pending.ack_askers) {
-            if let Some(reply) =
-                self.archive.receipt(self.charter.epoch_of(stamp.ts), &transaction.header)
-            {
+            if let Some(reply) = self.archive.receipt(self.charter.epoch_of(stamp.ts), stamp.id) {
                 self.effects.reply(*asker, reply);
             }
         }
@@ -85,15 +105,20 @@ impl<S: Store> Replica<S> {
         tag: Tag,
         stamp: Stamp,
     ) -> Result<(), Refusal> {
-        let header = match self.find(stamp) {
-            Some(known) if known.outcome == Some(Decision::Commit) => known.header.clone(),
-            _ => {
-                let mut headers = self.sealed_headers(from, self.epoch_of(stamp))?.into_iter();
-                headers.find(|header| header.stamp() == stamp).ok_or(Refusal::NotKept)?
-            }
-        };
-        self.effects.reply(from, Reply::Header { tag, header });
-        Ok(())
+        let committed = self.find(stamp).filter(|known| known.outcome == Some(Decision::Commit));
+        if let Some(header) = committed.map(|known| known.header.clone()) {
+            self.send_header(from, tag, Some(header));
+            return Ok(());
+        }
+        self.read_headers(from, self.epoch_of(stamp), move |headers| {
+            let header = headers.into_iter().find(|header| header.stamp() == stamp);
+            Finding::Header { from, tag, header }
+        })
+    }
+
+    pub(crate) fn send_header(&mut self, to: Address, tag: Tag, header: Option<Header>) {
+        let not_kept = Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept };
+        self.effects.reply(to, header.map_or(not_kept, |header| Reply::Header { tag, header }));
     }
 
     /// The seal of an epoch that is in the history.
@@ -104,24 +129,30 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    fn sealed_headers(&mut self, from: Address, epoch: Epoch) -> Result<Vec<Header>, Refusal> {
+    /// A row that does not decode is left out, and then the rest do not match their seal.
+    fn read_headers(
+        &mut self,
+        from: Address,
+        epoch: Epoch,
+        conclude: impl FnOnce(Vec<Header>) -> Finding + Send + 'static,
+    ) -> Result<(), Refusal> {
         if epoch > self.ledger.applied() {
             return Err(Refusal::NotReady);
         }
-        if epoch < self.ledger.mark.oldest {
+        if epoch < self.ledger.mark.oldest.max(Epoch(1)) {
             return Err(Refusal::NotKept);
         }
-        self.require_work_budget(from)?;
-        let mut all = Vec::new();
-        let (first, before) = (rows::history(epoch, 1), rows::history(epoch + 1, 0));
-        self.ledger.store.scan(None, &first, &before, &mut |_, row| {
-            if let Some(History::Slice { headers, .. }) = self.ledger.parse(row) {
-                all.extend(headers);
-            }
-            ControlFlow::Continue(())
-        });
-        self.budgets.spend_work(from.party(), self.now, (1 + all.len()) * HEADER_WORK_BYTES);
-        Ok(all)
+        self.send_on_errand(from.party(), self.ledger.applied(), move |snapshot| {
+            let mut all = Vec::new();
+            snapshot.scan(&rows::history(epoch, 1), &rows::history(epoch + 1, 0), &mut |_, row| {
+                if let Ok(History::Slice { headers, .. }) = decode(row) {
+                    all.extend(headers);
+                }
+                ControlFlow::Continue(())
+            });
+            let work_bytes = (1 + all.len()) * HEADER_WORK_BYTES;
+            (conclude(all), work_bytes)
+        })
     }
 
     /// Prunes what is past the retention period. Another shard may need our receipts to decide its

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
     Entry, Epoch, Key, KeyRange, Part, Row, Stamp, Timestamp, Version, Write, decode, limits,
 };
 
+use crate::key_filter::KeyFilter;
 use crate::key_map::KeyMap;
 use crate::row_cache::RowCache;
 use crate::rows::{self, Mark, Stored};
@@ -37,6 +38,8 @@ pub(crate) struct Ledger<S> {
     cache: RefCell<RowCache>,
     /// No transaction after this epoch is spilled. `None` if none is.
     pub spilled_through: Option<Epoch>,
+    /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
+    pub spilled_keys: KeyFilter,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     damage: OnceCell<String>,
     /// What looking at keys has cost, in bytes of reading.
@@ -45,10 +48,19 @@ pub(crate) struct Ledger<S> {
 
 impl<S: Store> Ledger<S> {
     pub fn open(store: S) -> Ledger<S> {
-        let (mark, recent, cache, spilled_through, snapshots, damage, work_bytes) =
+        let (mark, recent, cache, spilled_through, spilled_keys, snapshots, damage, work_bytes) =
             Default::default();
-        let mut ledger =
-            Ledger { store, mark, recent, cache, spilled_through, snapshots, damage, work_bytes };
+        let mut ledger = Ledger {
+            store,
+            mark,
+            recent,
+            cache,
+            spilled_through,
+            spilled_keys,
+            snapshots,
+            damage,
+            work_bytes,
+        };
         ledger.mark = ledger.get(None, &rows::start(rows::MARK)).unwrap_or_default();
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
@@ -105,7 +117,7 @@ impl<S: Store> Ledger<S> {
     }
 
     pub fn clear_spill(&mut self) {
-        self.spilled_through = None;
+        (self.spilled_through, self.spilled_keys) = Default::default();
         self.store.write(vec![rows::clear(rows::SPILLED), rows::clear(rows::SPILLED_WRITES)]);
     }
 
@@ -247,7 +259,7 @@ impl<S: Store> Ledger<S> {
         };
         let mut newest_first = self.recent.get(key).into_iter().flat_map(Unsealed::newest_first);
         let _ = newest_first.try_for_each(|(stamp, write)| take(*stamp, write.clone()));
-        if self.spilled_through.is_some() {
+        if self.spilled_keys.may_hold(key) {
             let from = rows::keyed(rows::SPILLED_WRITES, key.as_str());
             let before = rows::after_keyed(rows::SPILLED_WRITES, key.as_str());
             self.store.scan(None, &from, &before, &mut |_, row| match self.parse(row) {

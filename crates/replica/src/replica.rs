@@ -16,13 +16,13 @@ use crate::budgets::{Budgets, Topic};
 use crate::catching_up::CatchingUp;
 use crate::claims::Claims;
 use crate::conduct::Conduct;
+use crate::errands::Errands;
 use crate::fallback::Fallback;
 use crate::fetching::Fetch;
 use crate::finishing::Finishing;
 use crate::hand_over::Rejoining;
 use crate::history::Archive;
 use crate::ledger::Ledger;
-use crate::paging::Paging;
 use crate::peers::Peers;
 use crate::reading::{Disclosure, ParkedReads};
 use crate::record::{Record, Standing};
@@ -100,7 +100,7 @@ pub struct Replica<S> {
     pub(crate) spill_beyond_bytes: usize,
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
-    pub(crate) paging: Paging,
+    pub(crate) errands: Errands,
     pub(crate) scrubbing: Scrubbing,
     pub(crate) walks: Walks,
 }
@@ -157,7 +157,7 @@ impl<S: Store> Replica<S> {
             spill_beyond_bytes: SPILL_BEYOND_BYTES,
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),
-            paging: Paging::default(),
+            errands: Errands::default(),
             scrubbing: Scrubbing::default(),
             walks: Walks::new(),
             charter,
@@ -198,7 +198,7 @@ impl<S: Store> Replica<S> {
             self.spill();
             self.scrub();
         }
-        self.deliver_pages();
+        self.collect_errands();
         self.answer_released_reads();
         self.end_tick()
     }

@@ -5,7 +5,7 @@ use ledgerline_protocol::{
     Digest, Epoch, PageQuery, Party, Peer, Phase, ReplicaId, Selection, Tag, Timestamp,
 };
 
-use crate::paging::{Purpose, Summary};
+use crate::paging::{Cut, Purpose};
 use crate::peers::BySeat;
 use crate::{Event, Replica, Store};
 
@@ -52,7 +52,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Asks our peers about a page that we have cut.
-    pub(crate) fn compare_page(&mut self, query: PageQuery, page: Summary) {
+    pub(crate) fn compare_page(&mut self, query: PageQuery, page: Cut) {
         let next = match query.selection {
             _ if page.more => page.rest,
             Selection::Data { .. } => {

@@ -14,8 +14,8 @@ use crate::{Change, Event, Replica, Store, budgets, rows};
 /// Closed epochs that may wait in memory for their seals.
 const EPOCHS_IN_MEMORY: u64 = 3;
 
-/// More may, while they take no more than this. Once anything is spilled, every look at a key costs
-/// a seek in the store, which a replica that has a backlog to clear after an outage can least afford.
+/// More may, while they take no more than this. What is spilled is written, read and deleted again,
+/// which a replica that has a backlog to clear after an outage can least afford.
 pub(crate) const SPILL_BEYOND_BYTES: usize = 160 << 20;
 
 /// What a transaction takes in memory beyond its part.
@@ -73,6 +73,8 @@ impl<S: Store> Replica<S> {
             if transaction.outcome != Some(Decision::Commit) {
                 (transaction.part, transaction.part_logged) = (None, false);
             }
+            let writes = transaction.part.iter().flat_map(|part| part.writes());
+            writes.for_each(|(key, _)| self.ledger.spilled_keys.insert(key));
             batch.extend(all_rows(&transaction));
         }
         self.ledger.spilled_through = self.ledger.spilled_through.max(Some(last));

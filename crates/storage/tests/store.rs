@@ -5,10 +5,12 @@ mod common;
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::ControlFlow;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use common::{Image, eventually};
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Store, StoreError};
+use ledgerline_replica::{Change, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -179,6 +181,41 @@ fn a_disk_that_refuses_is_a_failure_and_not_damage() {
     make_durable(&mut store, 1);
     assert!(matches!(store.check(), Err(StoreError::Failed(_))));
     assert_eq!(store.durable(), None);
+}
+
+#[test]
+fn rows_that_are_fetched_together_come_back_in_the_order_asked() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    store.write((0..=255).step_by(2).map(|row| put([row], vec![row; 1_000])).collect());
+    make_durable(&mut store, 1);
+    for count in [0, 1, 7, 255] {
+        let expected = (0..count).rev().map(|row| (row % 2 == 0).then(|| vec![row; 1_000]));
+        let keys = (0..count).rev().map(|row| vec![row]).collect();
+        assert_eq!(store.get_together(keys), Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn an_errand_holds_no_one_up_and_keeps_its_snapshot() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    store.write(vec![put("a", "then")]);
+    store.pin(Epoch(1));
+    let ((go, may_go), (found, finding)) = (mpsc::channel(), mpsc::channel());
+    let errand = move |snapshot: &dyn Snapshot| {
+        may_go.recv_timeout(Duration::from_secs(60)).unwrap();
+        found.send(snapshot.get(b"a")).unwrap();
+    };
+    store.read_aside(Epoch(1), Box::new(errand));
+
+    store.unpin(Epoch(1));
+    store.write(vec![put("a", "now")]);
+    make_durable(&mut store, 2);
+    go.send(()).unwrap();
+    assert_eq!(finding.recv(), Ok(Some("then".into())));
+    drop(store);
+    RocksStore::open(&directory).expect("the errand has let go of it");
 }
 
 fn key() -> impl Strategy<Value = Vec<u8>> {

@@ -1,12 +1,15 @@
 //! Honest replicas must cut their pages alike, or a scrub would take the difference for damage.
+//! And pages that are copied side by side must add up to the whole.
 
 use std::collections::BTreeSet;
 
+use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{
     Digest, Draft, Epoch, Message, PageQuery, Peer, Position, ReplicaId, Selection, Signer,
     Statement, Write,
 };
-use ledgerline_sim::{Fate, Setup, World, ms};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
 
 use crate::script::*;
 
@@ -66,5 +69,43 @@ fn the_signatures_on_seals_do_not_decide_where_a_page_ends() {
         assert_eq!(digests.len(), 5);
         assert_eq!(BTreeSet::from_iter(digests).len(), 1, "pages from epoch {epoch} differ");
     }
+    world.settle();
+}
+
+fn write_each(world: &mut World, numbers: impl Iterator<Item = usize>, write: &Write) {
+    for batch in Vec::from_iter(numbers).chunks(50) {
+        let writes = batch.iter().map(|it| (format!("rec/r0/g/{it:04}").into(), write.clone()));
+        let submission =
+            world.build(AUTHOR, &Draft { writes: writes.collect(), ..Draft::default() });
+        assert_saved(&world.commit(&submission));
+    }
+}
+
+/// The world compares each store with the others at every seal.
+#[test]
+fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has_passed() {
+    let hardware = Hardware { errand: ms(20), flush_every: ms(10), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let [l, r, ..] = cast();
+    // Ten to a page, and so 40 pages.
+    let numbers = || (0..4_000).step_by(10);
+    write_each(&mut world, numbers(), &Write::Put(vec![1; 110_000].into()));
+    world.run_for(ms(6_000));
+
+    world.wipe(r);
+    world.start(r);
+    world.run_until(|world| world.count(r, Event::FullPageCopied) >= 15);
+    assert!(world.count(r, Event::CopySplit) > 0);
+    world.crash(r);
+    write_each(&mut world, numbers().step_by(3), &Write::Delete);
+    write_each(&mut world, numbers().map(|it| it + 1), &Write::Put("new".into()));
+    world.run_until_sealed(world.now());
+
+    world.lie(l, LiarKind::Forge);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FullCopy), 1, "it went on from where it was");
+    let lengths =
+        ["3990", "3980", "3981"].map(|it| value_at(&mut world, r, &format!("rec/r0/g/{it}")));
+    assert_eq!(lengths.map(|value| value.unwrap().len()), ["absent".len(), 110_000, "new".len()]);
     world.settle();
 }

@@ -1,0 +1,114 @@
+//! Ways in which being busy once made a replica busier still.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::{
+    Decision, Draft, Header, Justification, MemberId, Peer, Query, Refusal, Reply, Request,
+    ShardId, Statement, Target, Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};
+
+const SHARD: ShardId = ShardId(0);
+const AUTHOR: MemberId = MemberId(6);
+const OTHER: MemberId = MemberId(7);
+
+fn with_slow_disks() -> World {
+    let hardware = Hardware { errand: ms(100), ..Hardware::default() };
+    World::new(Setup { hardware, ..Setup::default() })
+}
+
+#[track_caller]
+fn save(world: &mut World, keys: impl IntoIterator<Item = usize>) -> Header {
+    let write = |number| (format!("rec/r0/g/{number}").into(), Write::Put("saved".into()));
+    let draft = Draft { writes: keys.into_iter().map(write).collect(), ..Draft::default() };
+    let submission = world.build(AUTHOR, &draft);
+    let done = world.commit(&submission);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    submission.header
+}
+
+fn replies(world: &World, is_it: impl Fn(&Reply) -> bool) -> usize {
+    world.inbox(raw(OTHER)).iter().filter_map(|it| it.reply()).filter(|it| is_it(it)).count()
+}
+
+#[test]
+fn a_replica_whose_ticks_are_long_applies_as_fast_as_it_votes() {
+    let mut world = World::new(Setup::default());
+    let slow = replica(0, 0);
+    for tick in 0..40 {
+        // Each of its ticks takes in two slices' worth, in a handful of messages.
+        world.pause(slow);
+        for part in 4 * tick..4 * tick + 4 {
+            save(&mut world, 512 * part..512 * (part + 1));
+        }
+        world.run_for(ms(200));
+        world.resume(slow);
+        let clock = world.health(slow).clock;
+        world.run_until(|world| world.health(slow).clock > clock);
+        let (ours, theirs) = (world.health(slow).applied, world.health(replica(0, 1)).applied);
+        assert!(ours + 2 >= theirs, "it has applied {ours}, and its peers {theirs}");
+    }
+    assert_eq!(world.count(slow, Event::CaughtUp), 0);
+    world.settle();
+}
+
+#[test]
+fn asking_twice_for_an_ack_that_is_on_its_way_starts_no_talk() {
+    let mut world = World::new(Setup::default());
+    let talk = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fallback { .. })));
+    let submission = world.put(AUTHOR, "rec/r0/g/x", "saved");
+    let header = &submission.header;
+    world.prepare(&submission, SHARD.replicas());
+    let vote = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
+    let justification = Justification::Commit(vec![world.certificate(SHARD, vote)]);
+    for _ in 0..2 {
+        let log = Request::Log { header: header.clone(), justification: justification.clone() };
+        SHARD.replicas().for_each(|replica| world.send(raw(AUTHOR), replica, log.clone()));
+        world.run_for(ms(3));
+    }
+    assert!(matches!(world.commit(&submission), Done::Committed { .. }));
+    world.run_for(ms(1_000));
+    assert_eq!(world.held(talk), []);
+    world.settle();
+}
+
+#[test]
+fn old_epochs_are_read_back_on_the_side_once_each_and_a_few_at_a_time() {
+    let mut world = with_slow_disks();
+    let mut headers = Vec::new();
+    for number in 0..10 {
+        headers.push(save(&mut world, [number]));
+        world.run_for(ms(1_000));
+    }
+    world.run_for(ms(20_000));
+
+    for header in headers.iter().flat_map(|header| [header; 5]) {
+        world.send(raw(OTHER), replica(0, 0), Request::Inquire { header: header.clone() });
+    }
+    let is_receipt = |reply: &Reply| matches!(reply, Reply::Sealed { .. });
+    let is_throttled =
+        |it: &Reply| matches!(it, Reply::Refused { refusal: Refusal::Throttled, .. });
+    world.run_for(ms(50));
+    assert_eq!((replies(&world, is_receipt), replies(&world, is_throttled)), (0, 6 * 5));
+    world.run_for(ms(100));
+    assert_eq!(replies(&world, is_receipt), 4 * 5);
+    world.settle();
+}
+
+#[test]
+fn cold_rows_are_fetched_together_for_those_who_may_read_them() {
+    let mut world = with_slow_disks();
+    let mut waves_for = |member, key: fn(u64) -> String, reads| {
+        let before = world.count(replica(0, 0), Event::ReadAhead);
+        for tag in 0..reads {
+            let query = Query { target: Target::Key(key(tag).into()), at: None };
+            world.send(raw(member), replica(0, 0), Request::Read { tag, query, full: true });
+        }
+        world.run_for(ms(5));
+        world.count(replica(0, 0), Event::ReadAhead) - before
+    };
+    assert!((1..10).contains(&waves_for(AUTHOR, |it| format!("rec/r0/g/{it}"), 200)));
+    assert_eq!(waves_for(AUTHOR, |it| format!("rec/r0/g/{it}"), 200), 0, "they are at hand");
+    assert_eq!(waves_for(OTHER, |it| format!("own/r0/m6/{it}"), 200), 0);
+    world.settle();
+}
