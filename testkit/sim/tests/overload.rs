@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Justification, MemberId, Peer, Query, Refusal, Reply, Request,
-    ShardId, Statement, Target, Write,
+    Decision, Draft, Header, Justification, Kind, MemberId, Peer, Query, Refusal, Reply, Request,
+    ShardId, Statement, TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};
@@ -14,7 +14,9 @@ const OTHER: MemberId = MemberId(7);
 
 fn with_slow_disks() -> World {
     let hardware = Hardware { errand: ms(100), ..Hardware::default() };
-    World::new(Setup { hardware, ..Setup::default() })
+    let private = TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]);
+    let tables = vec![private.read_by(&["{member}"]).written_by(&["{member}"])];
+    World::new(Setup { hardware, tables, ..Setup::default() })
 }
 
 #[track_caller]
@@ -109,6 +111,7 @@ fn cold_rows_are_fetched_together_for_those_who_may_read_them() {
     };
     assert!((1..10).contains(&waves_for(AUTHOR, |it| format!("rec/r0/g/{it}"), 200)));
     assert_eq!(waves_for(AUTHOR, |it| format!("rec/r0/g/{it}"), 200), 0, "they are at hand");
-    assert_eq!(waves_for(OTHER, |it| format!("own/r0/m6/{it}"), 200), 0);
+    assert_eq!(waves_for(OTHER, |it| format!("own/m6/{it}"), 200), 0);
+    assert_ne!(waves_for(AUTHOR, |it| format!("own/m6/{it}"), 200), 0);
     world.settle();
 }

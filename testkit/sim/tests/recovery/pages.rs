@@ -90,7 +90,7 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     // Ten to a page, and so 40 pages.
     let numbers = || (0..4_000).step_by(10);
     write_each(&mut world, numbers(), &Write::Put(vec![1; 110_000].into()));
-    world.run_for(ms(6_000));
+    world.run_for(ms(10_000));
 
     world.wipe(r);
     world.start(r);
