@@ -73,6 +73,10 @@ impl Amending {
         time >= self.doubt
     }
 
+    pub fn awaits_proof(&self) -> bool {
+        self.committed.is_some()
+    }
+
     /// Whether we know which charter governs `time`, and it gives us our seat.
     pub fn speaks_for(&self, time: Timestamp) -> bool {
         self.tenure.contains(&time) && !self.is_in_doubt(time)

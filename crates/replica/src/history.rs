@@ -158,6 +158,10 @@ impl<S: Store> Replica<S> {
     /// Prunes what is past the retention period. Another shard may need our receipts to decide its
     /// own transactions, so we first make sure that every shard has sealed those epochs.
     pub(crate) fn prune_history(&mut self) {
+        // The proof of a change to the charter may need our receipt too, and all would stop without it.
+        if self.amending.awaits_proof() {
+            return;
+        }
         let retention = u64::from(self.charter.timing().retention_epochs);
         let (oldest, expired) = (self.ledger.mark.oldest, self.ledger.applied() - retention);
         if self.archive.awaited < oldest.max(Epoch(1)) {

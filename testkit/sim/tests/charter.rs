@@ -267,6 +267,22 @@ fn a_change_that_is_sealed_but_not_yet_proved_holds_them_up_too() {
 }
 
 #[test]
+fn the_history_that_would_prove_a_change_outlasts_the_retention_period() {
+    let mut setup = Setup { shards: 2, ..Setup::default() };
+    (setup.timing.epoch_ms, setup.timing.retention_epochs) = (100, 2);
+    let mut world = World::new(setup);
+    let silence = world.drop_if(|packet| matches!(packet.request(), Some(Request::Inquire { .. })));
+    let change = expulsion(&world);
+    proof_in(submit(&mut world, &change));
+    world.run_for(ms(10_000));
+    assert_eq!(world.charter().version(), 1);
+
+    world.lift(silence);
+    world.run_until(|world| world.charter().version() == change.terms.version);
+    world.settle();
+}
+
+#[test]
 fn a_replica_and_a_client_that_were_away_follow_the_chain_by_themselves() {
     let mut world = World::new(Setup::default());
     let [replaced, away, other, ..] = cast();
