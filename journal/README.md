@@ -38,6 +38,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Abusing the budgets](abusing-the-budgets.md)
 - [Overload, desertion and a contested record](overload.md)
 - [Hot keys: who waits, and who is kept out](hot-keys.md)
+- [Why a long overload fed on itself](long-overload.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Reading the protocol as an attacker](protocol-review.md)
 - [What hostile bytes can do to the decoders](hostile-bytes.md)
@@ -47,6 +48,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [The transport: one thread, rounds, and a share for each party](transport.md)
 - [What a message costs on a cold connection](cold-connections.md)
 - [The vote log and the store](storage.md)
+- [Data that is not in memory](cold-data.md)
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
 - [The shell: resuming an import, and what else was decided](shell.md)

@@ -73,4 +73,4 @@ slices over 800 ms, which [had bought nothing](cadence.md), let a replica that w
 spread, and a tick applies a slice for every 256 messages that it read.
 
 `bench --shards 1 --members 40 --rate 16000 --seconds 25 --liars silent` on 4 cores each, side by side, once: the seals ended 5.7 s old before and 2.6 s
-after, which is what they are when idle, and 5,542 and 5,350 a second were saved. It has no test of its own, and has not been run on separate machines.
+after, which is what they are when idle, and 5,542 and 5,350 a second were saved. On separate machines [it was not enough](long-overload.md).
