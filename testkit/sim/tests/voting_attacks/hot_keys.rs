@@ -40,6 +40,24 @@ fn one_desertion_keeps_a_crowd_of_deserters_from_the_key_for_as_long_as_they_try
 }
 
 #[test]
+fn a_newcomer_whose_announcement_comes_after_the_seal_gets_the_key_at_its_second_try() {
+    let (mut world, _) = one_shard();
+    desert(&mut world);
+    let late = world.hold_if(|packet| {
+        matches!(packet.request(), Some(Request::Decide { .. } | Request::DecideRelayed { .. }))
+    });
+    let first = world.put(RIVAL, X, "turned away");
+    assert!(matches!(world.commit(&first), Done::Aborted { .. }));
+    world.run_until_sealed(first.header.ts());
+    world.lift(late);
+    world.run_for(ms(10));
+
+    let second = world.put(RIVAL, X, "let in");
+    assert!(matches!(world.commit(&second), Done::Committed { .. }));
+    world.settle();
+}
+
+#[test]
 fn an_honest_member_with_the_worst_record_gets_a_deserted_key_at_its_fifth_try() {
     let (mut world, _) = one_shard();
     for number in 0..50 {
