@@ -71,7 +71,7 @@ outcome no longer answer each other for ever, and spilling waits until memory is
 The same run then saved 65% instead of 9%. It kept up for about 50 s, with a p99 of 0.2 to 0.8 s, and then fell to about 2,500/s, with seals 66 s behind by the end and 420,000 restores.
 Afterwards, under the audit's reads, replicas kept losing their leases, two applied no seal for a minute, and the audit failed when a snapshot that it was reading was gone. So a long overload under attack still
 feeds on itself. The suspect is that clients go by how long commits take, and so do not slow down when it is sealing that falls behind, until memory fills and spilling makes everything
-slow. That is not proven. [It was three other things](long-overload.md).
+slow. That is not proven. [Three other causes were found](long-overload.md).
 
 ## Mistakes in measuring
 
