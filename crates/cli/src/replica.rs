@@ -35,8 +35,8 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     read_log: Option<PathBuf>,
 
-    /// Help to decide transactions from before this UTC time, although their votes may have been on
-    /// a disk that was lost. Safe for one replica of a shard, if no other lies: see docs/operating.md.
+    /// Help to decide transactions although their votes may have been on a disk that was found lost
+    /// before this UTC time. Safe for one replica of a shard, if no other lies: see docs/operating.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     waive_fence_before: Option<SystemTime>,
 }

@@ -26,8 +26,8 @@ impl<S: Store> Recovery<S> {
         self.0.spill_beyond_bytes = bytes;
     }
 
-    /// Has it vote on and ack closed transactions that are dated before `time`, even behind its
-    /// fence. It may contradict what it has forgotten, and so is its shard's one fault for those.
+    /// Has it vote on and ack closed transactions behind its fence, if the fence is earlier than
+    /// `time`. It may contradict what it has forgotten, and so is its shard's one fault for those.
     pub fn waive_fence_before(&mut self, time: Timestamp) {
         self.0.waived_before = time;
     }

@@ -67,7 +67,7 @@ pub struct Replica<S> {
     standing_changed: bool,
     /// It may not serve until the store has reached this epoch.
     pub(crate) resume_at: Epoch,
-    /// Its operator has it help to decide what is dated before this, fence or no fence.
+    /// Its operator has waived its fence, if that is earlier than this.
     pub(crate) waived_before: Timestamp,
     pub(crate) peers: Peers,
     pub(crate) lease: Lease,
@@ -166,7 +166,9 @@ impl<S: Store> Replica<S> {
 
     /// Queues a message for the next [`step`](Self::step).
     pub fn receive(&mut self, from: Address, message: Message) {
-        self.inbox.push((from, message));
+        if !self.is_vouching_out_of_turn(from, &message) {
+            self.inbox.push((from, message));
+        }
     }
 
     /// Does all that is due. After an error the replica must not be used again.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Charter, Epoch, Seal};
+use ledgerline_protocol::{Address, Charter, Epoch, Message, Peer, Seal};
 
 use crate::replica::Stage;
 use crate::{Replica, Store};
@@ -31,6 +31,18 @@ impl<S: Store> Replica<S> {
     /// not be counted on for anything that our successor might do unknown to us.
     pub fn is_retired(&self) -> bool {
         self.now.max(self.clock) >= self.amending.retired_at()
+    }
+
+    /// Whether a message that has just arrived vouches for a seat that is no longer its sender's.
+    /// The old key may not have heard of the change, so it cannot be left to keep quiet by itself.
+    pub(crate) fn is_vouching_out_of_turn(&self, from: Address, message: &Message) -> bool {
+        let (Address::Replica(peer), Message::Peer(message)) = (from, message) else {
+            return false;
+        };
+        let seated = self.charter.at(self.now.max(self.clock));
+        matches!(**message, Peer::Welcome(_) | Peer::Witnessed(_) | Peer::HandOver(_))
+            && peer.shard == self.me.shard
+            && self.seats().replica(peer).key != seated.replica(peer).key
     }
 
     /// A replica that was away may need a successor's answer in order to start, and may not write

@@ -60,8 +60,10 @@ impl<S: Store> Replica<S> {
 
     /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.
     pub(crate) fn is_silenced(&self, time: Timestamp) -> bool {
-        self.is_fenced(time)
-            && time >= self.waived_before.min(self.charter.end_of(self.standing().closed))
+        // A waiver is for a loss that was known when it was given, and a later one voids it.
+        let is_waived = self.standing().fence < self.waived_before
+            && time < self.charter.end_of(self.standing().closed);
+        self.is_fenced(time) && !is_waived
     }
 
     fn is_known_stale(&self) -> bool {

@@ -129,7 +129,10 @@ impl Server {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let mut recovery =
             Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
-        recovery.waive_fence_before(self.config.waive_fence_before.unwrap_or_default());
+        if let Some(time) = self.config.waive_fence_before {
+            tracing::warn!("its fence is waived: take the flag away once the seals have resumed");
+            recovery.waive_fence_before(time);
+        }
         let log = self.disk.replay_log(&mut recovery)?;
         let mut clock = Clock::default();
         Ok(Life { replica: recovery.start(clock.now()), log, clock, writing: Writing::Twice })

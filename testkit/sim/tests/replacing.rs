@@ -68,6 +68,7 @@ fn a_liar_cannot_strand_a_transaction_across_the_replacement_of_a_healthy_peer()
         let stalled = deletion(&mut world, &[KEY], ts);
         world.prepare(&stalled, cast(0));
         assert_goes_on(&mut world, &stalled.header);
+        assert!(dated > 0 || world.outcome(&stalled.header) == Some(Commit));
     }
 }
 
@@ -156,6 +157,50 @@ fn a_retired_replica_answers_no_read_and_vouches_for_no_disk() {
     assert_eq!((world.phase(peer), world.held(witnessing).len()), (Some(Phase::Starting), 0));
     world.start(liar);
     world.settle();
+}
+
+/// The phase that a peer is left in, if the `word` that it needs from one more replica can come only
+/// from a retired one, which has not learned of its retirement and so gives it.
+fn phase_on_a_retired_keys_word(
+    word: fn(&Peer) -> bool,
+    fault: fn(&mut World, ReplicaId),
+) -> Phase {
+    let mut world = World::new(Setup::default());
+    let [liar, replaced, peer, ..] = cast(0);
+    world.drop_if(move |packet| packet.is_to(replaced) && packet.reply().is_some());
+    let begins = replace_beside_liars(&mut world);
+    world.start(liar);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    assert_eq!(world.health(replaced).charter, 1);
+
+    world.drop_if(move |packet| packet.is_from(liar) && packet.peer().is_some_and(word));
+    fault(&mut world, peer);
+    world.run_for(ms(8_000));
+    world.phase(peer).expect("it is running")
+}
+
+#[test]
+fn a_retired_key_that_thinks_itself_seated_clears_no_disk() {
+    let word = |peer: &Peer| matches!(peer, Peer::Welcome(_));
+    assert_eq!(phase_on_a_retired_keys_word(word, World::restart), Phase::Starting);
+}
+
+#[test]
+fn nor_does_it_renew_a_lease() {
+    let word = |peer: &Peer| matches!(peer, Peer::Witnessed(_));
+    let lose_a_witness = |world: &mut World, _| world.crash(cast(0)[5]);
+    assert_eq!(phase_on_a_retired_keys_word(word, lose_a_witness), Phase::Isolated);
+}
+
+#[test]
+fn nor_does_its_hand_over_count() {
+    let word = |peer: &Peer| matches!(peer, Peer::HandOver(_));
+    let lose_the_log = |world: &mut World, peer| {
+        world.damage_log(peer);
+        world.start(peer);
+    };
+    assert_eq!(phase_on_a_retired_keys_word(word, lose_the_log), Phase::Rejoining);
 }
 
 #[test]

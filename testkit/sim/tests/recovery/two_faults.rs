@@ -71,3 +71,21 @@ fn a_waiver_does_not_cover_a_later_loss() {
     assert_eq!(said(&world, r, &submission.header).len(), 1);
     world.settle();
 }
+
+/// As when a start script gives the present time on every start.
+#[test]
+fn nor_a_loss_that_is_found_out_by_the_start_that_it_was_given_to() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    stop_finishers(&mut world);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+    world.run_for(ms(500));
+
+    world.wipe(r);
+    world.waive_fence(r);
+    start_and_await(&mut world, r);
+    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
+    assert_eq!(said(&world, r, &submission.header).len(), 1);
+    world.settle();
+}
