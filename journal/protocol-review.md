@@ -121,3 +121,41 @@ word added, an author whose acks were slow was refused its key within six transa
 
 Left as it is: while an honest replica is passed over, a liar that keeps back its vote when the other four disagree costs that transaction one retry, of 100 ms or more. And a strike for
 withholding now rests on one honest replica that was sent the part and lacked it, where it used to take two.
+
+## A fourth reading: retired keys, the waiver and hot keys
+
+We found no way to make two seals, or to reverse a transaction, in the rules for a successor's fence, a seat that is replaced twice, or a seal that is taken in doubt. Two
+things did not do what their arguments said. Each has scripts that failed before its fix.
+
+**A retired key that had not heard of its retirement was believed about disks.** The argument has an honest old replica witness no position, clear no disk and give no hand-over
+once its time is over. But only the old replica enforced that, and it may have missed the change, or be unable to get the proof. Its peers stay connected to it and counted its word.
+So a lease could rest on a witness that the successor knew nothing of, and a hand-over on a peer that had seen none of the successor's votes. Beside a liar, either lets a replica with a
+stale disk forget a vote. The scripts (`replacing.rs`) show each of the three being believed; we did not script the reversal that could follow. The peers now drop those messages.
+
+**A waiver could cover a loss that no one knew of.** It covered all that was dated before its time. A start script that gives the present time would have waived every later loss,
+at the very start that found it out, with no one deciding. It now holds only for a fence that is earlier than its time, and the replica warns of it. The runbook also said that nothing
+sealed is at risk. That is true only of the shard itself: beside a liar, it could abort what another shard has sealed as committed.
+
+`Withdraw` can only bring an abort vote, and only from the author. A parked read waits at most a second at each replica, and a liar cannot renew that wait. Only a member's own parts lower its
+trust. Parked reads, sore keys and trust all have bounds.
+
+We also read the copying of several pages at once, errands, reading ahead and the filter of spilled keys, and found them sound. All pages in flight are of one snapshot, the history's replay
+covers what a restart leaves of a further stretch, and a store's failure on another thread still stops the tick before anything is sent.
+
+Left as it is:
+
+- A made-up announcement buys the trust for one part, and so does a real one with no evidence. So deserted keys stop only deserters who say nothing; the rest meet debts and strikes.
+- A read is charged when it is answered, so one member can fill the room for parked reads. Others are then answered at once, and meet more conflicts.
+- A server whose key is retired before any peer has admitted it takes their refusals for its release, and stops. The simulator starts a key only when it is admitted, so it does not show this.
+- Errands wait in one queue. Many members, each within its budget, can put theirs ahead of the pages of a peer that is catching up.
+- Pages are still vouched for by any 2 connected peers, so a retired liar and a new one are two faults until the old time is sealed.
+
+### The changes to tests, read by someone who did not make them
+
+| change | is it as strict? |
+|---|---|
+| The auditor ignores what an unaware retired key says of its successor's time | Narrower, and rightly: no one who has the chain counts it. It also forgets what a key in doubt said of that time, so only the other five seats are checked for voting in doubt |
+| Random runs replace a healthy seat beside a traitor, but not in fair runs, and reform the traitor if a third replica restarts then | Yes. Both exceptions are to runs that were not made before. About half of the runs that replaced a traitor now do this instead |
+| `a_liar_cannot_strand_a_transaction_across_the_replacement_of_a_healthy_peer`, in place of the test that such a transaction waits | Stricter, since the liar never returns. It had lost the check that the transaction commits, which is now back |
+| The check from outside pauses for a second before two faults of its second act | No check is looser, and the test was wrong: it killed a replica 10 ms after another came back, and demanded a quorum of clients that had not dialled it again. But 5 of the 7 calls that failed had given up with over a second left, which was the client's fault and has been fixed. That act no longer runs those faults back to back |
+| That check leaves three clients out of those that must follow the chain | Yes. They never connect, and the promise is to those who do |
