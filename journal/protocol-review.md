@@ -159,3 +159,5 @@ Left as it is:
 | `a_liar_cannot_strand_a_transaction_across_the_replacement_of_a_healthy_peer`, in place of the test that such a transaction waits | Stricter, since the liar never returns. It had lost the check that the transaction commits, which is now back |
 | The check from outside pauses for a second before two faults of its second act | No check is looser, and the test was wrong: it killed a replica 10 ms after another came back, and demanded a quorum of clients that had not dialled it again. But 5 of the 7 calls that failed had given up with over a second left, which was the client's fault and has been fixed. That act no longer runs those faults back to back |
 | That check leaves three clients out of those that must follow the chain | Yes. They never connect, and the promise is to those who do |
+
+No random run reached the barring of a debtor any more, in 28,000 seeds, so a long sweep failed its own check of coverage. One run in 31 now has a member run up a debt, and 12,000 seeds bar it 86 times.

@@ -30,6 +30,9 @@ pub use sweep::{Failure, Sweep, sweep};
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
 const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
 
+/// One run in so many has a member run up a debt, which chance alone seldom does.
+const HOGGED_ONE_IN: u64 = 31;
+
 const FEED_READS: usize = 12;
 
 /// What a run that passed leaves behind.
@@ -147,6 +150,9 @@ impl Run {
             self.schedule(delay, action);
         }
         self.schedule_changes();
+        if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
+            self.schedule(storm / 4, Action::Plot(plots::Move::Hog(0)));
+        }
         self.run_agenda(storm);
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Decision, Draft, Evidence, Header, Key, ReplicaId, Request, ShardId, Statement, Submission,
-    Version,
+    Decision, Draft, Evidence, Header, Key, MemberId, Query, ReplicaId, Request, ShardId,
+    Statement, Submission, Target, Version,
 };
 
 use super::faults::Fault;
@@ -24,7 +24,14 @@ pub enum Move {
     /// Tries to create a write-once record that may exist already.
     Usurp(Key),
     Wipe(ReplicaId),
+    /// The stall of this number in a row.
+    Hog(u32),
+    /// Reads a key at the replicas where it is held.
+    Await(MemberId, Key, Vec<ReplicaId>),
 }
+
+/// Enough to run up a debt, and then to be refused for it.
+const STALLS_IN_A_ROW: u32 = 4;
 
 impl Run {
     /// Gives a part to just enough replicas that the rest, asked after the grace, justify abort.
@@ -68,6 +75,21 @@ impl Run {
         }
     }
 
+    /// Holds a key with too few votes to commit while another member waits. Each stall takes a new
+    /// key, since a deserted one is closed to it, and the last goes back to the first.
+    fn hog(&mut self, stall: u32) {
+        let [author, reader] = HOSTILE_MEMBERS;
+        let key = format!("rec/r0/hogged/k{}", stall % (STALLS_IN_A_ROW - 1));
+        let submission = self.world.put(author, &key, "held");
+        let voters = Vec::from_iter(ShardId(0).replicas().take(OVERLAP - 1));
+        self.offer(&submission, &voters);
+        self.schedule(self.round_trip(), Action::Plot(Move::Await(reader, key.into(), voters)));
+        if stall + 1 < STALLS_IN_A_ROW {
+            let delay = self.plan.setup.timing.grace() + ms(100);
+            self.schedule(delay, Action::Plot(Move::Hog(stall + 1)));
+        }
+    }
+
     pub(super) fn make_move(&mut self, next: Move) {
         match next {
             Move::Inquire(header) => {
@@ -87,6 +109,12 @@ impl Run {
                 self.create(&key, shard.replicas().collect());
             }
             Move::Wipe(replica) => self.strike_disk(Fault::Wipe, replica, ms(0)),
+            Move::Hog(stall) => self.hog(stall),
+            Move::Await(reader, key, replicas) => {
+                let query = Query { target: Target::Key(key), at: None };
+                let request = Request::Read { tag: 0, query, full: false };
+                replicas.iter().for_each(|it| self.world.send(raw(reader), *it, request.clone()));
+            }
         }
     }
 
