@@ -22,7 +22,8 @@ The last of these had the machine nearly to itself, and a p99 of 57 ms. With mix
 
 **What failed.** At first a key demanded as much trust as its most trusted victim had, up to a cap, and demanded it again of every woken waiter.
 The simulator's seed 199 then found an honest member that needed more than 6 tries, and a script for attack 27 had accomplices raise the demand above
-an honest newcomer that had already waited 757 ms. One fixed demand, made once on arrival, passed both.
+an honest newcomer that had already waited 757 ms. One fixed demand, made once on arrival, passed both. Longer sweeps then found, in 3 seeds of 12,000, an honest member
+that stayed distrusted: only a transaction that a replica still held earned any trust. Now any announcement earns enough to get in.
 
 **What is left open.** Trust is cheap. Attackers that announce every outcome, or only claim to, keep theirs, and then each is stopped only by its own debt,
 one shard at a time. No benchmark has a hundred of those on the same keys.

@@ -1,7 +1,7 @@
 //! Keys that many want at once, and not all of them honestly.
 
 use ledgerline_adversary::Misbehaviour;
-use ledgerline_commit::{Breadth, Done};
+use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::{Answer, Decision, Entry, MemberId, Query, Reason, Request, Target};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, World, ms, raw};
@@ -72,6 +72,22 @@ fn an_honest_member_with_the_worst_record_gets_a_deserted_key_at_its_fifth_try()
     }
     world.run(RIVAL, draft([], [(X, put("restarted"))]));
     world.settle();
+}
+
+#[test]
+fn outcomes_that_are_announced_only_after_their_seal_earn_back_trust() {
+    let (mut world, _) = one_shard();
+    let orphans = ["a", "b", "c", "d"].map(|name| {
+        let orphan = world.put(RIVAL, &format!("rec/r0/g/{name}"), "lost in an outage");
+        world.misbehave(&orphan, Misbehaviour::StallEarly);
+        orphan
+    });
+    world.run_for(ms(10_000));
+    for orphan in &orphans {
+        world.finish(RIVAL, &orphan.header, Goal::Outcome);
+    }
+    desert(&mut world);
+    world.run(RIVAL, draft([], [(X, put("back"))]));
 }
 
 #[test]
