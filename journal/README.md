@@ -31,6 +31,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Where each microsecond goes](where-the-time-goes.md)
 - [The benchmark across hosts](fleet.md)
 - [Verifying from tables, with arithmetic of our own](curve.md)
+- [A hundred processes on one machine](sharing-one-machine.md)
+- [Passing over a replica that keeps lapsing](passing-over.md)
 
 ## Liars, overload and faults
 

@@ -69,6 +69,15 @@ more (see [store-costs.md](store-costs.md)).
 
 ## Not built
 
-- **No alarm for each transaction.** Setting alarms is now about half a percent, and a sweep would be a second kind of timer.
 - **MACs only for the log shard.** The fast path needs the rest, and all of them together are 4%.
 - **Less scrubbing while busy.** Hashing its pages is 1% at this load. It is a fixed cost each second, so less at the peak.
+
+## A second attempt, on a quiet machine
+
+A miss cost 130 to 250 ns on this machine, against 7 for a hit in the second cache, and looking up keys was a quarter of `Replica::step`. So we warmed the cache in stages before each tick's
+handlers, in loops whose misses could overlap (d42a051, removed in 6af3f95). To get under the noise, half of the replicas of one run had it, by the parity of their process ids. At 18,000 a
+second each of those had 80.3 samples in `step` and the others 81.7. The warming cost what it saved.
+
+Kept, each for 5 to 25 µs a transaction in the profile, and none shown by itself in a total: no alarm for a transaction until it is 200 ms old; no list for a key with one unsealed write; digests compared inline; a
+tick's messages handed on whole and not copied; sorted batches inserted into RocksDB with a hint; mimalloc for RocksDB too; and freed memory kept for 20 s, since it went back to the kernel just before the next epoch
+needed it (1,629 → 1,606 µs in one pair).
