@@ -36,8 +36,16 @@ auditor went by seats, and now drops what a key signed for a time that is not it
 Two more failed in the next 24,000. In one a key was retired before it had rejoined, and since it no longer listened to positions it never could. The other was a run that is promised a quorum throughout,
 in which we had drawn a replacement that suspends it; such runs now replace only the traitor.
 
-One is still open. In 1 of 12,000 ordinary seeds (300291), a change was proved only after it had taken effect, and a client that had not heard of it took the old key's vote as the fourth of an abort. With no liar
-the other three make the abort certain, but beside one they would not. The cure is probably for witnesses to give an unaware key no lease past its time.
+The last was a hole in safety. In 1 of 12,000 ordinary seeds (300291), a change was proved only after it had taken effect, and a client that had not heard of it took the old key's vote as the fourth of an abort. With no liar
+the other three make the abort certain, but beside one they would not.
+
+| cure | verdict |
+|---|---|
+| Witnesses give an unaware key no lease past its time | Leaves up to a second, and nothing at all while the witnesses are in doubt themselves |
+| A client ignores a replica that has told it of a longer chain | The notice can be overtaken by the vote, and the old key could still be shown the others' signatures |
+| **A header names its version of the charter** | Chosen. Four bytes, and those who have not heard can then only deal in transactions that cannot commit |
+
+It costs a client that has missed a change one aborted attempt, and a proof no longer verifies against a charter file older than itself.
 
 ## Lost disks
 

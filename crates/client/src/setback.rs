@@ -1,6 +1,6 @@
 //! Why one attempt at a transaction was not saved.
 
-use ledgerline_protocol::{Reason, Refusal};
+use ledgerline_protocol::{Reason, Refusal, Violation};
 
 use crate::{Error, Outage};
 
@@ -23,6 +23,8 @@ pub(crate) enum Source {
 impl Setback {
     pub fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
         let error = match (reason, refusal) {
+            // The replicas that said so are also telling us of the new charter.
+            (Some(Reason::Denied(Violation::Outdated)), _) => Error::Conflict,
             (Some(Reason::Denied(violation)), _) => violation.into(),
             (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
             (_, Some(refusal)) => refusal.into(),

@@ -139,6 +139,7 @@ impl Session {
         if charter.version() > self.charter.version() {
             self.charter = charter.clone();
             self.follower.reached(charter.version());
+            self.stirred.extend(self.settling.values().flatten());
         }
     }
 
@@ -169,7 +170,7 @@ impl Session {
     fn settle(&mut self, submission: Submission, goal: Goal, deadline: Timestamp) -> Tag {
         let Submission { header, parts } = submission;
         let tag = self.new_tag();
-        if header.check(&self.charter).is_err() {
+        if header.check_form(&self.charter).is_err() {
             return self.reject(tag, Done::Unknown { header });
         }
         self.settling.entry(header.id()).or_default().push(tag);

@@ -108,7 +108,8 @@ impl Proposal {
         let shards = (0..=u16::MAX).take(self.terms.shards.len()).map(ShardId);
         let digest = part.digest();
         let digests = shards.clone().map(|shard| (shard, digest)).collect();
-        let header = Header::new(self.terms.consortium, author, ts, digests, part.nets.digest());
+        let predecessor = (self.terms.consortium, self.terms.version.saturating_sub(1));
+        let header = Header::new(predecessor, author, ts, digests, part.nets.digest());
         Submission { header, parts: shards.map(|shard| (shard, part.clone())).collect() }
     }
 

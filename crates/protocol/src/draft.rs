@@ -69,7 +69,7 @@ impl Draft {
         };
         let parts: Vec<_> = contents.into_iter().map(part).collect();
         let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();
-        let header = Header::new(charter.consortium(), author, ts, digests, nets.digest());
+        let header = Header::new(charter.name_at(ts), author, ts, digests, nets.digest());
         Ok(Submission { header, parts })
     }
 

@@ -53,6 +53,8 @@ pub enum Violation {
     Notice,
     #[error("the new charter is not valid, or changes what must stay")]
     BadCharter,
+    #[error("the transaction was made under another charter than the one in force")]
+    Outdated,
 }
 
 fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {
@@ -79,6 +81,7 @@ impl Part {
         if let Some(record) = self.charter_record() {
             return check_change(charter, header, record);
         }
+        require(header.charter() == charter.version(), Violation::Outdated)?;
         let mut sums = BTreeMap::<TableId, i128>::new();
         for item in &self.items {
             let location = charter.locate(&item.key)?;

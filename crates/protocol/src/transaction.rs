@@ -71,6 +71,7 @@ pub struct Header(Arc<(HeaderFields, TransactionId)>);
 #[derive(Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct HeaderFields {
     consortium: ConsortiumId,
+    charter: u32,
     author: MemberId,
     ts: Timestamp,
     parts: PartDigests,
@@ -107,14 +108,14 @@ impl BorshDeserialize for PartDigests {
 
 impl Header {
     pub fn new(
-        consortium: ConsortiumId,
+        (consortium, charter): (ConsortiumId, u32),
         author: MemberId,
         ts: Timestamp,
         parts: Vec<(ShardId, Digest)>,
         nets: Digest,
     ) -> Header {
         let parts = PartDigests(parts.into());
-        Header::hashed(HeaderFields { consortium, author, ts, parts, nets })
+        Header::hashed(HeaderFields { consortium, charter, author, ts, parts, nets })
     }
 
     fn hashed(fields: HeaderFields) -> Header {
@@ -124,6 +125,11 @@ impl Header {
 
     pub fn id(&self) -> TransactionId {
         self.0.1
+    }
+
+    /// The version of the charter that its author took to govern it.
+    pub fn charter(&self) -> u32 {
+        self.0.0.charter
     }
 
     pub fn author(&self) -> MemberId {
@@ -166,8 +172,14 @@ impl Header {
         parts[self.id().draw(0) as usize % parts.len()].0
     }
 
-    /// Checks that the header is of this consortium, and names each of its shards once.
+    /// Checks that the header is well-formed, and of a version of the charter that we have.
     pub fn check(&self, charter: &Charter) -> Result<(), Invalid> {
+        (self.charter() <= charter.version()).then_some(()).ok_or(Invalid::Header)?;
+        self.check_form(charter)
+    }
+
+    /// Checks that the header is of this consortium, and names each of its shards once.
+    pub fn check_form(&self, charter: &Charter) -> Result<(), Invalid> {
         let fields = &self.0.0;
         let valid = fields.consortium == charter.consortium()
             && charter.has_member(fields.author)

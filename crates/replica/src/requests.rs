@@ -119,7 +119,9 @@ impl<S: Store> Replica<S> {
         header: &Header,
         handler: impl FnOnce(&mut Self) -> Result<(), Refusal>,
     ) -> Result<(), Refusal> {
-        if !self.is_ours(header) {
+        if header.charter() > self.charter.version() {
+            Err(Refusal::NotReady)
+        } else if !self.is_ours(header) {
             Err(Refusal::Invalid)
         } else if self.epoch_of(header.stamp()) <= self.standing().sealed {
             self.answer_from_seal(from, header)

@@ -253,6 +253,10 @@ impl Auditor {
     /// The outcome that could be shown by now.
     pub fn outcome(&self, header: &Header) -> Option<Decision> {
         header.check(&self.charter).ok()?;
+        // If it is ever seen to commit, `judge` finds two outcomes.
+        if header.charter() < self.charter.at(header.ts()).version() {
+            return Some(Decision::Abort);
+        }
         let decided = self.cases.get(&header.stamp()).and_then(|case| case.decided);
         let epoch = self.charter.epoch_of(header.ts());
         let sealed = || header.shards().any(|shard| self.sealed(shard) >= epoch);

@@ -112,7 +112,7 @@ fn a_part_is_charged_for_the_memory_that_it_takes() {
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
     let requests = (0..20).map(|number| {
         let ts = header.ts() + ms(number);
-        let header = Header::new(consortium, HOSTILE, ts, digests.clone(), header.nets());
+        let header = Header::new((consortium, 1), HOSTILE, ts, digests.clone(), header.nets());
         Request::Prepare { header, part: part.clone() }
     });
     assert!(turned_away(&mut world, requests.collect()) >= 17);

@@ -93,7 +93,7 @@ pub(crate) struct Settle {
 }
 
 impl Settle {
-    /// The header must have passed [`Header::check`]. A finisher has no `parts`.
+    /// The header must have passed [`Header::check_form`]. A finisher has no `parts`.
     pub fn new(
         header: Header,
         parts: Vec<Arc<Part>>,
@@ -205,8 +205,10 @@ impl Settle {
         if self.started.is_none() {
             self.start(turn);
         }
-        for side in &mut self.sides {
-            side.tally.check_receipts(&self.header, turn.verifier);
+        if self.is_of_known_charter(turn) {
+            for side in &mut self.sides {
+                side.tally.check_receipts(&self.header, turn.verifier);
+            }
         }
         let retry = turn.now >= self.retry_at;
         if retry {
@@ -235,6 +237,11 @@ impl Settle {
             _ => {}
         }
         None
+    }
+
+    /// Until it is, we cannot tell whose word counts. Those who answer tell us of the charter too.
+    fn is_of_known_charter(&self, turn: &Turn) -> bool {
+        self.header.charter() <= turn.verifier.charter().version()
     }
 
     /// When to call [`advance`](Self::advance) even if nothing arrives.

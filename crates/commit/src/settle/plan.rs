@@ -68,6 +68,7 @@ impl Side {
 impl Settle {
     pub(super) fn plan(&mut self, turn: &Turn) -> Option<Plan> {
         match self.outcome {
+            _ if !self.is_of_known_charter(turn) => None,
             None => {
                 self.ground().map(Plan::Decide).or_else(|| self.ready_to_log(turn).map(Plan::Log))
             }

@@ -114,7 +114,7 @@ fn two_tasks_after_one_transaction_both_hear_the_replies() {
 #[test]
 fn a_malformed_header_ends_at_once_and_sends_nothing() {
     for shards in [vec![], vec![(ShardId(9), Digest::default())]] {
-        let header = Header::new(charter().consortium(), INSURER, TS, shards, Digest::default());
+        let header = Header::new(charter().name_at(TS), INSURER, TS, shards, Digest::default());
         let mut script = Script::idle();
         script.session.finish(header.clone(), Goal::Proof, Timestamp::NEVER);
         script.run(1);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Charter, CharterError, Succession, Terms};
 use crate::{
-    Amendment, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp, Verifier,
+    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp, Verifier,
     decode, encode, limits,
 };
 
@@ -112,6 +112,11 @@ impl Charter {
     }
 
     /// Like [`at`](Self::at), for a caller that wants to keep it.
+    /// How a header names the version that governs `ts`.
+    pub fn name_at(&self, ts: Timestamp) -> (ConsortiumId, u32) {
+        (self.consortium(), self.at(ts).version())
+    }
+
     pub fn shared_at(self: &Arc<Self>, ts: Timestamp) -> &Arc<Charter> {
         let mut chain = std::iter::successors(Some(self), |charter| charter.earlier());
         chain.find(|charter| charter.begins <= ts).expect("the first has always governed")

@@ -92,7 +92,7 @@ fn the_time_of_a_statement_says_whose_signature_and_mac_count() {
     let (chain, seat, recipient) = (amended(), replica(1, 3), replica(1, 0));
     let counts = |name: &str, ts: Timestamp| {
         let parts = vec![(seat.shard, Default::default())];
-        let header = Header::new(chain.consortium(), INSURER, ts, parts, Default::default());
+        let header = Header::new(chain.name_at(ts), INSURER, ts, parts, Default::default());
         let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
         let signed = Signer::new(chain.consortium(), seat, &key(name)).sign_one(statement);
         let mac = |keys: &MacKeys| (keys.owner(), keys.macs(&header, &statement)[0]);

@@ -23,7 +23,7 @@ fn header() -> Header {
 
 fn header_for(shards: &[u16]) -> Header {
     let parts = shards.iter().map(|shard| (ShardId(*shard), Digest::default())).collect();
-    Header::new(charter().consortium(), HOSPITAL, TS, parts, Digest::default())
+    Header::new(charter().name_at(TS), HOSPITAL, TS, parts, Digest::default())
 }
 
 fn commits(signers: [usize; 2]) -> Justification {

@@ -60,7 +60,7 @@ fn cash() -> TableId {
 /// The header takes the nets of the first part.
 fn header_of(parts: &[(u16, &Part)]) -> Header {
     let digests = parts.iter().map(|(shard, part)| (ShardId(*shard), part.digest())).collect();
-    Header::new(charter().consortium(), INSURER, TS, digests, parts[0].1.nets.digest())
+    Header::new(charter().name_at(TS), INSURER, TS, digests, parts[0].1.nets.digest())
 }
 
 /// What each shard says of its part.
@@ -229,7 +229,7 @@ fn a_header_must_come_from_this_consortium_and_its_time() {
     let (ours, founded) = (terms().consortium, terms().founded);
     let check = |consortium, author, ts| {
         let parts = vec![(ShardId(0), Digest::default())];
-        Header::new(consortium, MemberId(author), ts, parts, Digest::default()).check(charter())
+        Header::new((consortium, 1), MemberId(author), ts, parts, Digest::default()).check(charter())
     };
     let mut theirs = ours;
     theirs.0[0] ^= 1;

@@ -53,7 +53,7 @@ pub fn answer(wire: &mut Wire, truth: Answer) -> Answer {
 pub fn header(wire: &mut Wire, ts: Timestamp) -> Header {
     let author = MemberId(wire.dice.random_range(0..wire.charter.terms().members.len()) as u16);
     let parts = vec![(wire.me.shard, wire.any_digest())];
-    Header::new(wire.charter.consortium(), author, ts, parts, wire.any_digest())
+    Header::new(wire.charter.name_at(ts), author, ts, parts, wire.any_digest())
 }
 
 /// A transaction on the same keys as a real one and in the same member's name, with other values.
@@ -67,7 +67,7 @@ pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -
         }
     }
     let parts = header.shards().map(|shard| (shard, part.digest())).collect();
-    let header = Header::new(wire.charter.consortium(), header.author(), ts, parts, header.nets());
+    let header = Header::new(wire.charter.name_at(ts), header.author(), ts, parts, header.nets());
     Listed { header, part: Arc::new(part), committed: wire.one_in(2) }
 }
 

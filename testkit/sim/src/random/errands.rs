@@ -262,7 +262,9 @@ impl Run {
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
             Kind::Honest => {
-                let submission = self.world.build_at(errand.member, &errand.draft, ts);
+                let chain = self.world.chain_of(errand.member);
+                let submission = errand.draft.build(&chain, errand.member, ts, self.dice.bytes());
+                let submission = submission.expect("every key has a shard");
                 self.tickets.insert(self.world.start_commit(&submission), index);
             }
             Kind::Hostile(misbehaviour) => {
