@@ -41,6 +41,8 @@ pub(crate) struct Sealing {
     tally: Option<(Epoch, Arc<SealedIds>)>,
     /// Each replica's latest reports, our own included.
     reports: BySeat<VecDeque<(Report, Verified<Signed>)>>,
+    /// The epoch that each last reported on, even if it was sealed by then, as the fifth's often is.
+    reported: BySeat<Option<Epoch>>,
     /// The reports that we sent last.
     run: Vec<Report>,
     round: Option<Round>,
@@ -188,7 +190,7 @@ impl<S: Store> Replica<S> {
     /// Four replicas can seal, but it takes five to commit, so the four must not run away.
     fn peers_keep_up(&self) -> bool {
         let is_near = |peer: &ReplicaId| {
-            let reported = self.sealing.reports[peer.seat].front().map(|(report, _)| report.epoch);
+            let reported = self.sealing.reported[peer.seat];
             let applied = self.peers.beacons[peer.seat].map(|beacon| beacon.applied);
             reported.max(applied) >= Some(self.ledger.applied() - RUN_EPOCHS)
         };
@@ -224,6 +226,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn on_report(&mut self, peer: ReplicaId, signed: Signed) {
         let Statement::Report(report) = signed.statement else { return };
+        self.sealing.reported[peer.seat] = Some(report.epoch);
         let has_seal =
             report.epoch <= self.ledger.applied() || self.sealing.seals.contains_key(&report.epoch);
         if report.shard != self.me.shard || has_seal {
