@@ -196,7 +196,8 @@ fn a_change_that_leaves_out_a_shard_does_not_commit() {
     let Submission { header, mut parts } = submission(&world, &expulsion(&world));
     parts.truncate(1);
     let (consortium, named) = (world.charter().consortium(), vec![(SHARD, parts[0].1.digest())]);
-    let header = Header::new((consortium, header.charter()), AUTHOR, header.ts(), named, header.nets());
+    let header =
+        Header::new((consortium, header.charter()), AUTHOR, header.ts(), named, header.nets());
     assert_eq!(world.commit(&Submission { header, parts }), denied(Violation::Malformed));
     world.settle();
 }
@@ -401,28 +402,27 @@ fn a_retired_replica_that_missed_its_change_speaks_of_nothing_that_can_commit() 
     let ignorance = world.drop_if(move |packet| {
         let is_news =
             matches!(packet.reply(), Some(Reply::CharterVersion(_) | Reply::Amendment(_)));
-        let is_change = packet.request().and_then(Request::header).is_some_and(|header| {
-            header.author() == AUTHOR
-        });
+        let is_change = packet
+            .request()
+            .and_then(Request::header)
+            .is_some_and(|header| header.author() == AUTHOR);
         packet.is_to(retired) && (is_news || is_change)
     });
     let no_seals = world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     let change = proposal(&world, |terms| World::replace_in(terms, retired));
     enact(&mut world, &change);
     run_until_it_begins(&mut world, &change);
-    let has_spoken = |world: &World, header: &Header| {
-        let mut about = world.statements(retired).iter().filter_map(|it| it.statement.about());
-        about.any(|(stamp, _)| stamp == header.stamp())
-    };
 
     let current = world.put(LODGER, KEY, "current");
     proof_in(world.commit(&current));
-    assert!(!has_spoken(&world, &current.header));
+    world.run_for(ms(10));
+    assert_eq!(world.count(retired, Event::VotedCommit), 0);
 
     let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Draft::default() };
     let outdated = draft.build(&founding, LODGER, world.now() + ms(2), [0; 32]).unwrap();
     assert_eq!(world.commit(&outdated), denied(Violation::Outdated));
-    assert!(has_spoken(&world, &outdated.header), "it has not heard");
+    world.run_for(ms(10));
+    assert_eq!(world.count(retired, Event::VotedCommit), 1, "it has not heard");
     world.lift(ignorance);
     world.lift(no_seals);
     world.settle();

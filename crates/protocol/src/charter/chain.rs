@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Charter, CharterError, Succession, Terms};
 use crate::{
-    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp, Verifier,
-    decode, encode, limits,
+    Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp,
+    Verifier, decode, encode, limits,
 };
 
 /// What a file holds after the founding terms.

@@ -229,7 +229,8 @@ fn a_header_must_come_from_this_consortium_and_its_time() {
     let (ours, founded) = (terms().consortium, terms().founded);
     let check = |consortium, author, ts| {
         let parts = vec![(ShardId(0), Digest::default())];
-        Header::new((consortium, 1), MemberId(author), ts, parts, Digest::default()).check(charter())
+        Header::new((consortium, 1), MemberId(author), ts, parts, Digest::default())
+            .check(charter())
     };
     let mut theirs = ours;
     theirs.0[0] ^= 1;
