@@ -1,6 +1,6 @@
 # Where each microsecond goes
 
-The target leaves 533 µs of CPU for a transaction. We spend about four times that under attack, and [the results](../docs/results.md) say by how
+The target leaves 533 µs of CPU for a transaction. We spent about four times that under attack when we first took this account, and [now spend](#the-second-account) 2.6 times. [The results](../docs/results.md) say by how
 much each figure is missed. This is the account of it, and of what is left to try.
 
 `perf record -a -g` for 3 s of `bench --rate 13000 --liars silent`, 16 shards, at 82f6a0b, on 32 busy virtual cores where one plain verification takes
@@ -27,6 +27,31 @@ No line is a fifth of the whole, and the same code is several times faster with 
 17 here. 128 processes share the cores, and each tick starts cold. The disk is the second limit: a transaction writes about 20 KB, so 500 MB/s would
 stop us near 25,000 tx/s, and near the peak a sync takes 3 ms at the median and 25 ms at p99.
 
+## The second account
+
+At 19,000 a second under attack, on the Xeon, a transaction costs about 1,400 µs. Much of the fall is the rate itself, since a tick costs nearly the same whatever it carries.
+The lines come from several profiles, and do not add up exactly.
+
+| µs a transaction | replicas, a liar among every six | the client |
+|---|---|---|
+| writing to sockets | 106 | 148 |
+| polling, reading and decoding | 140 | 85 |
+| the state machine | 376 | 60 |
+| signing; verifying | 19 | 67 |
+| RocksDB | 150 | |
+| the vote log | 36 | |
+| the application and the generator | | 70 |
+| **all** | **about 920** | **470 to 590** |
+
+Signatures are now 6% of the whole. The kernel's sockets are a quarter or more: 25 to 31 writes for each transaction, at about 14 µs each. The disk takes 25 KB a transaction, or 480 MB/s.
+Removing any one line would not reach 30,000 a second.
+
+| tried after it | result |
+|---|---|
+| Other builds, mixed among the replicas of one run | Ticks of user time: 108 and 111 as it is; 108 and 109 with one codegen unit; 106 and 108 with thin LTO; 110 and 108 for Broadwell. Not kept. |
+| Other cadences, at 21,000/s | p99 was 205 to 275 ms as it is; 406 to 428 resting sooner; 280 to 503 with longer ticks; 176 to 474 with shorter; 436 to 465 with client steps of 3 ms. Not kept. |
+| Answering reads before the tick's sync | Reads fell from 30 to 25 ms at the median, and commits rose from 74 to 78. Not kept. |
+
 ## The designs that we set out to try
 
 | design | what became of it |
@@ -43,8 +68,7 @@ stop us near 25,000 tx/s, and near the peak a sync takes 3 ms at the median and 
 
 ## What we would try next
 
-1. **Fewer bytes touched for each part**, since the cost is cache misses: a part decoded in place in one allocation, and per-epoch arenas in place of
-   many small frees seconds later. Shaving single allocations [gave nothing](replica-cpu.md).
-2. **Fewer messages**, rather than fewer writes: 6 replicas are sent what 5 could decide, and a liar's share is pure waste.
-3. **The client's window** starts to hold transactions back when commits pass 100 ms, which may be too early for a p99 of 250.
-4. **Pinning to groups of cores** gave the best single run on a real disk, and needs repeating.
+1. **Fewer socket writes.** [Datagrams](cold-connections.md) would save about 240 µs, but they give up TLS, and we would have to write our own retransmission and congestion control.
+2. **Fewer messages.** The logging shard's replicas could exchange votes among themselves (we estimate 4%), and `Log` and `Decide` could leave out a header that the replica has (1.5%).
+3. **One table for each key** in the replica, in place of several lookups, since the cost is cache misses. Shaving single allocations [gave nothing](replica-cpu.md).
+4. **Writing each value once**, as soon as the processor allows more than about 20,000 a second. The disk is next.
