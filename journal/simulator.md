@@ -70,3 +70,6 @@ seeds now carry 600 KB values or 900 keys a transaction.
 Of 31 planted bugs, 30 fell within 750 seeds. The one that survived 1,500 threw the hand-over away. To matter, that needs a commit
 that only three honest replicas know of, one of them wiped, seals held up, and a rival after the rejoin. The schemer now plots exactly
 that.
+
+**Tests go blunt as the code moves.** A full run of the 176 planted bugs at bec7771 caught 174. One test's transaction was by then refused for the charter that its header named, before it reached the rule under test. The other
+ran up its debt only in its last round, and tried nothing afterwards. Both had gone on passing. Each was given more to do, and now fails with its bug.

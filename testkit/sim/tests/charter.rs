@@ -351,7 +351,7 @@ fn a_retired_liars_position_does_not_hide_its_successors_stale_disk() {
 #[test]
 fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
     let mut world = World::new(Setup::default());
-    let [slow, ..] = cast();
+    let ([slow, ..], founding) = (cast(), world.charter().clone());
     let rotation = proposal(&world, |terms| {
         terms.members[7].key = later_key(Party::Member(LODGER), terms.version).public();
     });
@@ -369,11 +369,15 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
 
     let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Default::default() };
     let early = world.build_at(LODGER, &draft, begins + ms(50));
+    // This one names the charter that the replica knows, so only the doubt stops it.
+    let outdated = draft.build(&founding, LODGER, begins + ms(50), [7; 32]).unwrap();
+    world.prepare(&outdated, [slow]);
     world.prepare(&early, [slow]);
     world.resume(slow);
     world.run_for(ms(1_000));
     assert_eq!(world.health(slow).charter, 2);
     assert_eq!(world.vote(slow, &early.header), None);
+    assert_eq!(world.vote(slow, &outdated.header), None);
     world.settle();
 }
 

@@ -72,5 +72,8 @@ fn a_liar_and_a_replica_that_was_passed_over_do_not_prove_that_a_part_was_withhe
     // At the full price, three stalls are a debt, and two replicas can abort a transaction.
     let blamed = seats(0).map(|replica| world.count(replica, Event::Blamed));
     assert!(blamed.iter().filter(|stalls| **stalls >= 3).count() >= 2, "{blamed:?}");
+    let next = world.put(HONEST, X, "genuine");
+    let done = world.commit(&next);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
     world.settle();
 }
