@@ -111,12 +111,12 @@ impl Charter {
         self.chain().find(|charter| charter.begins <= ts).expect("the first has always governed")
     }
 
-    /// Like [`at`](Self::at), for a caller that wants to keep it.
     /// How a header names the version that governs `ts`.
     pub fn name_at(&self, ts: Timestamp) -> (ConsortiumId, u32) {
         (self.consortium(), self.at(ts).version())
     }
 
+    /// Like [`at`](Self::at), for a caller that wants to keep it.
     pub fn shared_at(self: &Arc<Self>, ts: Timestamp) -> &Arc<Charter> {
         let mut chain = std::iter::successors(Some(self), |charter| charter.earlier());
         chain.find(|charter| charter.begins <= ts).expect("the first has always governed")

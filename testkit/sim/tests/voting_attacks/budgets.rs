@@ -74,13 +74,7 @@ fn attack_27_forged_headers_are_charged_to_their_supposed_author() {
 fn attack_27_waiters_are_planted_behind_a_prompt_member() {
     let (mut world, _) = one_shard();
     for _ in 0..200 {
-        let genuine = world.put(HONEST, X, "genuine");
-        let ticket = world.start_commit(&genuine);
-        world.run_for(ms(1));
-        let waiter = world.put(ATTACKER, X, "planted");
-        world.start_commit(&waiter);
-        let done = world.wait(ticket);
-        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+        commit_ahead_of_a_waiter(&mut world, "planted");
         world.run_for(ms(5));
     }
     assert_no_one_is_blamed_in_shard_0(&world);

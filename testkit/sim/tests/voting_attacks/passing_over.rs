@@ -60,20 +60,13 @@ fn a_liar_and_a_replica_that_was_passed_over_do_not_prove_that_a_part_was_withhe
         Fate::Pass
     });
     for _ in 0..6 {
-        let genuine = world.put(HONEST, X, "genuine");
-        let ticket = world.start_commit(&genuine);
-        world.run_for(ms(1));
-        let waiter = world.put(ATTACKER, X, "waiting");
-        world.start_commit(&waiter);
-        let done = world.wait(ticket);
-        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+        commit_ahead_of_a_waiter(&mut world, "waiting");
         world.run_for(ms(150));
     }
     // At the full price, three stalls are a debt, and two replicas can abort a transaction.
     let blamed = seats(0).map(|replica| world.count(replica, Event::Blamed));
     assert!(blamed.iter().filter(|stalls| **stalls >= 3).count() >= 2, "{blamed:?}");
     let next = world.put(HONEST, X, "genuine");
-    let done = world.commit(&next);
-    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    world.save(&next);
     world.settle();
 }

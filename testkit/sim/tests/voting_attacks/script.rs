@@ -118,6 +118,18 @@ pub fn hold_finishers(world: &mut World) -> Rule {
     world.hold_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some())
 }
 
+/// The honest member commits to `X`, while the attacker waits behind it to write `value` there.
+#[track_caller]
+pub fn commit_ahead_of_a_waiter(world: &mut World, value: &str) {
+    let genuine = world.put(HONEST, X, "genuine");
+    let ticket = world.start_commit(&genuine);
+    world.run_for(ms(1));
+    let waiter = world.put(ATTACKER, X, value);
+    world.start_commit(&waiter);
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
+
 pub fn written_by(submission: &Submission) -> Version {
     Version::Written(submission.header.stamp())
 }
