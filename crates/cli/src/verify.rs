@@ -72,7 +72,7 @@ fn check_contradiction(
     if !arguments.json {
         return Ok(words::contradiction(charter, &contradiction).join("\n"));
     }
-    let (operator, evidence) = (&charter.replica(liar).operator, Lie::new(&contradiction));
+    let (operator, evidence) = (contradiction.operator(charter), Lie::new(&contradiction));
     Ok(ascii_json(&json!({
         "valid": true, "replica": liar.to_string(), "operator": operator, "evidence": evidence,
     })))

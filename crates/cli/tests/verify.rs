@@ -7,9 +7,12 @@ use std::process::{Command, Output};
 
 use common::{BINARY, assert_fails_with};
 use ledgerline_protocol::{
-    Charter, Decision, Draft, Proof, ShardId, ShardProof, Submission, Write, encode,
+    Charter, Decision, Draft, MemberTerms, Proof, ShardId, ShardProof, Submission, Write, encode,
 };
-use ledgerline_samples::{INSURER, build, charter, contradiction, payment, proofs, terms, votes};
+use ledgerline_samples::{
+    INSURER, amendment, build, charter, contradiction, key, next_terms, payment, proofs, proposal,
+    terms, votes,
+};
 
 /// Runs it on these files, with the sample charter unless they have their own.
 fn verify(arguments: &str, files: &[(&str, Vec<u8>)]) -> Output {
@@ -127,6 +130,23 @@ fn a_contradiction_names_the_liar_and_cannot_frame_another() {
         framed.shard = ShardId(shard);
         let output = verify("--contradiction lie", &[("lie", encode(&framed))]);
         assert_fails_with(&output, "the contradiction is not valid");
+    }
+}
+
+#[test]
+fn a_seats_new_operator_is_named_for_nothing_that_the_old_one_signed() {
+    let mut terms = next_terms();
+    let (name, role) = ("successor".to_owned(), "hospital".to_owned());
+    terms.members.push(MemberTerms { name: name.clone(), role, key: key(&name).public() });
+    terms.shards[1].replicas[3].operator = name;
+    terms.members[0].role = "retired".into();
+    let chain = charter().amended(amendment(proposal(terms))).unwrap();
+    let files = [proof("slow"), ("lie", encode(&contradiction()))];
+    let amended = [&files[..], &[("charter", chain.to_toml().into())]].concat();
+
+    for arguments in ["proof", "proof --json", "--contradiction lie", "--contradiction lie --json"]
+    {
+        assert_eq!(said(verify(arguments, &amended)), said(verify(arguments, &files)));
     }
 }
 

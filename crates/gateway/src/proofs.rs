@@ -40,6 +40,8 @@ struct Signers {
 impl Committed {
     pub(crate) fn new(charter: &Charter, proof: &Verified<Proof>) -> Committed {
         let header = &proof.header;
+        // A seat may since have gone to someone who signed none of this.
+        let then = charter.at(header.ts());
         let shards = header.shards().zip(&proof.shards).map(|(shard, shard_proof)| {
             let (certificate, sealed_in) = match (shard_proof, &proof.finality) {
                 (ShardProof::Votes(votes), _) => (votes, None),
@@ -50,7 +52,7 @@ impl Committed {
                 (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),
             };
             let replicas = certificate.signatures().map(|signature| shard.replica(signature.seat));
-            let operators = replicas.map(|id| charter.replica(id).operator.clone()).collect();
+            let operators = replicas.map(|id| then.replica(id).operator.clone()).collect();
             let region = charter.shard(shard).region.clone();
             Signers { shard: shard.0, region, operators, sealed_in }
         });

@@ -26,6 +26,11 @@ impl Contradiction {
         self.shard.replica(self.first.signature.seat)
     }
 
+    /// The member that ran the accused replica at the time. Only for evidence that is verified.
+    pub fn operator<'a>(&self, charter: &'a Charter) -> &'a str {
+        &charter.at(self.first.statement.time(charter)).replica(self.accused()).operator
+    }
+
     /// Whether the key that signed it has its seat `now`. A successor does not inherit the blame.
     pub fn stands(&self, charter: &Charter, now: Timestamp) -> bool {
         let key_at = |time| charter.at(time).key_of(Party::Replica(self.accused()));

@@ -45,7 +45,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
             }
             None => "Keep the evidence with --evidence DIR.".into(),
         };
-        let operator = &charter.replica(*replica).operator;
+        let operator = evidence.operator(charter);
         accusations.push(format!("\nReplica {replica}, run by {operator}, signed both of these:"));
         accusations
             .extend([&evidence.first, &evidence.second].map(|it| format!("  {}", it.statement)));

@@ -12,9 +12,11 @@ const SHOWN_BYTES: usize = 64;
 /// The end of the year 9999, after which there is no standard way to write a date.
 const LAST_DATE: Timestamp = Timestamp(253_402_300_799_000_000);
 
-pub fn proof(charter: &Charter, proof: &Verified<Proof>) -> Vec<String> {
+pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
     let header = &proof.header;
-    let author = charter.member(header.author());
+    // A seat may since have gone to someone who signed none of this.
+    let charter = chain.at(header.ts());
+    let author = charter.in_good_standing(header.author()).unwrap_or(chain.member(header.author()));
     let mut lines = vec![
         format!("The proof is valid: transaction {} is committed for good.", header.id()),
         format!(
@@ -104,7 +106,7 @@ fn quote(value: &Value, full: bool) -> String {
 
 pub fn contradiction(charter: &Charter, contradiction: &Contradiction) -> Vec<String> {
     let liar = contradiction.accused();
-    let operator = &charter.replica(liar).operator;
+    let operator = contradiction.operator(charter);
     vec![
         format!(
             "The contradiction is valid: replica {liar}, run by {operator}, signed both of these."
