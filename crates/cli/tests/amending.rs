@@ -2,18 +2,24 @@
 
 mod common;
 
+use std::future::pending;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use common::load::Load;
-use common::{PATIENCE, TestCluster, eventually, patiently, replica};
-use ledgerline_client::{Client, Error, Outage, Saved, Transaction};
+use common::{PATIENCE, TestCluster, eventually, ledgerline, patiently, printed_by, replica};
+use ledgerline_client::{Client, Error, Outage, Outcome, Saved, Transaction};
 use ledgerline_cluster::Plan;
+use ledgerline_gateway::json::Base64;
+use ledgerline_gateway::{Gateway, Token};
 use ledgerline_protocol::{
     Charter, Kind, MemberId, MemberTerms, Phase, Proposal, ReplicaId, SecretKey, TableTerms, Terms,
     Timestamp, Verifier, Violation,
 };
 use ledgerline_transport::{Rejection, read_charter};
+use serde_json::json;
+use tokio::net::TcpListener;
 
 const KEY: &str = "rec/r0/charter/x";
 
@@ -228,4 +234,41 @@ async fn a_change_that_has_been_reported_is_seen_by_whoever_asks_next() {
     patiently(|| next.warm_up()).await.unwrap();
     let reported = patiently(|| submitter.amend(&proposal)).await.unwrap();
     assert_eq!(patiently(|| next.newest_charter()).await.unwrap().terms(), reported.terms());
+}
+
+/// Whoever is told "unknown" must be able to ask again, and its charter file may be the founding one.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outcome_under_a_later_charter_can_be_asked_for_with_the_founding_one() {
+    let cluster = TestCluster::start(&Plan::default());
+    let chain = amend(&cluster, |terms| {
+        let (name, role) = ("newcomer".into(), "auditor".into());
+        terms.members.push(MemberTerms { name, role, key: new_key(1).public() });
+    })
+    .await;
+    until_in_force(&chain).await;
+    let newcomer = Client::connect(chain, &new_key(1)).await.unwrap();
+    let header = patiently(|| put(&newcomer, KEY)).await.unwrap().submission.header;
+    let text = Base64::of(&header).to_string();
+
+    let (client, deadline) = (cluster.client(0).await, now() + PATIENCE);
+    while !matches!(client.outcome(&header).await, Ok(Outcome::Committed(_))) {
+        assert!(now() < deadline, "the library never learnt the outcome");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+
+    let charter = cluster.charter_path().display().to_string();
+    eventually("the shell learns it", || {
+        let said = ledgerline(["outcome", &text, "--charter", &charter]).stdout;
+        String::from_utf8_lossy(&said).contains("Its author is newcomer")
+    });
+
+    let (listener, token) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Token::random());
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--oauth2-bearer", token.reveal(), "--json"]);
+    curl.arg(json!({"header": text}).to_string());
+    curl.arg(format!("http://{}/v1/outcome", listener.local_addr().unwrap()));
+    tokio::spawn(Gateway::new(cluster.client(0).await, token).serve(listener, pending()));
+    eventually("the gateway learns it", || {
+        printed_by(&curl.output().unwrap()).contains(r#""author":"newcomer""#)
+    });
 }

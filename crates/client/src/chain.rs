@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{FutureExt, select_ok, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
-use ledgerline_protocol::{Amendment, Charter, Proposal, ReplicaId, ShardId, Violation};
+use ledgerline_protocol::{Amendment, Charter, Header, Proposal, ReplicaId, ShardId, Violation};
 
 use crate::client::TIMEOUT;
 use crate::driver::now;
@@ -60,6 +60,14 @@ impl Client {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(self.charter().clone())
+    }
+
+    /// The chain of charters, brought up to date if `header` names a version that it lacks.
+    pub async fn charter_for(&self, header: &Header) -> Result<Arc<Charter>, Error> {
+        match self.charter() {
+            charter if header.charter() <= charter.version() => Ok(charter.clone()),
+            _ => self.newest_charter().await,
+        }
     }
 
     async fn vouched_version(&self, shard: ShardId) -> Result<u32, Error> {

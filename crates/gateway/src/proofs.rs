@@ -1,7 +1,7 @@
 //! What became of a transaction, and checking the proof of it.
 
 use axum::Json;
-use ledgerline_client::{Charter, Entry, Header, Key, Proof, Submission, Verified};
+use ledgerline_client::{Charter, Client, Entry, Header, Key, Proof, Submission, Verified};
 use ledgerline_protocol::{Evidence, ShardProof, Verifier, Write, decode};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -75,10 +75,12 @@ pub struct Inquiry {
 }
 
 impl Inquiry {
-    fn header(&self, charter: &Charter) -> Result<Header, Problem> {
-        let header = decode::<Header>(&self.header.0).ok().filter(|it| it.check(charter).is_ok());
+    async fn header(&self, client: &Client) -> Result<Header, Problem> {
         let detail = "that is not the header of any transaction in this consortium";
-        header.ok_or_else(|| Problem::new(ProblemType::NotFound, detail))
+        let stranger = || Problem::new(ProblemType::NotFound, detail);
+        let header: Header = decode(&self.header.0).map_err(|_| stranger())?;
+        header.check(&*client.charter_for(&header).await?).map_err(|_| stranger())?;
+        Ok(header)
     }
 }
 
@@ -107,8 +109,8 @@ impl Outcome {
 #[utoipa::path(post, path = "/v1/outcome", tag = "Proofs", request_body = Inquiry,
     responses((status = OK, description = "Its final outcome", body = Outcome)))]
 pub async fn outcome(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
-    let charter = shared.client.charter();
-    Ok(Json(Outcome::new(charter, shared.client.outcome(&asked.header(charter)?).await?)))
+    let outcome = shared.client.outcome(&asked.header(&shared.client).await?).await?;
+    Ok(Json(Outcome::new(shared.client.charter(), outcome)))
 }
 
 /// Get a transaction's receipt
@@ -118,8 +120,8 @@ pub async fn outcome(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<O
 #[utoipa::path(post, path = "/v1/receipt", tag = "Proofs", request_body = Inquiry,
     responses((status = OK, description = "Its final outcome", body = Outcome)))]
 pub async fn receipt(shared: State, Body(asked): Body<Inquiry>) -> Result<Json<Outcome>, Problem> {
-    let charter = shared.client.charter();
-    Ok(Json(Outcome::new(charter, shared.client.receipt(&asked.header(charter)?).await?)))
+    let outcome = shared.client.receipt(&asked.header(&shared.client).await?).await?;
+    Ok(Json(Outcome::new(shared.client.charter(), outcome)))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -141,7 +143,8 @@ pub async fn provenance(
     let Entry::Record { stamp, .. } = client.entry(&key).await? else {
         return Err(Problem::new(ProblemType::NotFound, "the key holds no record").about(&key));
     };
-    Ok(Json(Committed::new(client.charter(), &client.provenance(&key, stamp).await?)))
+    let proof = client.provenance(&key, stamp).await?;
+    Ok(Json(Committed::new(client.charter(), &proof)))
 }
 
 #[derive(Deserialize, ToSchema)]

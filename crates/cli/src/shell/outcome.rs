@@ -85,6 +85,9 @@ impl Subject {
         let advice =
             "An id is not enough to ask by. Name a --record that it wrote, or its --proof.";
         let stranger = Failure::other("that is not the header of a transaction in this consortium");
+        if let Some(header) = &header {
+            member.patiently(async || member.client.charter_for(header).await).await?;
+        }
         let header = header.filter(|header| header.check(member.charter()).is_ok());
         Ok(header.ok_or(stranger.advise(advice))?)
     }
