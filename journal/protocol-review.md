@@ -161,3 +161,26 @@ Left as it is:
 | That check leaves three clients out of those that must follow the chain | Yes. They never connect, and the promise is to those who do |
 
 No random run reached the barring of a debtor any more, in 28,000 seeds, so a long sweep failed its own check of coverage. One run in 31 now has a member run up a debt, and 12,000 seeds bar it 86 times.
+
+## A fifth reading: the client, the gateway and the shared vocabulary
+
+We found no way to have a proof accepted that should not be, to apply a transaction twice, to mint money, or to make a client panic. The faults were in what surrounds the vote. Each has a test
+in `crates/cli/tests` that failed before its fix.
+
+| what went wrong | why | now |
+|---|---|---|
+| A transaction was saved with a read that no one had checked, here of a deleted record | A part names one version of a key. After `create`, the assumed absence replaced what `entry` had returned | Such a read fails the creation, and so is confirmed like the reads behind any error |
+| A lawful transaction was denied, however often it was called | It followed from a remembered record that was stale. Our own check stopped it before the vote, which is all that corrects the memory | The reads are confirmed before a denial is returned |
+| The repeat of a saved, idempotent transaction was denied, and not recognized | The same: the first run's writes made the second break a rule | The same |
+| A transaction was refused for as long as a shard that it no longer needed was down | A stale remembered record named a key there, and it was never sent | After an outage it reads afresh |
+| With the founding charter file, the shell and a fresh gateway called any header of a later version a stranger's, and the library never asked about a new member's | Headers had begun to name their version, and were checked before any replica was dialled | The chain is fetched first. This is the way out of "unknown" |
+| `verify` named a seat's new operator as the signer of old proofs, and of the lies that the old one was replaced for | It looked in the newest charter | It looks in the one that governed the statement |
+| Adds of 2^63 - 1, 5 and 1 - 2^63 to one key were saved as an add of 0 | Their sum saturated | It is denied |
+| A record that a snapshot showed was remembered as the present | Snapshots read through a transaction | They leave the memory alone |
+
+Left as it is, from reading alone:
+
+- A liar can slow an audit to one answer in 5 s. Dropping the slowest replica would also drop an honest one that is far away.
+- A member that may create a key but not read it infers that the key is taken from two aborts for a stale read, and reads that then hold. A liar and a laggard could cause both. Nothing is written.
+- A replica that refuses a snapshot which it has not reached is taken to be out of service until its next reply. Beside a silent one, that can cost a transaction a pause of 50 ms.
+- A liar that floods a client with well-formed replies gets its share of every poll, and is never cut off.

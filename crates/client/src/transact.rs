@@ -81,8 +81,8 @@ impl Client {
     /// After a conflict or a passing outage, `work` is run again, so it should have no effects but
     /// through its [`Transaction`]. It is never run again while an earlier attempt might commit.
     ///
-    /// If `work` fails, nothing is written. Its error is returned once the replicas have confirmed
-    /// what it read, so that no error rests on a state that never was.
+    /// If `work` fails or breaks a rule, nothing is written. The error is returned once the replicas
+    /// have confirmed what it read, so that no error rests on a state that never was.
     ///
     /// While the replicas are overloaded it may have to wait its turn, and ends in
     /// [`Outage::Overloaded`] if that does not come soon.
@@ -119,6 +119,9 @@ impl Client {
             let setback = match (result, footprint.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&footprint).await {
                     Ok(saved) => return Ok(saved.with(value, run.attempts)),
+                    Err(denial @ Setback { error: Error::Denied(_), .. }) => {
+                        run.confirm(&footprint).await.err().unwrap_or(denial)
+                    }
                     Err(setback) => setback,
                 },
                 (result, failed_write) => match run.confirm(&footprint).await {
@@ -227,6 +230,9 @@ struct Run<'a> {
     conflicts: u32,
     /// Whether what it read has been found wanting, so that it must now ask every replica.
     reads_widely: bool,
+    /// Since its last conflict. It then recalls nothing, since a stale record may be what leads it
+    /// to a shard that is down, and only a vote would show that.
+    met_outage: bool,
     /// Conflicts that an earlier arrival might have avoided.
     overtaken: u32,
     /// Aborts in a row that were put down to a stale read.
@@ -257,6 +263,7 @@ impl<'a> Run<'a> {
             began: now(),
             conflicts: 0,
             reads_widely: false,
+            met_outage: false,
             overtaken: 0,
             stale: 0,
             taken: BTreeMap::new(),
@@ -268,7 +275,7 @@ impl<'a> Run<'a> {
     fn reading(&self) -> Reading {
         let breadth = if self.reads_widely { Breadth::Wide } else { Breadth::Narrow };
         let recall = match &self.places[..] {
-            _ if self.reads_widely => Recall::Nothing,
+            _ if self.reads_widely || self.met_outage => Recall::Nothing,
             [] => Recall::Trusted,
             places if places.iter().any(Place::is_beaten) => Recall::Nothing,
             _ => Recall::Everything,
@@ -368,6 +375,7 @@ impl<'a> Run<'a> {
             }
             Error::Conflict => {
                 (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
+                self.met_outage = false;
                 for place in &mut self.places {
                     if let Some(read) = footprint.seen.get(place.key()) {
                         place.lost(read.version(), now().since(self.began), now());
@@ -386,7 +394,7 @@ impl<'a> Run<'a> {
             }
             // The time ran out in the middle of an attempt, because conflicts had used it up.
             Error::Unavailable(Outage::TimedOut)
-                if self.conflicts > 0 && now() >= self.deadline =>
+                if self.conflicts > 0 && !self.met_outage && now() >= self.deadline =>
             {
                 return Err(Error::Conflict);
             }
@@ -396,6 +404,7 @@ impl<'a> Run<'a> {
             Error::Unavailable(outage) => {
                 // Or a passing outage could end it with much of its time unused.
                 self.deadline = self.sending_deadline;
+                self.met_outage = true;
                 self.make_way(outage, footprint);
                 OUTAGE_PAUSE
             }

@@ -90,14 +90,26 @@ impl Footprint {
 
     fn write(&mut self, key: Key, write: Write) {
         let write = match (self.writes.get(&key), write) {
-            (Some(Write::Add(sum)), Write::Add(amount)) => Write::Add(sum.saturating_add(amount)),
-            (Some(Write::Add(_)), _) | (Some(_), Write::Add(_)) => {
-                self.failed_write.get_or_insert(Violation::WrongKind.into());
-                return;
+            (Some(Write::Add(sum)), Write::Add(amount)) => {
+                sum.checked_add(amount).map(Write::Add).ok_or(Violation::Amount)
             }
-            (_, write) => write,
+            (Some(Write::Add(_)), _) | (Some(_), Write::Add(_)) => Err(Violation::WrongKind),
+            (_, write) => Ok(write),
         };
-        self.writes.insert(key, write);
+        match write {
+            Ok(write) => drop(self.writes.insert(key, write)),
+            Err(violation) => _ = self.failed_write.get_or_insert(violation.into()),
+        }
+    }
+
+    /// Takes in a read. If two of one key ran together, both callers get the one that is validated.
+    fn see(&mut self, key: Key, entry: Entry) -> Entry {
+        let entry = self.seen.entry(key.clone()).or_insert(entry).clone();
+        // A part names one version of a key, so a commit would check the assumption and not this.
+        if entry != Entry::Absent && self.assumed_absent.contains(&key) {
+            self.failed_write.get_or_insert(Error::AlreadyExists { key });
+        }
+        entry
     }
 
     /// Whether `key` can be created, as far as is known without asking.
@@ -286,15 +298,14 @@ impl Transaction {
                 let known = memory.stamp(&key);
                 let entry =
                     self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
-                // An answer that our own write has overtaken does not show the memory to be stale.
-                if memory.stamp(&key) == known {
+                // Neither a snapshot nor an answer that our own write has overtaken is the present.
+                if self.0.reading.at.is_none() && memory.stamp(&key) == known {
                     memory.confirm(&key, &entry);
                 }
                 entry
             }
         };
-        // If two reads of one key ran together, both callers get the one that is validated.
-        Ok(self.footprint().seen.entry(key).or_insert(entry).clone())
+        Ok(self.footprint().see(key, entry))
     }
 
     fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {

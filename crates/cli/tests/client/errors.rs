@@ -213,3 +213,74 @@ async fn a_strangers_key_gets_a_clear_error_even_with_a_doctored_charter() {
     let error = stranger.get("rec/r0/g/x").await.unwrap_err();
     assert!(matches!(error, Error::Unavailable(Outage::Rejected(_))), "{error}");
 }
+
+#[tokio::test]
+async fn a_denial_is_returned_only_if_what_led_to_it_was_true() {
+    let cluster = start(1);
+    let (payer, clerk) = (cluster.client(0).await, cluster.client(1).await);
+    put(&payer, "rec/r0/g/source", "acct/m1/main").await;
+    let pay = |transaction: Transaction| async move {
+        let source = text(transaction.get("rec/r0/g/source").await?).unwrap();
+        transaction.add(source, -10);
+        transaction.add("acct/m7/main", 10);
+        Ok(())
+    };
+    assert_eq!(run(&payer, pay).await.unwrap_err(), Violation::MayNotWrite.into());
+
+    // The payer still remembers the old record, and its own check stops what follows from that.
+    put(&clerk, "rec/r0/g/source", "acct/m0/main").await;
+    run(&payer, pay).await.unwrap();
+}
+
+#[tokio::test]
+async fn adds_that_overflow_between_them_are_denied_and_not_cut_short() {
+    let cluster = start(1);
+    let adds = |transaction: &Transaction| {
+        [i64::MAX, 5, -i64::MAX].into_iter().for_each(|it| transaction.add("acct/m0/main", it));
+    };
+    let result = write(&cluster.client(0).await, patient(), adds).await;
+    assert_eq!(result.unwrap_err(), Violation::Amount.into());
+}
+
+#[tokio::test]
+async fn an_outage_after_a_conflict_is_waited_out_for_as_long_as_any_other() {
+    const TIMEOUT: Duration = Duration::from_secs(20);
+    let mut cluster = start(2);
+    let (client, rival) = (cluster.client(0).await, &cluster.client(1).await);
+    client.warm_up().await.unwrap();
+    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
+    // By the time that this is saved, the client has seen the two connections close.
+    put(&client, "rec/r0/g/x", "before").await;
+
+    let work = |transaction: Transaction| async move {
+        if text(transaction.get("rec/r0/g/x").await?).unwrap() == "before" {
+            put(rival, "rec/r0/g/x", "rival").await;
+        } else {
+            transaction.put("rec/r1/g/y", "in the shard that is down");
+        }
+        Ok::<_, Error>(())
+    };
+    let began = Instant::now();
+    let result = client.transact_with(Options { timeout: TIMEOUT, ..patient() }, work).await;
+    // A conflict leaves a transaction 60% of its time for attempts, and an outage 85%.
+    assert!(began.elapsed() > TIMEOUT * 3 / 4, "{result:?} after {:?}", began.elapsed());
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_remembered_record_cannot_keep_sending_a_transaction_to_a_shard_that_is_down() {
+    let mut cluster = start(2);
+    let (client, operator) = (cluster.client(0).await, cluster.client(1).await);
+    client.warm_up().await.unwrap();
+    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
+    // By the time that this is saved, the client has seen the two connections close.
+    put(&client, "rec/r0/g/route", "rec/r1/g/inbox").await;
+    put(&operator, "rec/r0/g/route", "rec/r0/g/inbox").await;
+
+    let deliver = |transaction: Transaction| async move {
+        let inbox = text(transaction.get("rec/r0/g/route").await?).unwrap();
+        transaction.put(inbox, "delivered");
+        Ok(())
+    };
+    run(&client, deliver).await.unwrap();
+}

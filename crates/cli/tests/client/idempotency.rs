@@ -79,3 +79,18 @@ async fn a_repeat_is_recognized_even_if_the_first_run_makes_its_closure_fail() {
     let error = client.transact_with(options, settle).await.unwrap_err();
     assert!(matches!(error.downcast_ref(), Some(Error::AlreadySaved { .. })), "{error}");
 }
+
+#[tokio::test]
+async fn a_repeat_is_recognized_even_if_the_first_run_makes_it_break_a_rule() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let register = |transaction: Transaction| async move {
+        transaction.get("once/r0/g/deed").await?;
+        transaction.put("once/r0/g/deed", "mine");
+        Ok::<_, Error>(())
+    };
+    let options = Options { timeout: PATIENCE, ..Options::idempotent("deed 1") };
+    client.transact_with(options.clone(), register).await.unwrap();
+    let error = client.transact_with(options, register).await.unwrap_err();
+    assert!(matches!(error, Error::AlreadySaved { .. }), "{error}");
+}

@@ -1,7 +1,7 @@
 //! The anomalies of weaker databases, each forced to the point where it would happen.
 
 use futures::future::join_all;
-use ledgerline_client::KeyRange;
+use ledgerline_client::{Entry, KeyRange};
 use tokio::sync::Barrier;
 
 use super::*;
@@ -106,6 +106,20 @@ async fn a_key_that_was_chosen_from_a_stale_read_is_chosen_again_and_not_reporte
     })
     .await;
     assert_eq!(group(&cluster.client(0).await, "once/r0/invoices/").await, 8);
+}
+
+#[tokio::test]
+async fn a_read_is_checked_even_if_its_key_was_created_first() {
+    let cluster = start(1);
+    let (client, rival) = (cluster.client(0).await, cluster.client(1).await);
+    put(&client, "rec/r0/g/x", "remembered").await;
+    write(&rival, patient(), |transaction| transaction.delete("rec/r0/g/x")).await.unwrap();
+
+    let recreate = |transaction: Transaction| async move {
+        transaction.create("rec/r0/g/x", "again");
+        transaction.entry("rec/r0/g/x".into()).await
+    };
+    assert_eq!(run(&client, recreate).await.unwrap().value, Entry::Absent);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

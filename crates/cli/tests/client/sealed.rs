@@ -47,6 +47,23 @@ async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
 }
 
 #[tokio::test]
+async fn what_a_snapshot_showed_is_not_remembered_as_the_present() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let ts = put(&client, "rec/r0/g/x", "old").await.proof.header.ts();
+    let snapshot = snapshot_after(&client, ts).await;
+    write(&client, patient(), |transaction| transaction.delete("rec/r0/g/x")).await.unwrap();
+    cluster.wait_until_sealed();
+    assert_eq!(text(snapshot.get("rec/r0/g/x").await.unwrap()).as_deref(), Some("old"));
+
+    let look = |transaction: Transaction| async move {
+        assert_eq!(transaction.get("rec/r0/g/x").await?, None);
+        Ok(())
+    };
+    run(&client, look).await.unwrap();
+}
+
+#[tokio::test]
 async fn anyone_can_learn_an_outcome_before_the_seal_and_after_it() {
     let cluster = start(2);
     let (author, other) = (cluster.client(0).await, cluster.client(1).await);
