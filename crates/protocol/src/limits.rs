@@ -15,6 +15,10 @@ pub const PART_KEYS: usize = 1_000;
 /// The most ranges that a transaction scans in one shard.
 pub const PART_SCANS: usize = 16;
 
+/// The most nets in a transaction: one for each zero-sum table in each shard. A shard checks only its
+/// own, and without this could vote for a part that has too many fields to be read back from its log.
+pub const PART_NETS: usize = 16_000;
+
 /// The most bytes that a transaction sends to one shard: its keys and values, as encoded.
 pub const PART_BYTES: usize = 8 << 20;
 

@@ -71,6 +71,7 @@ impl Part {
     ) -> Result<(), Violation> {
         let small = self.items.len() <= limits::PART_KEYS
             && self.scans.len() <= limits::PART_SCANS
+            && self.nets.entries.len() <= limits::PART_NETS
             && self.bytes() <= limits::PART_BYTES;
         require(small, Violation::TooLarge)?;
         require(!self.items.is_empty() || !self.scans.is_empty(), Violation::Malformed)?;

@@ -20,6 +20,7 @@ fn the_published_limits_are_the_enforced_ones() {
         ("AMOUNT", AMOUNT as usize),
         ("PART_KEYS", PART_KEYS),
         ("PART_SCANS", PART_SCANS),
+        ("PART_NETS", PART_NETS),
         ("PART_BYTES", PART_BYTES),
         ("SCAN_ROWS", SCAN_ROWS),
         ("SCAN_BYTES", SCAN_BYTES),

@@ -1,8 +1,13 @@
 //! Attacks that get a replica to forget what it signed, and then to sign the opposite.
 
+use std::sync::Arc;
+
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Address, Draft, Header, Peer, Phase, Request, Statement, Write};
+use ledgerline_protocol::{
+    Address, Draft, Header, Message, Net, Nets, Part, Peer, Phase, Request, ShardId, Statement,
+    TableId, Write, decode, encode, limits,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
 
@@ -245,5 +250,44 @@ fn attack_36_empty_disks_do_not_wait_for_each_other_at_first_boot() {
     assert!(world.run_within(ms(1_000), serving));
     assert_eq!(honest.map(|replica| world.count(replica, Event::FoundStale)), [0; 5]);
     save(&mut world, KEY, "saved");
+    world.settle();
+}
+
+/// The request for a vote that has the most fields of any that can be delivered. Nearly all are
+/// nets of other shards, which the first cannot check.
+fn prepare_with_most_fields(world: &mut World) -> Request {
+    let honest = world.put(OTHER, "rec/r0/g/y", "");
+    let with_nets = |count| {
+        let of_table = |table| {
+            (1..4).map(move |shard| Net { table: TableId(table), shard: ShardId(shard), amount: 0 })
+        };
+        let entries = (0..=u16::MAX).flat_map(of_table).take(count).collect();
+        let part =
+            Part { nets: Nets { salt: [0; 16], entries }, ..Part::clone(&honest.parts[0].1) };
+        let digests = world.charter().shards().map(|shard| (shard, part.digest())).collect();
+        let (consortium, ts) = (world.charter().consortium(), honest.header.ts());
+        let header = Header::new((consortium, 1), OTHER, ts, digests, part.nets.digest());
+        Request::Prepare { header, part: Arc::new(part) }
+    };
+    let fits = |it: &Request| decode::<Message>(&encode(&Message::Request(it.clone()))).is_ok();
+    (0..limits::FRAME_FIELDS / 3).rev().map(with_nets).find(fits).expect("one without nets fits")
+}
+
+/// A vote's record has a few more fields than its request.
+#[test]
+fn a_member_cannot_put_in_every_log_a_vote_that_cannot_be_read_back() {
+    let mut world = World::new(Setup { shards: 4, ..Setup::default() });
+    save(&mut world, KEY, "saved");
+    let request = prepare_with_most_fields(&mut world);
+    cast().into_iter().for_each(|replica| world.send(raw(OTHER), replica, request.clone()));
+    world.run_for(ms(20));
+
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    cast().into_iter().for_each(|replica| world.start(replica));
+    world.run_for(ms(10_000));
+    for replica in cast() {
+        assert_eq!(world.phase(replica), Some(Phase::Serving));
+        assert_eq!(value_at(&mut world, replica, KEY).as_deref(), Some("saved"));
+    }
     world.settle();
 }
