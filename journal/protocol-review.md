@@ -184,3 +184,29 @@ Left as it is, from reading alone:
 - A member that may create a key but not read it infers that the key is taken from two aborts for a stale read, and reads that then hold. A liar and a laggard could cause both. Nothing is written.
 - A replica that refuses a snapshot which it has not reached is taken to be out of service until its next reply. Beside a silent one, that can cost a transaction a pause of 50 ms.
 - A liar that floods a client with well-formed replies gets its share of every poll, and is never cut off.
+
+## A sixth reading: the replica, its disk and its server
+
+We found no way to reverse a transaction, to make a replica panic, or to get past a grant, and nothing wrong in the dropping of a retired key's word about disks.
+We found one way to destroy a shard, and seven to use one up. Each has a script that failed before its fix.
+
+**One member could make every log of a shard unreadable.** Decoding refuses more than 524,288 fields, from a disk as from a socket, and a vote's record has a few more than its request.
+Rule 1 bounded every list in a part but the nets, of which a shard can check only its own. So a part with 174,000 nets for three other shards just fitted in a message, got six
+commit votes, and was logged six times as a record that did not decode. A replica that restarted before it was pruned took its log for damaged. When all six did, as after a power
+loss, each cleared its log and waited for a hand-over that no one could give (`recovery/lost_disks.rs`). The nets now have a limit, which leaves a part far short of the bound.
+
+| attack | why it worked | now |
+|---|---|---|
+| Members in turn take half of the free room for parts | That each leaves as much as it takes does not leave enough: an honest part was refused | Each member may always hold its share of a reserve |
+| Made-up transactions in the epochs that are next to be sealed, while seals are held up | Those epochs were never spilled, and a later one came back whole when its turn came | Only their commits stay in memory, or come back |
+| The same, each acked by one replica | No one finishes what no one has prepared, so that replica repeated its ack for ever and never spilled it | It finishes them, once their epoch is closed |
+| The same, shown aborted by another shard's seal | One receipt serves for any number, and each was logged at no cost | In a closed epoch they leave nothing |
+| Good signatures in a request that will be refused | They were verified in the tick's batch, and nothing failed, so no one paid: 6,000 in one tick | A party may add 2,000 a second to batches |
+| A liar asks for listings and hand-overs across aborted transactions | It paid for what was listed, which was nothing | It pays for what is passed |
+| A liar answers a peer that is catching up with a page of old seals | They were verified before the page was vouched for | They are verified after |
+
+Left as it is, and not scripted:
+
+- A party that knows many stamps, as a liar does, can bring spilled transactions back into memory faster than one batch in a tick moves them out.
+- Stuck transactions of a dead shard compete for finishers with all others, so many of them slow the finishing of the rest.
+- A listing of 4,096 headers does not fit in a message if each touches more than about 60 shards.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Header, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
+use ledgerline_protocol::{Charter, Header, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
 
 /// What an undecided transaction costs beyond its part.
 const OVERHEAD_BYTES: usize = 2 << 10;
@@ -14,9 +14,16 @@ const UNDECIDED_BYTES: usize = 24 << 20;
 /// What each of a part's keys and ranges takes in memory, however short it is on the wire.
 const ITEM_BYTES: usize = 256;
 
-/// The room for all the parts in memory. No member may hold more of it than it leaves free, so
-/// however many are greedy, there is room for one that is not.
+/// The room for all the parts in memory. No member may hold more of it than it leaves free.
 const HELD_BYTES: usize = 480 << 20;
+
+/// Twenty members that each take half of what is free leave nothing. So every member may hold its
+/// equal share of this much whatever the others do.
+const RESERVED_BYTES: usize = 240 << 20;
+
+/// What it costs to pass one transaction on the way to those that a peer has asked for, in bytes of
+/// reading. Anyone can make up aborted ones.
+pub(crate) const PASSING_WORK_BYTES: usize = 256;
 
 /// The bytes of reading that one party may ask for in a second, and at once.
 const WORK_BYTES_PER_S: u64 = 160 << 20;
@@ -34,6 +41,11 @@ const FORGERIES_BURST: Duration = Duration::from_secs(1);
 /// peer makes one in a tick, and repeats whatever matters.
 const PEER_SIGNATURES_PER_S: u64 = 500;
 const PEER_SIGNATURES_BURST: Duration = Duration::from_secs(1);
+
+/// Signatures that a party's requests may add to batches in a second, and at once. A batch is verified
+/// before anyone knows whether its signatures are needed. Beyond this only those that are get verified.
+const BATCHED_PER_S: u64 = 2_000;
+const BATCHED_BURST: Duration = Duration::from_secs(1);
 
 /// Unknown headers that a party may have us vote on in a second, and at once. Replicas get more,
 /// because they finish transactions for everyone.
@@ -69,6 +81,15 @@ impl Allowance {
 
     fn spend(&mut self, now: Timestamp, amount: u64, per_s: u64) {
         self.0 = self.0.max(now) + Duration::from_micros(amount * 1_000_000 / per_s);
+    }
+
+    /// Spends only if it is open, and says whether it was.
+    fn spend_one(&mut self, now: Timestamp, per_s: u64, burst: Duration) -> bool {
+        let open = self.is_open(now, burst);
+        if open {
+            self.spend(now, 1, per_s);
+        }
+        open
     }
 }
 
@@ -120,6 +141,7 @@ pub(crate) struct Budgets {
     checking: HashMap<MemberId, Allowance>,
     forgeries: HashMap<Party, Allowance>,
     signatures: HashMap<(Seat, Topic), Allowance>,
+    batched: HashMap<Party, Allowance>,
     unknowns: HashMap<Party, Allowance>,
     debts: HashMap<MemberId, Debt>,
 }
@@ -138,11 +160,18 @@ pub(crate) fn weight(part: &Part) -> usize {
 
 impl Budgets {
     /// Charges an author for a part of this [`weight`], if there is room for it.
-    pub fn charge(&mut self, header: &Header, here: ShardId, bytes: usize) -> bool {
+    pub fn charge(
+        &mut self,
+        charter: &Charter,
+        header: &Header,
+        here: ShardId,
+        bytes: usize,
+    ) -> bool {
         let own = self.held_by.get(&header.author()).unwrap_or(&0) + bytes;
         let free = HELD_BYTES.saturating_sub(self.held_bytes + bytes);
+        let share = RESERVED_BYTES / charter.terms().members.len();
         let is_full = |account| self.undecided_bytes.get(&account) >= Some(&UNDECIDED_BYTES);
-        if own > free || accounts(header, here).any(is_full) {
+        if own > free.max(share) || accounts(header, here).any(is_full) {
             return false;
         }
         for account in accounts(header, here) {
@@ -206,6 +235,11 @@ impl Budgets {
         self.signatures.entry((peer, topic)).or_default().spend(now, count, PEER_SIGNATURES_PER_S);
     }
 
+    /// Charges a party for a place in a batch of signatures, if it can pay.
+    pub fn charge_batching(&mut self, party: Party, now: Timestamp) -> bool {
+        self.batched.entry(party).or_default().spend_one(now, BATCHED_PER_S, BATCHED_BURST)
+    }
+
     pub fn may_ask_for_work(&self, party: Party, now: Timestamp) -> bool {
         self.work.get(&party).is_none_or(|allowance| allowance.is_open(now, WORK_BURST))
     }
@@ -220,12 +254,7 @@ impl Budgets {
             Party::Member(_) => MEMBER_UNKNOWNS_PER_S,
             Party::Replica(_) => REPLICA_UNKNOWNS_PER_S,
         };
-        let allowance = self.unknowns.entry(party).or_default();
-        let open = allowance.is_open(now, UNKNOWNS_BURST);
-        if open {
-            allowance.spend(now, 1, per_s);
-        }
-        open
+        self.unknowns.entry(party).or_default().spend_one(now, per_s, UNKNOWNS_BURST)
     }
 
     pub fn is_in_debt(&self, member: MemberId, now: Timestamp) -> bool {

@@ -329,15 +329,8 @@ impl<S: Store> Replica<S> {
         if digest.is_some() && !request.widened && request.answers.present().next().is_none() {
             *usual = (*usual * 3 + self.now.since(request.sent_at)) / 4;
         }
-        let mut seal_holds = |(key, value): &(Vec<u8>, Option<Vec<u8>>)| {
-            let seal = value.as_deref().and_then(|value| pages::seal_in(key, value));
-            seal.is_none_or(|seal| seal.verify(&mut self.verifier).is_ok())
-        };
-        let page = page.filter(|page| {
-            request.asked_in_full[peer.seat]
-                && Some(pages::digest(page)) == digest
-                && page.rows.iter().all(&mut seal_holds)
-        });
+        let page = page
+            .filter(|page| request.asked_in_full[peer.seat] && Some(pages::digest(page)) == digest);
         // A peer that was asked for the page and sent only its digest has not really answered.
         if digest.is_some() && (page.is_some() || !request.asked_in_full[peer.seat]) {
             self.catching_up.delays[peer.seat] = self.now.since(request.sent_at);
@@ -372,13 +365,29 @@ impl<S: Store> Replica<S> {
     fn take_vouched_page(&mut self, request: &mut PageRequest) -> Option<Page> {
         let vouched = request.vouched_digest()?;
         let agrees = |seat: &Seat| request.answers[*seat] == Some(Some(vouched));
-        let source = Seat::all().filter(agrees).find(|seat| request.pages[*seat].is_some())?;
+        let mut offers = Seat::all().filter(agrees);
+        let page = offers.find_map(|seat| {
+            let page = request.pages[seat].take()?;
+            let holds = self.seals_hold(&page);
+            if !holds {
+                self.catching_up.delays[seat] += PENALTY;
+            }
+            holds.then_some(page)
+        })?;
         let has_answered = |seat: &Seat| matches!(request.answers[*seat], Some(Some(_)));
         for seat in Seat::all().filter(|seat| has_answered(seat) && !agrees(seat)) {
             self.events.note(Event::PageDisputed);
             self.catching_up.delays[seat] += PENALTY;
         }
-        request.pages[source].take()
+        Some(page)
+    }
+
+    /// A digest does not cover the signatures on seals. They are verified only once the rest is
+    /// vouched for, or a liar could fill a page with all the seals that there have ever been.
+    fn seals_hold(&mut self, page: &Page) -> bool {
+        let mut seals =
+            page.rows.iter().filter_map(|(key, value)| pages::seal_in(key, value.as_deref()?));
+        seals.all(|seal| seal.verify(&mut self.verifier).is_ok())
     }
 
     fn widen(&mut self, request: &mut PageRequest) {

@@ -148,6 +148,14 @@ impl<S: Store> Replica<S> {
     }
 
     fn hear_outcome(&mut self, from: Address, header: &Header, outcome: Final) {
+        // Another shard's seal shows any number of made-up transactions aborted, for nothing. One that
+        // can no longer be prepared here is not worth remembering.
+        if outcome.decision() == Decision::Abort
+            && self.epoch_of(header.stamp()) <= self.standing().closed
+            && self.find(header.stamp()).is_none()
+        {
+            return;
+        }
         if from.party() == Party::Member(header.author()) {
             self.keep_pace(header.stamp());
         }

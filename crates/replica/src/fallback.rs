@@ -116,6 +116,10 @@ impl<S: Store> Replica<S> {
         if undecided && self.epoch_of(stamp) > self.standing().sealed {
             self.fallbacks.entry(stamp).or_default().speaks = true;
             self.announce_stance(stamp);
+            // If it is prepared nowhere, nothing else would end the talk while seals are held up.
+            if self.epoch_of(stamp) <= self.standing().closed && !self.unsettled.contains(&stamp) {
+                self.finish_if_undecided(stamp);
+            }
         }
     }
 

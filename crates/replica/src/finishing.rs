@@ -15,6 +15,7 @@ use crate::alarms::Alarm;
 use crate::blaming::Testimony;
 use crate::claims::Hold;
 use crate::pace::Pace;
+use crate::transaction::Transaction;
 use crate::{Event, Replica, Store};
 
 /// In multiples of the usual time: when a transaction is finished if someone is waiting for it, and
@@ -150,11 +151,11 @@ impl<S: Store> Replica<S> {
         self.alarms.set(stamp, Alarm::Finish, prepared_at + delay);
     }
 
-    pub(crate) fn finish_if_unsettled(&mut self, stamp: Stamp) {
-        let Some(known) = self.transactions.get(&stamp).filter(|it| it.hold == Hold::Prepared)
-        else {
-            return;
+    pub(crate) fn finish_if_undecided(&mut self, stamp: Stamp) {
+        let is_ours_to_finish = |it: &&Transaction| {
+            it.hold == Hold::Prepared || (it.stance.is_some() && it.outcome.is_none())
         };
+        let Some(known) = self.transactions.get(&stamp).filter(is_ours_to_finish) else { return };
         if self.finishing.is_full() {
             return self.alarms.set(stamp, Alarm::Finish, self.now + FINISHER_REST);
         }

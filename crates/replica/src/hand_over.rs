@@ -12,6 +12,7 @@ use ledgerline_protocol::{
     Decision, HandOver, Listed, Party, Peer, ReplicaId, Seat, Stamp, Timestamp, TransactionId,
 };
 
+use crate::budgets::PASSING_WORK_BYTES;
 use crate::claims::Hold;
 use crate::pages::{PAGE_BYTES, PAGE_ROWS};
 use crate::peers::BySeat;
@@ -58,7 +59,7 @@ fn listed(transaction: &Transaction) -> Option<Listed> {
 }
 
 /// The first stamp after this one.
-fn successor(stamp: Stamp) -> Stamp {
+pub(crate) fn successor(stamp: Stamp) -> Stamp {
     let mut id = stamp.id.0;
     for byte in id.0.iter_mut().rev() {
         *byte = byte.wrapping_add(1);
@@ -87,35 +88,37 @@ impl<S: Store> Replica<S> {
         }
         let start = self.stamps(sealed, sealed).end.max(after.map(successor).unwrap_or_default());
         let end = Stamp { ts: fence + Duration::from_micros(1), id: TransactionId::default() };
-        let (listed, bytes, more) = self.list_held(start, end.max(start));
-        self.budgets.spend_work(party, self.now, bytes);
+        let (listed, work_bytes, more) = self.list_held(start, end.max(start));
+        self.budgets.spend_work(party, self.now, work_bytes);
         let positions = self.standing().witnessed.present().cloned().collect();
         let charter = self.charter.version();
         let hand_over = HandOver { fence, after, charter, seal, listed, more, positions };
         self.effects.tell_after_sync(peer, Peer::HandOver(hand_over));
     }
 
-    /// A page of what we hold from `start` on, in memory or spilled; its size; and whether it is full.
+    /// A page of what we hold from `start` on, in memory or spilled; its cost; and whether it is full.
     fn list_held(&self, mut start: Stamp, end: Stamp) -> (Vec<Listed>, usize, bool) {
-        let (mut page, mut bytes) = (Vec::new(), 0);
+        let (mut page, mut bytes, mut passed) = (Vec::new(), 0, 0);
         while start < end {
             let spilled = self.spilled_in(start..end);
             let next = spilled.last().map_or(end, |last| successor(last.header.stamp()));
-            let in_memory = self.transactions.range(start..next).filter_map(|(_, it)| listed(it));
+            passed += spilled.len();
+            let in_memory = self.transactions.range(start..next).inspect(|_| passed += 1);
+            let in_memory = in_memory.filter_map(|(_, it)| listed(it));
             let mut held: Vec<Listed> =
                 in_memory.take(PAGE_ROWS).chain(spilled.iter().filter_map(listed)).collect();
             held.sort_by_key(|listed| listed.header.stamp());
             for listed in held {
                 let size = listed.part.bytes() + OVERHEAD_BYTES;
                 if !page.is_empty() && bytes + size > PAGE_BYTES {
-                    return (page, bytes, true);
+                    return (page, bytes + passed * PASSING_WORK_BYTES, true);
                 }
                 bytes += size;
                 page.push(listed);
             }
             start = next;
         }
-        (page, bytes, false)
+        (page, bytes + passed * PASSING_WORK_BYTES, false)
     }
 
     pub(crate) fn rejoin(&mut self) {

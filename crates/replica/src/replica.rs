@@ -363,7 +363,7 @@ impl<S: Store> Replica<S> {
             match alarm {
                 Alarm::Vote => drop(self.due.insert(stamp)),
                 Alarm::Reads => self.release_reads(stamp),
-                Alarm::Finish => self.finish_if_unsettled(stamp),
+                Alarm::Finish => self.finish_if_undecided(stamp),
                 Alarm::Fetch => self.fetch_again(stamp),
                 Alarm::Fallback => self.repeat_stance(stamp),
                 Alarm::NextView => self.leave_view(stamp),

@@ -80,7 +80,11 @@ impl<S: Store> Replica<S> {
         };
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
-                self.verifier.expect(sender, shard, header.ts(), signature);
+                if !self.verifier.knows(shard, header.ts(), signature)
+                    && self.budgets.charge_batching(sender, self.now)
+                {
+                    self.verifier.expect(sender, shard, header.ts(), signature);
+                }
             }
         }
     }

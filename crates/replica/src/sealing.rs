@@ -11,9 +11,11 @@ use ledgerline_protocol::{
     Stamp, Statement, Timestamp, Verified,
 };
 
+use crate::budgets::PASSING_WORK_BYTES;
 use crate::peers::BySeat;
 use crate::record::{Record, Standing};
 use crate::replica::Stage;
+use crate::transaction::Transaction;
 use crate::{Event, Replica, Store};
 
 /// How long a report may go without a seal before it is repeated, and compared with the others.
@@ -26,7 +28,6 @@ pub(crate) const RUN_EPOCHS: u64 = 64;
 pub(crate) const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
 
 const LISTING_HEADERS: usize = 4_096;
-const HEADER_WORK_BYTES: usize = 256;
 
 /// Of the transactions that one listing offers, how many are fetched and how many finished. The
 /// peer may have made them up, and the next round takes the rest.
@@ -111,21 +112,19 @@ impl<S: Store> Replica<S> {
         {
             return ids.clone();
         }
-        self.restore_epoch(epoch);
-        let ids = Arc::new(SealedIds::new(self.committed_in(epoch, None).map(Header::id)));
+        self.restore_commits(epoch);
+        let committed = self.held_in(epoch, None).filter(|it| it.is_committed());
+        let ids = Arc::new(SealedIds::new(committed.map(|it| it.header.id())));
         self.sealing.tally = Some((epoch, ids.clone()));
         ids
     }
 
-    fn committed_in(&self, epoch: Epoch, after: Option<Stamp>) -> impl Iterator<Item = &Header> {
+    fn held_in(&self, epoch: Epoch, after: Option<Stamp>) -> impl Iterator<Item = &Transaction> {
         let stamps = self.stamps(epoch, epoch);
         let start = after
             .filter(|it| stamps.contains(it))
             .map_or(Bound::Included(stamps.start), Bound::Excluded);
-        let transactions = self.transactions.range((start, Bound::Excluded(stamps.end)));
-        transactions
-            .filter(|(_, it)| it.outcome == Some(Decision::Commit))
-            .map(|(_, it)| &it.header)
+        self.transactions.range((start, Bound::Excluded(stamps.end))).map(|(_, it)| it)
     }
 
     /// Reports on the next epoch once we can vouch for all of it, and keeps at it until it is sealed.
@@ -304,9 +303,11 @@ impl<S: Store> Replica<S> {
         if epoch != self.ledger.applied() + 1 || !self.budgets.may_ask_for_work(party, self.now) {
             return;
         }
-        let committed: Vec<Header> =
-            self.committed_in(epoch, after).take(LISTING_HEADERS).cloned().collect();
-        self.budgets.spend_work(party, self.now, committed.len() * HEADER_WORK_BYTES);
+        let mut passed = 0;
+        let held = self.held_in(epoch, after).inspect(|_| passed += 1);
+        let headers = held.filter(|it| it.is_committed()).map(|it| it.header.clone());
+        let committed: Vec<Header> = headers.take(LISTING_HEADERS).collect();
+        self.budgets.spend_work(party, self.now, passed * PASSING_WORK_BYTES);
         let more = committed.len() == LISTING_HEADERS;
         self.effects.tell(peer, Peer::Listing { epoch, committed, more });
     }

@@ -1,17 +1,19 @@
 //! Keeping memory bounded while seals are held up, by moving old transactions to the store.
 //!
 //! A spilled transaction is only a cache of the log. It comes back when anyone asks about it, and
-//! when its epoch is the next to be sealed.
+//! if it has committed, when its epoch is the next to be sealed.
 
 use std::ops::{ControlFlow, Range};
 
 use ledgerline_protocol::{Decision, Epoch, Stamp};
 
 use crate::claims::Hold;
+use crate::hand_over::successor;
 use crate::transaction::Transaction;
 use crate::{Change, Event, Replica, Store, budgets, rows};
 
-/// Closed epochs that may wait in memory for their seals.
+/// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
+/// anyone can go on adding aborted transactions to a closed epoch.
 const EPOCHS_IN_MEMORY: u64 = 3;
 
 /// More may, while they take no more than this. What is spilled is written, read and deleted again,
@@ -53,10 +55,12 @@ impl<S: Store> Replica<S> {
             return false;
         }
         // A sweep never turns back, or it would spill in every tick whatever had been asked about.
-        let Range { start, end } = self.stamps(first, last);
+        let Range { start, end } = self.stamps(self.ledger.applied() + 1, last);
         let start =
             self.sweep_reached.take().filter(|it| (start..end).contains(it)).unwrap_or(start);
-        let old = self.transactions.range(start..end).map(|(stamp, _)| *stamp);
+        let old = self.transactions.range(start..end);
+        let old = old.filter(|(stamp, it)| !it.is_committed() || self.epoch_of(**stamp) >= first);
+        let old = old.map(|(stamp, _)| *stamp);
         let stamps: Vec<Stamp> = old.filter(|stamp| self.is_idle(stamp)).take(BATCH).collect();
         if stamps.len() < BATCH {
             self.swept_through = last;
@@ -105,13 +109,16 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    pub(crate) fn restore_epoch(&mut self, epoch: Epoch) {
+    pub(crate) fn restore_commits(&mut self, epoch: Epoch) {
+        let mut rest = self.stamps(epoch, epoch);
         while self.may_be_spilled(epoch) {
-            let transactions = self.spilled_in(self.stamps(epoch, epoch));
-            if transactions.is_empty() {
-                break;
+            let mut transactions = self.spilled_in(rest.clone());
+            let Some(last) = transactions.last() else { break };
+            rest.start = successor(last.header.stamp());
+            transactions.retain(Transaction::is_committed);
+            if !transactions.is_empty() {
+                self.bring_back(transactions);
             }
-            self.bring_back(transactions);
         }
     }
 

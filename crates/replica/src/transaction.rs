@@ -164,8 +164,12 @@ impl Transaction {
         self.outcome.map(|decision| Statement::Outcome { stamp: self.header.stamp(), decision })
     }
 
+    pub fn is_committed(&self) -> bool {
+        self.outcome == Some(Decision::Commit)
+    }
+
     pub fn lacks_committed_part(&self) -> bool {
-        self.outcome == Some(Decision::Commit) && self.part.is_none()
+        self.is_committed() && self.part.is_none()
     }
 }
 

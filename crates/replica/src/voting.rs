@@ -70,7 +70,12 @@ impl<S: Store> Replica<S> {
                     self.events.note(Event::MemberSuspended);
                 }
                 if !self.conduct.admit(header.author(), header.ts(), self.now)
-                    || !self.budgets.charge(header, self.me.shard, budgets::weight(&part))
+                    || !self.budgets.charge(
+                        &self.charter,
+                        header,
+                        self.me.shard,
+                        budgets::weight(&part),
+                    )
                 {
                     return Err(Refusal::Throttled);
                 }

@@ -102,13 +102,21 @@ fn a_scan_pays_for_the_deleted_keys_that_it_passes() {
     world.settle();
 }
 
+/// Each item is 6 bytes on the wire, and about 100 in memory.
+fn with_empty_items(world: &mut World, author: MemberId, count: usize) -> Submission {
+    let Submission { header, parts } = world.put(author, "rec/r0/g/x", "");
+    let items = vec![Item { key: "".into(), read: None, write: None }; count];
+    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
+    let header = Header::new((consortium, 1), author, header.ts(), digests, header.nets());
+    Submission { header, parts: vec![(ShardId(0), part)] }
+}
+
 #[test]
 fn a_part_is_charged_for_the_memory_that_it_takes() {
     let mut world = World::new(Setup::default());
-    let Submission { header, parts } = world.put(HOSTILE, "rec/r0/g/x", "");
-    // Each item is 6 bytes on the wire, and about 100 in memory.
-    let items = vec![Item { key: "".into(), read: None, write: None }; 100_000];
-    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let Submission { header, parts } = with_empty_items(&mut world, HOSTILE, 100_000);
+    let part = &parts[0].1;
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
     let requests = (0..20).map(|number| {
         let ts = header.ts() + ms(number);
@@ -133,6 +141,78 @@ fn a_member_cannot_take_all_the_room_for_decided_transactions() {
         assert!(matches!(world.commit(&submission), Done::Aborted { .. }));
     }
     save(&mut world, HONEST, &writing([key(0)], &put_largest()));
+    world.settle();
+}
+
+#[test]
+fn members_that_each_take_half_of_what_is_free_leave_room_for_the_rest() {
+    const MEMBERS: u16 = 80;
+    let mut setup = Setup { members: MEMBERS, ..Setup::default() };
+    setup.timing.close_after_ms = 20_000;
+    let mut world = World::new(setup);
+    let mut items = 100_000;
+    for greedy in (HOSTILE.0..MEMBERS).map(MemberId) {
+        let submission = with_empty_items(&mut world, greedy, items);
+        world.prepare(&submission, ShardId(0).replicas());
+        if world.vote(replica(0, 0), &submission.header).is_none() {
+            items /= 2;
+        }
+    }
+    assert!(items < 100_000, "they have filled the room");
+    save(&mut world, HONEST, &writing([key(0)], &Write::Put(vec![0; 100_000].into())));
+    world.settle();
+}
+
+#[test]
+fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications() {
+    let mut world = World::new(Setup::default());
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    world.corrupt(liar);
+    // It is too far ahead for anyone to look at its evidence.
+    let header = world
+        .build_at(HOSTILE, &writing([key(0)], &Write::Delete), world.now() + ms(60_000))
+        .header;
+    let before = world.health(victim).verifications;
+    let sign = |sequence| {
+        world.sign(liar, Statement::Position(Position { sequence, ..Position::default() }))
+    };
+    let signatures: Vec<_> = (0..6_000).map(|sequence| sign(sequence).signature).collect();
+    for votes in signatures.chunks(6).map(|six| Certificate(six.to_vec())) {
+        let justification = Justification::Abort { shard: ShardId(0), votes };
+        world.send(raw(HOSTILE), victim, Request::Log { header: header.clone(), justification });
+    }
+    world.run_for(ms(20));
+    let spent = world.health(victim).verifications - before;
+    assert!(spent < 2_500, "{spent} verifications");
+    save(&mut world, HONEST, &writing([key(0)], &Write::Delete));
+    world.settle();
+}
+
+#[test]
+fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
+    let mut world = World::new(Setup::default());
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    world.corrupt(liar);
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    let (ts, draft) = (world.now(), writing([key(0)], &Write::Delete));
+    world.run_for(ms(4_000));
+    for _ in 0..2_000 {
+        let header = world.build_at(HOSTILE, &draft, ts).header;
+        world.send(liar, victim, Request::Inquire { header });
+    }
+    let epoch = world.charter().epoch_of(ts);
+    for question in
+        [Peer::List { epoch, after: None }, Peer::WantHandOver { fence: ts, after: None }]
+    {
+        world.run_for(ms(1_000));
+        let seen = world.inbox(liar).len();
+        (0..1_000).for_each(|_| world.send(liar, victim, question.clone()));
+        world.run_for(ms(20));
+        let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
+        let answers =
+            peers.filter(|it| matches!(it, Peer::Listing { .. } | Peer::HandOver(_))).count();
+        assert!((1..100).contains(&answers), "{answers} answers to {question:?}");
+    }
     world.settle();
 }
 

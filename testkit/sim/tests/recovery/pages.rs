@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{
-    Digest, Draft, Epoch, Message, PageQuery, Peer, Position, ReplicaId, Selection, Signer,
-    Statement, Write,
+    Digest, Draft, Epoch, Message, PageQuery, Peer, Position, ReplicaId, Seal, Selection, Signer,
+    Statement, Write, decode, encode,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
@@ -107,5 +107,69 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
     let lengths =
         ["3990", "3980", "3981"].map(|it| value_at(&mut world, r, &format!("rec/r0/g/{it}")));
     assert_eq!(lengths.map(|value| value.unwrap().len()), ["absent".len(), 110_000, "new".len()]);
+    world.settle();
+}
+
+#[test]
+fn a_liar_buys_no_verifications_with_a_page_that_no_one_vouches_for() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, ..] = cast();
+    world.corrupt(l);
+    world.run_for(ms(135_000));
+    let (at, selection) = (world.health(a).applied, Selection::History { epoch: Epoch(1), row: 0 });
+    world.send(l, a, Peer::WantPage { tag: 0, query: PageQuery { at, selection }, full: true });
+    world.run_for(ms(20));
+    let old_seals = world.inbox(l).iter().find_map(|packet| match packet.peer()? {
+        Peer::Page { digest, page: Some(page), .. } => Some((*digest, page.clone())),
+        _ => None,
+    });
+    let (old_digest, old_page) = old_seals.expect("the page was sent");
+    rewrite_peer_from(&mut world, l, move |peer| {
+        if let Peer::Page { digest, page, .. } = peer {
+            (*digest, *page) = (old_digest, Some(old_page.clone()));
+        }
+    });
+
+    world.run_for(ms(20_000));
+    world.crash(r);
+    save(&mut world, KEY, "missed");
+    world.run_for(ms(8_000));
+    start_and_await(&mut world, r);
+    assert!(world.count(r, Event::PageDisputed) > 0);
+    let spent = world.health(r).verifications;
+    assert!(spent < 4 * 128, "{spent} verifications");
+    world.settle();
+}
+
+/// A page's digest leaves the signatures out, so this page is vouched for.
+#[test]
+fn a_copied_seal_is_kept_only_with_good_signatures() {
+    let mut world = World::new(Setup::default());
+    let [l, r, ..] = cast();
+    world.corrupt(l);
+    rewrite_peer_from(&mut world, l, |peer| {
+        let Peer::Page { page: Some(page), .. } = peer else { return };
+        // In an idle shard every row of history is a seal.
+        for seal in page.rows.iter_mut().filter_map(|(_, value)| value.as_mut()) {
+            let mut decoded: (u8, Seal) = decode(seal).expect("it is a seal's row");
+            decoded.1.signatures.0[0].batch.ed25519[0] ^= 1;
+            *seal = encode(&decoded);
+        }
+    });
+    world.crash(r);
+    world.run_for(ms(7_000));
+    start_and_await(&mut world, r);
+
+    let (at, selection) = (world.health(r).applied, Selection::History { epoch: Epoch(1), row: 0 });
+    world.send(l, r, Peer::WantPage { tag: 0, query: PageQuery { at, selection }, full: true });
+    world.run_for(ms(20));
+    let page = world.inbox(l).iter().find_map(|packet| match packet.peer()? {
+        Peer::Page { tag: 0, page, .. } => page.clone(),
+        _ => None,
+    });
+    for (_, row) in page.expect("the page was sent").rows {
+        let (_, seal): (u8, Seal) = decode(&row.unwrap()).unwrap();
+        seal.verify(&mut world.verifier()).expect("it would give receipts that fail");
+    }
     world.settle();
 }

@@ -1,10 +1,12 @@
 //! Attacks on sealing, and on what must outlive the votes that it prunes.
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{Peer, ShardProof};
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Draft, Evidence, Header, Peer, Reply, Request, ShardId, ShardProof, Timestamp, Write,
+};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Setup, World, ms, raw, replica};
 
 use crate::script::*;
 
@@ -128,5 +130,83 @@ fn a_shard_whose_seals_are_held_up_commits_on_in_bounded_memory() {
 
     // Written at the start, and last 15 seconds ago: both writes are out of memory by now.
     assert_eq!(value_at(&mut world, r, &key(100)).as_deref(), Some("250"));
+    world.settle();
+}
+
+/// A header that no one has sent a part for, in the first shard and the `other`.
+fn made_up(world: &mut World, other: ShardId, ts: Timestamp) -> Header {
+    let writes = [SHARD, other].map(|it| (format!("rec/r{}/g/x", it.0).into(), Write::Delete));
+    world.build_at(OTHER, &Draft { writes: writes.into(), ..Draft::default() }, ts).header
+}
+
+#[test]
+fn made_up_transactions_do_not_fill_the_memory_of_a_shard_whose_seals_are_held_up() {
+    const PER_SECOND: u64 = 100;
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [_, r, ..] = cast();
+    let stuck = hold_up_seals(&mut world);
+    let saved = save(&mut world, KEY, "saved");
+    world.run_for(ms(8_000));
+    for _ in 0..20 {
+        for _ in 0..PER_SECOND {
+            let header = made_up(&mut world, ShardId(1), stuck.ts());
+            world.send(raw(OTHER), r, Request::Inquire { header });
+        }
+        world.run_for(ms(1_000));
+        assert!(world.health(r).transactions <= 2 * PER_SECOND);
+    }
+    // Nor do they all come back when their epoch's turn has come.
+    world.heal();
+    world.run_until(|world| {
+        assert!(world.health(r).transactions <= 2 * PER_SECOND);
+        has_reported(world, r, &saved)
+    });
+    world.settle();
+}
+
+/// One empty seal shows any number of them aborted, so no budget holds them back.
+#[test]
+fn made_up_transactions_that_another_shards_seal_shows_aborted_leave_nothing() {
+    let mut world = World::new(Setup { shards: 3, ..Setup::default() });
+    let [_, r, ..] = cast();
+    let (ts, healthy) = (hold_up_seals(&mut world).ts(), replica(2, 0));
+    world.run_for(ms(4_000));
+    let header = made_up(&mut world, healthy.shard, ts);
+    let replies = world.ask(raw(OTHER), healthy, Request::Inquire { header });
+    let [Reply::Sealed { receipt, .. }] = &replies[..] else { panic!("{replies:?}") };
+
+    let before = world.log_records(r);
+    for _ in 0..1_000 {
+        let header = made_up(&mut world, healthy.shard, ts);
+        let evidence = Evidence::Sealed(receipt.clone());
+        evidence.verify(&header, &mut world.verifier()).expect("it is not in the seal");
+        world.send(raw(OTHER), r, Request::Decide { header, evidence });
+    }
+    world.run_for(ms(20));
+    assert!(world.log_records(r) < before + 100);
+    world.settle();
+}
+
+/// No one holds them prepared, so no one would finish them, and one ack is too few for peers to adopt.
+#[test]
+fn made_up_transactions_with_one_ack_are_not_talked_about_for_as_long_as_seals_are_held_up() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [_, r, a, b, ..] = cast();
+    let ts = hold_up_seals(&mut world).ts();
+    world.run_for(ms(8_000));
+    let candidates = std::iter::repeat_with(|| made_up(&mut world, ShardId(1), ts));
+    for header in Vec::from_iter(candidates.filter(|it| it.log_shard() == SHARD).take(100)) {
+        for voter in [a, b] {
+            world.ask(raw(OTHER), voter, Request::Inquire { header: header.clone() });
+        }
+        log(&mut world, &header, Abort, &[r]);
+        log(&mut world, &header, Abort, &[r]);
+    }
+    world.run_for(ms(3_000));
+    assert_eq!(
+        cast().map(|it| world.health(it).transactions),
+        [1; 6],
+        "only the stuck one is left"
+    );
     world.settle();
 }
