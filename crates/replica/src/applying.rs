@@ -5,7 +5,7 @@ use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Timestamp, Write};
 use crate::claims::Hold;
 use crate::rows::{self, History, Stored};
 use crate::sealing::RUN_EPOCHS;
-use crate::{Event, Replica, Store};
+use crate::{Change, Event, Replica, Store};
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
 /// write alike.
@@ -144,23 +144,23 @@ impl<S: Store> Replica<S> {
         // Stable, so that each key's writes stay in serial order.
         writes.sort_by_key(|(key, ..)| *key);
         let by_key = writes.chunk_by(|(one, ..), (other, ..)| one == other);
-        let data: Vec<_> = by_key.map(|writes| self.after_writes(writes)).collect();
-        let history = History::Slice {
-            headers: transactions.into_iter().map(|transaction| transaction.header).collect(),
-            keys: data.iter().map(|(key, _)| key.clone()).collect(),
-        };
-        self.ledger.write_data(data, rows::put(history_row, &history));
+        let mut batch = Vec::with_capacity(writes.len() + 2);
+        batch.extend(by_key.clone().map(|writes| self.row_after(writes)));
+        let keys = by_key.map(|writes| writes[0].0.clone()).collect();
+        let headers = transactions.into_iter().map(|transaction| transaction.header).collect();
+        batch.push(rows::put(history_row, &History::Slice { keys, headers }));
+        self.ledger.write(batch);
     }
 
     /// What one key holds after its writes. Only an add depends on what it held before.
-    fn after_writes(&self, writes: &[(&Key, &Stamp, &Write)]) -> (Key, Option<Stored>) {
+    fn row_after(&self, writes: &[(&Key, &Stamp, &Write)]) -> Change {
         let (key, _, first) = writes[0];
         let mut stored =
             if matches!(first, Write::Add(_)) { self.ledger.stored(key) } else { None };
         for (_, stamp, write) in writes {
             stored = Stored::after(stored, **stamp, write);
         }
-        (key.clone(), stored)
+        rows::data(key, stored.as_ref())
     }
 
     /// The store now holds exactly the state at `seal`. Whatever is left of its epochs has aborted,

@@ -1,11 +1,13 @@
-//! Who has a claim on which keys: voting rules 4 and 5.
+//! Who has a claim on which keys, for voting rules 4 and 5, and what the committed ones wrote there.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp};
+use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp, Write};
+use smallvec::SmallVec;
 
-use crate::key_map::KeyMap;
+use crate::key_map::{KeyMap, Place};
+use crate::unsealed::Unsealed;
 
 /// How firmly a transaction claims its keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,10 +71,6 @@ impl Claimants {
             Hold::Committed => self.newest_committed = self.newest_committed.max(Some(stamp)),
         }
     }
-
-    fn is_empty(&self) -> bool {
-        self.newest_committed.is_none() && self.undecided.is_empty()
-    }
 }
 
 /// All the claims on one key. Nearly every key has just one.
@@ -85,23 +83,16 @@ enum OnKey {
 }
 
 impl OnKey {
-    /// Says whether any claim is left.
-    fn change(&mut self, stamp: Stamp, access: Access, before: Hold, after: Hold) -> bool {
+    fn change(&mut self, stamp: Stamp, access: Access, before: Hold, after: Hold) {
         match *self {
             OnKey::One(other, theirs, hold) if other != stamp => {
                 let mut many = Box::<[Claimants; 3]>::default();
                 many[theirs as usize].change(other, Hold::None, hold);
                 *self = OnKey::Many(many);
-                self.change(stamp, access, before, after)
+                self.change(stamp, access, before, after);
             }
-            OnKey::None | OnKey::One(..) => {
-                *self = OnKey::One(stamp, access, after);
-                after != Hold::None
-            }
-            OnKey::Many(ref mut many) => {
-                many[access as usize].change(stamp, before, after);
-                !many.iter().all(Claimants::is_empty)
-            }
+            OnKey::None | OnKey::One(..) => *self = OnKey::One(stamp, access, after),
+            OnKey::Many(ref mut many) => many[access as usize].change(stamp, before, after),
         }
     }
 
@@ -119,21 +110,50 @@ impl OnKey {
     }
 }
 
+#[derive(Default)]
+struct InUse {
+    claims: OnKey,
+    writes: Unsealed,
+}
+
+/// Where a part's keys are among the [`Claims`], in its order, while it has a hold on them.
+#[derive(Default)]
+pub(crate) struct Places(SmallVec<[Place; 4]>);
+
 /// A committed claim may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
 #[derive(Default)]
 pub(crate) struct Claims {
-    keys: KeyMap<OnKey>,
+    keys: KeyMap<InUse>,
     /// By their prefix.
     ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Hold)>>,
     work_bytes: Cell<usize>,
 }
 
 impl Claims {
-    pub fn change(&mut self, stamp: Stamp, part: &Part, before: Hold, after: Hold) {
-        for item in &part.items {
-            self.keys
-                .update(&item.key, |claims| claims.change(stamp, item.access(), before, after));
+    /// Changes a part's hold to a different one.
+    pub fn change(
+        &mut self,
+        stamp: Stamp,
+        part: &Part,
+        places: &mut Places,
+        before: Hold,
+        after: Hold,
+    ) {
+        if before == Hold::None {
+            places.0.extend(part.items.iter().map(|item| self.keys.enter(&item.key)));
+        }
+        for (item, place) in part.items.iter().zip(&places.0) {
+            let InUse { claims, writes } = self.keys.at(place);
+            claims.change(stamp, item.access(), before, after);
+            match (&item.write, before, after) {
+                (Some(_), Hold::Committed, _) => writes.remove(stamp),
+                (Some(write), _, Hold::Committed) => writes.insert(stamp, write.clone()),
+                _ => {}
+            }
+        }
+        if after == Hold::None {
+            places.0.drain(..).for_each(|place| self.keys.leave(place));
         }
         for scan in &part.scans {
             let claims = self.ranges.entry(scan.range.prefix.clone()).or_default();
@@ -146,17 +166,29 @@ impl Claims {
         }
     }
 
+    fn on(&self, key: &Key) -> Option<&OnKey> {
+        self.keys.get(key).map(|in_use| &in_use.claims)
+    }
+
+    /// The committed writes to `key` that are in memory, newest first.
+    pub fn writes(&self, key: &Key) -> impl Iterator<Item = &(Stamp, Write)> {
+        self.keys.get(key).into_iter().flat_map(|in_use| in_use.writes.newest_first())
+    }
+
+    /// The keys in a range that anyone has a claim on, in order.
+    pub fn keys_in(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
+        self.keys.keys_in(range)
+    }
+
     /// A later conflicting transaction if there is one, and otherwise the last of the earlier ones.
     pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
-        let on_keys = part
-            .items
-            .iter()
-            .filter_map(|item| self.keys.get(&item.key)?.obstacle(stamp, item.access()));
+        let on_keys =
+            part.items.iter().filter_map(|item| self.on(&item.key)?.obstacle(stamp, item.access()));
         let in_my_ranges = part.scans.iter().flat_map(|scan| {
             // Adding its claim, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
             let within = self.keys.keys_in(&scan.range).inspect(|_| self.pass(1));
-            within.filter_map(|key| self.keys.get(key)?.obstacle(stamp, Access::Read))
+            within.filter_map(|key| self.on(key)?.obstacle(stamp, Access::Read))
         });
         let in_their_ranges =
             part.writes().filter(|_| !self.ranges.is_empty()).flat_map(|(key, _)| {
@@ -180,7 +212,7 @@ impl Claims {
 
     /// A prepared transaction that would change `key` in this way.
     pub fn prepared(&self, key: &Key, access: Access) -> Option<Stamp> {
-        match self.keys.get(key)? {
+        match self.on(key)? {
             OnKey::One(stamp, theirs, Hold::Prepared) if *theirs == access => Some(*stamp),
             OnKey::Many(many) => {
                 let mut undecided = many[access as usize].undecided.iter();
@@ -192,7 +224,7 @@ impl Claims {
 
     /// The last in line of the undecided transactions that would write `key`.
     pub fn last_writer(&self, key: &Key) -> Option<Stamp> {
-        match self.keys.get(key)? {
+        match self.on(key)? {
             OnKey::One(stamp, Access::Write, Hold::Queued | Hold::Prepared) => Some(*stamp),
             OnKey::Many(many) => {
                 many[Access::Write as usize].undecided.iter().map(|(stamp, _)| *stamp).max()

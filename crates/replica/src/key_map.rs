@@ -1,49 +1,95 @@
-//! A map by key that pays for order only while someone is scanning.
+//! The keys that transactions in memory are using.
 //!
-//! Finding a key in a tree compares it with a dozen others, each in a cache line of its own.
+//! Finding a key costs several reads of memory that has left the cache, each waiting for the last.
+//! So a transaction finds its keys once, and from then on goes straight to their [`Place`]s. And the
+//! keys are kept in order only while someone is scanning, since a tree costs a dozen such reads.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::ops::Bound;
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
 use ledgerline_protocol::{Key, KeyRange};
+use slab::Slab;
+
+/// One user's hold on a key's value, from [`KeyMap::enter`] until [`KeyMap::leave`].
+pub(crate) struct Place(u32);
+
+struct Slot<V> {
+    key: Key,
+    users: u32,
+    hash: u32,
+    value: V,
+}
 
 #[derive(Default)]
 pub(crate) struct KeyMap<V> {
-    values: HashMap<Key, V>,
-    /// The keys of `values`, from the first scan until a [`rest`](Self::rest) finds it unused.
+    slots: Slab<Slot<V>>,
+    /// Each key's hash, and the number of its slot.
+    index: HashTable<(u32, u32)>,
+    hasher: RandomState,
+    /// The keys, from the first scan until a [`rest`](Self::rest) finds it unused.
     order: OnceCell<BTreeSet<Key>>,
     scanned: Cell<bool>,
 }
 
+/// The table draws on both ends of a hash.
+fn widened(hash: u32) -> u64 {
+    u64::from(hash) << u32::BITS | u64::from(hash)
+}
+
 impl<V: Default> KeyMap<V> {
-    pub fn get(&self, key: &Key) -> Option<&V> {
-        self.values.get(key)
+    fn hash(&self, key: &Key) -> u32 {
+        self.hasher.hash_one(key) as u32
     }
 
-    /// Changes a key's value, which starts as the default. `change` says whether to keep it.
-    pub fn update(&mut self, key: &Key, change: impl FnOnce(&mut V) -> bool) {
-        // Unlike `entry`, this leaves alone the key's count of references, which is seldom in the cache.
-        if let Some(value) = self.values.get_mut(key) {
-            if !change(value) {
-                self.values.remove(key);
-                self.order.get_mut().map(|order| order.remove(key));
-            }
-            return;
-        }
-        let mut value = V::default();
-        if change(&mut value) {
-            self.values.insert(key.clone(), value);
+    fn find(&self, key: &Key, hash: u32) -> Option<u32> {
+        let is_it =
+            |entry: &(u32, u32)| entry.0 == hash && self.slots[entry.1 as usize].key == *key;
+        self.index.find(widened(hash), is_it).map(|(_, number)| *number)
+    }
+
+    pub fn get(&self, key: &Key) -> Option<&V> {
+        self.find(key, self.hash(key)).map(|number| &self.slots[number as usize].value)
+    }
+
+    /// Begins to use a key. Its first user finds the default value.
+    pub fn enter(&mut self, key: &Key) -> Place {
+        let hash = self.hash(key);
+        let number = self.find(key, hash).unwrap_or_else(|| {
+            let slot = Slot { key: key.clone(), users: 0, hash, value: V::default() };
+            let number = u32::try_from(self.slots.insert(slot)).expect("budgets bound the keys");
+            self.index.insert_unique(widened(hash), (hash, number), |(hash, _)| widened(*hash));
             self.order.get_mut().map(|order| order.insert(key.clone()));
+            number
+        });
+        self.slots[number as usize].users += 1;
+        Place(number)
+    }
+
+    pub fn at(&mut self, place: &Place) -> &mut V {
+        &mut self.slots[place.0 as usize].value
+    }
+
+    /// A key and its value go with their last user.
+    pub fn leave(&mut self, Place(number): Place) {
+        let users = &mut self.slots[number as usize].users;
+        *users -= 1;
+        if *users == 0 {
+            let Slot { key, hash, .. } = self.slots.remove(number as usize);
+            let entry = self.index.find_entry(widened(hash), |entry| entry.1 == number);
+            entry.expect("every slot is in the index").remove();
+            self.order.get_mut().map(|order| order.remove(&key));
         }
     }
 
     /// The keys in a range, in order.
     pub fn keys_in(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
         self.scanned.set(true);
-        let order = self.order.get_or_init(|| self.values.keys().cloned().collect());
-        let from = order.range::<str, _>((range.start(), Bound::Unbounded));
+        let keys = || self.slots.iter().map(|(_, slot)| slot.key.clone()).collect();
+        let from = self.order.get_or_init(keys).range::<str, _>((range.start(), Bound::Unbounded));
         from.take_while(|key| range.contains(key.as_str()))
     }
 
@@ -60,26 +106,47 @@ impl<V: Default> KeyMap<V> {
 mod tests {
     use super::*;
 
-    fn set(map: &mut KeyMap<()>, key: &str, present: bool) {
-        map.update(&key.into(), |()| present);
-    }
-
     fn scan(map: &KeyMap<()>) -> Vec<String> {
         let range = KeyRange::prefix("b/");
         map.keys_in(&range).map(|key| key.as_str().to_owned()).collect()
     }
 
     #[test]
+    fn a_value_is_shared_by_its_users_and_goes_with_the_last() {
+        let (mut map, key) = (KeyMap::<u8>::default(), Key::from("a/1"));
+        let (first, second) = (map.enter(&key), map.enter(&key));
+        *map.at(&first) = 7;
+        map.leave(first);
+        assert_eq!((*map.at(&second), map.get(&key)), (7, Some(&7)));
+        map.leave(second);
+        let other = map.enter(&"a/2".into());
+        assert_eq!((*map.at(&other), map.get(&key)), (0, None));
+    }
+
+    /// Among so many, about ten pairs have the same 32 bits.
+    #[test]
+    fn keys_with_one_hash_are_kept_apart() {
+        let mut map = KeyMap::<u32>::default();
+        let key = |number| Key::from(format!("a/{number}"));
+        let places = Vec::from_iter((0..300_000).map(|number| (number, map.enter(&key(number)))));
+        places.iter().for_each(|(number, place)| *map.at(place) = *number);
+        for (number, place) in places {
+            assert_eq!(map.get(&key(number)), Some(&number));
+            map.leave(place);
+            assert_eq!(map.get(&key(number)), None);
+        }
+    }
+
+    #[test]
     fn a_scan_sees_every_change_whether_or_not_order_was_being_kept() {
         for rests in 0..3 {
             let mut map = KeyMap::default();
-            ["c/1", "b/3", "a/1", "b/1"].into_iter().for_each(|key| set(&mut map, key, true));
+            let [_, b3, ..] = ["c/1", "b/3", "a/1", "b/1"].map(|key| map.enter(&key.into()));
             assert_eq!(scan(&map), ["b/1", "b/3"]);
             (0..rests).for_each(|_| map.rest());
             assert_eq!(map.order.get().is_some(), rests < 2);
-            set(&mut map, "b/2", true);
-            set(&mut map, "b/3", false);
-            set(&mut map, "b/4", false);
+            map.enter(&"b/2".into());
+            map.leave(b3);
             assert_eq!(scan(&map), ["b/1", "b/2"]);
         }
     }

@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Entry, Epoch, Key, KeyRange, Part, Row, Stamp, Timestamp, Version, Write, decode, limits,
+    Entry, Epoch, Key, KeyRange, Row, Stamp, Timestamp, Version, Write, decode, limits,
 };
 
+use crate::claims::Claims;
 use crate::key_filter::KeyFilter;
-use crate::key_map::KeyMap;
 use crate::row_cache::RowCache;
 use crate::rows::{self, Mark, Stored};
-use crate::unsealed::Unsealed;
 use crate::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -25,15 +24,15 @@ const SNAPSHOTS: usize = 16_384;
 /// Keys that a scan looks ahead at a time.
 const SCAN_STRIDE: usize = 128;
 
-/// What it costs to look at one key or one unsealed write, in bytes of reading.
+/// What it costs to look at one key, and at one claim or unsealed write, in bytes of reading.
 const KEY_WORK_BYTES: usize = 512;
 const WRITE_WORK_BYTES: usize = 32;
 
 pub(crate) struct Ledger<S> {
     pub store: S,
     pub mark: Mark,
-    /// Committed writes that are not in the store's data yet, unless they have been spilled.
-    recent: KeyMap<Unsealed>,
+    /// With them are the committed writes that are not in the store's data yet, nor spilled.
+    pub claims: Claims,
     /// Exactly what the store's data holds now, for some keys.
     cache: RefCell<RowCache>,
     /// No transaction after this epoch is spilled. `None` if none is.
@@ -47,14 +46,14 @@ pub(crate) struct Ledger<S> {
 }
 
 impl<S: Store> Ledger<S> {
-    pub fn open(store: S) -> Ledger<S> {
-        let (mark, recent, cache, spilled_through, spilled_keys, snapshots, damage, work_bytes) =
+    pub fn open(store: S, seed: u64) -> Ledger<S> {
+        let (mark, claims, spilled_through, spilled_keys, snapshots, damage, work_bytes) =
             Default::default();
         let mut ledger = Ledger {
             store,
             mark,
-            recent,
-            cache,
+            claims,
+            cache: RowCache::new(seed).into(),
             spilled_through,
             spilled_keys,
             snapshots,
@@ -92,24 +91,16 @@ impl<S: Store> Ledger<S> {
         self.parse(&self.store.get(at, key)?)
     }
 
-    /// Writes the batch together with the mark.
-    pub fn write(&mut self, batch: Vec<Change>) {
-        if batch.iter().any(rows::reaches_data) {
-            self.cache.take();
+    /// Writes the batch together with the mark, and keeps its data at hand.
+    pub fn write(&mut self, mut batch: Vec<Change>) {
+        let cache = self.cache.get_mut();
+        for change in batch.iter().filter(|change| rows::reaches_data(change)) {
+            match change {
+                Change::Put { key, value } => cache.put(&key[1..], Some(value)),
+                Change::Delete { key } => cache.put(&key[1..], None),
+                Change::DeleteRange { .. } => cache.clear(),
+            }
         }
-        self.write_with_mark(batch);
-    }
-
-    /// Writes what keys now hold together with the history of it, and keeps them at hand.
-    pub fn write_data(&mut self, data: Vec<(Key, Option<Stored>)>, history: Change) {
-        let changes = data.iter().map(|(key, stored)| rows::data(key, stored.as_ref()));
-        self.write_with_mark(changes.chain([history]).collect());
-        for (key, stored) in data {
-            self.cache.get_mut().put(&key, stored);
-        }
-    }
-
-    fn write_with_mark(&mut self, mut batch: Vec<Change>) {
         if self.damage.get().is_none() {
             batch.push(rows::put(rows::start(rows::MARK), &self.mark));
             self.store.write(batch);
@@ -121,25 +112,9 @@ impl<S: Store> Ledger<S> {
         self.store.write(vec![rows::clear(rows::SPILLED), rows::clear(rows::SPILLED_WRITES)]);
     }
 
-    pub fn insert(&mut self, stamp: Stamp, part: &Part) {
-        for (key, write) in part.writes() {
-            self.recent.update(key, |writes| {
-                writes.insert(stamp, write.clone());
-                true
-            });
-        }
-    }
-
-    pub fn remove(&mut self, stamp: Stamp, part: &Part) {
-        for (key, _) in part.writes() {
-            self.recent.update(key, |writes| writes.remove(stamp));
-        }
-    }
-
     /// Keeps the present state as the snapshot of the applied epoch.
     pub fn pin(&mut self) {
         self.store.pin(self.applied());
-        self.recent.rest();
         self.snapshots.push_back((self.applied(), None));
         if self.snapshots.len() > SNAPSHOTS {
             self.unpin_oldest();
@@ -185,29 +160,32 @@ impl<S: Store> Ledger<S> {
 
     /// What the store's data holds for a key now.
     pub fn stored(&self, key: &Key) -> Option<Stored> {
-        if let Some(cached) = self.cache.borrow().get(key) {
-            return cached.clone();
+        self.with_row(key, |row| self.parse(row))
+    }
+
+    fn with_row<T>(&self, key: &Key, look: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+        if let Some(cached) = self.cache.borrow().get(key.as_str().as_bytes()) {
+            return look(cached?);
         }
         // An absent key is not worth keeping: most are about to be created.
-        let stored = self.fetch(None, key)?;
-        self.cache.borrow_mut().put(key, Some(stored.clone()));
-        Some(stored)
+        let row = self.store.get(None, &rows::keyed(rows::DATA, key.as_str()))?;
+        self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(&row));
+        look(&row)
     }
 
     /// Whether a key can be looked at without asking the store.
     pub fn is_at_hand(&self, key: &Key) -> bool {
-        self.recent.get(key).is_some() || self.cache.borrow().get(key).is_some()
+        self.claims.writes(key).next().is_some()
+            || self.cache.borrow().get(key.as_str().as_bytes()).is_some()
     }
 
-    /// Fetches the keys' rows together into the cache, and returns the sizes of their values.
+    /// Fetches the keys' rows together into the cache, and returns their sizes.
     pub fn bring_to_hand<'a>(&mut self, keys: impl Iterator<Item = &'a Key> + Clone) -> Vec<usize> {
         let wanted = keys.clone().map(|key| rows::keyed(rows::DATA, key.as_str()));
         let found = self.store.get_together(wanted.collect());
         let keep = |(key, row): (&Key, Option<Vec<u8>>)| {
-            let stored: Option<Stored> = row.and_then(|row| self.parse(&row));
-            let value_bytes = stored.as_ref().map_or(0, Stored::value_bytes);
-            self.cache.get_mut().put(key, stored);
-            value_bytes
+            self.cache.get_mut().put(key.as_str().as_bytes(), row.as_deref());
+            row.map_or(0, |row| row.len())
         };
         keys.zip(found).map(keep).collect()
     }
@@ -221,8 +199,17 @@ impl<S: Store> Ledger<S> {
         self.look_at(at, key).map_or(Entry::Absent, Entry::from)
     }
 
+    /// Nearly always the store has the newest write, and then its value is not even copied.
     pub fn version(&self, key: &Key) -> Version {
-        self.look_at(None, key).map_or(Version::Absent, |stored| stored.version())
+        if self.claims.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
+            return self.look_at(None, key).map_or(Version::Absent, |stored| stored.version());
+        }
+        let outline = self.with_row(key, |row| {
+            Stored::outline(row).or_else(|| self.parse(row).map(|it: Stored| (it.version(), 0)))
+        });
+        let (version, bytes) = outline.unwrap_or((Version::Absent, 0));
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes);
+        version
     }
 
     /// What entries, versions and scans have cost since the last call, so that someone pays for it.
@@ -257,8 +244,7 @@ impl<S: Store> Ledger<S> {
             writes.push((stamp, write));
             if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let mut newest_first = self.recent.get(key).into_iter().flat_map(Unsealed::newest_first);
-        let _ = newest_first.try_for_each(|(stamp, write)| take(*stamp, write.clone()));
+        let _ = self.claims.writes(key).try_for_each(|(stamp, write)| take(*stamp, write.clone()));
         if self.spilled_keys.may_hold(key) {
             let from = rows::keyed(rows::SPILLED_WRITES, key.as_str());
             let before = rows::after_keyed(rows::SPILLED_WRITES, key.as_str());
@@ -295,7 +281,12 @@ impl<S: Store> Ledger<S> {
     fn next_keys(&self, at: Option<Epoch>, range: &KeyRange) -> Vec<Key> {
         let mut keys = self.stored_keys(at, rows::DATA, range);
         if at.is_none() {
-            keys.extend(self.recent.keys_in(range).take(SCAN_STRIDE).cloned());
+            let last = keys.last().filter(|_| keys.len() == SCAN_STRIDE).cloned();
+            let claimed = (self.claims.keys_in(range))
+                .take_while(|key| last.as_ref().is_none_or(|last| *key < last))
+                .inspect(|_| self.work_bytes.update(|work| work + WRITE_WORK_BYTES));
+            let written = claimed.filter(|key| self.claims.writes(key).next().is_some());
+            keys.extend(written.take(SCAN_STRIDE).cloned());
             if self.spilled_through.is_some() {
                 keys.append(&mut self.stored_keys(None, rows::SPILLED_WRITES, range));
             }

@@ -92,11 +92,11 @@ impl<S: Store> Replica<S> {
         }
         let read = Read { from, tag, query, full };
         if let Query { target: Target::Key(key), at: None } = &read.query
-            && let Some(writer) = self.claims.last_writer(key)
+            && let Some(writer) = self.ledger.claims.last_writer(key)
             && self.parked.count < PARKED_READS
             && self.phase() == Phase::Serving
         {
-            if let Some(holder) = self.claims.prepared(key, Access::Write) {
+            if let Some(holder) = self.ledger.claims.prepared(key, Access::Write) {
                 self.hasten(holder, Some(member));
             }
             self.park(read, writer);
@@ -147,7 +147,7 @@ impl<S: Store> Replica<S> {
         self.require_work_budget(read.from)?;
         let (answer, contended) = match target {
             Target::Key(key) => {
-                let changes = |access| self.claims.prepared(key, access).is_some();
+                let changes = |access| self.ledger.claims.prepared(key, access).is_some();
                 let contended = at.is_none() && (changes(Access::Write) || changes(Access::Add));
                 (Answer::Entry(self.ledger.entry(at, key)), contended)
             }

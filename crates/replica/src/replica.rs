@@ -14,7 +14,6 @@ use crate::applying::Applying;
 use crate::auditing::Walks;
 use crate::budgets::{Budgets, Topic};
 use crate::catching_up::CatchingUp;
-use crate::claims::Claims;
 use crate::conduct::Conduct;
 use crate::errands::Errands;
 use crate::fallback::Fallback;
@@ -76,7 +75,6 @@ pub struct Replica<S> {
     pub(crate) transactions: Transactions,
     /// Those that hold up a report: prepared and undecided, or committed with no part here.
     pub(crate) unsettled: BTreeSet<Stamp>,
-    pub(crate) claims: Claims,
     /// Those to vote on or ack, in this order, as soon as the clock has reached them.
     pub(crate) due: BTreeSet<Stamp>,
     /// Pairs of a transaction and one that is waiting for it.
@@ -135,10 +133,9 @@ impl<S: Store> Replica<S> {
             waived_before: Timestamp::default(),
             peers: Peers::default(),
             lease: Lease::default(),
-            ledger: Ledger::open(store),
+            ledger: Ledger::open(store, seed),
             transactions: Transactions::default(),
             unsettled: BTreeSet::new(),
-            claims: Claims::default(),
             due: BTreeSet::new(),
             waiters: BTreeSet::new(),
             parked: ParkedReads::default(),

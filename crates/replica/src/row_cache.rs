@@ -1,72 +1,172 @@
 //! The rows of the store's data that were last written or fetched.
 //!
-//! Most records are read soon after they are written, or all the time. A row from here costs no
-//! search, no copy and no hashing. The oldest goes first however much it is used, because fetching a
-//! popular row again every few seconds costs less than keeping count.
+//! Most records are read soon after they are written, or all the time. Rows are copied end to end
+//! into a ring, over the oldest, so nothing is allocated, freed or evicted. The index has a cache
+//! line for each bucket, and forgets the oldest of a bucket that is full.
 
-use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
-use foldhash::HashMap;
-use ledgerline_protocol::Key;
+use foldhash::quality::FixedState;
 
-use crate::rows::Stored;
+const RING_BYTES: usize = 32 << 20;
 
-const CACHE_BYTES: usize = 32 << 20;
+/// Room for as many rows as the ring holds if they take 128 bytes each.
+const BUCKETS: usize = 1 << 15;
+const WAYS: usize = 8;
 
-/// What a row takes in memory apart from the bytes of its key and its value.
-const ROW_BYTES: usize = 320;
+/// A row in the ring is two lengths, its key and its value. This length marks a key that is absent.
+const LENGTH_BYTES: usize = size_of::<u32>();
+const ABSENT: u32 = u32::MAX;
 
-#[derive(Default)]
-pub(crate) struct RowCache {
-    /// `None` for a key that is known to be absent.
-    rows: HashMap<Key, Option<Stored>>,
-    oldest_first: VecDeque<Key>,
-    bytes: usize,
+/// Where a row begins, counted over all turns of the ring, and below that some bits of its key's
+/// hash. A bucket has at most one with the same bits, so a key's newest row hides its others.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Pointer(u64);
+
+impl Pointer {
+    fn new(position: usize, tag: u8) -> Pointer {
+        Pointer((position as u64) << u8::BITS | u64::from(tag))
+    }
+
+    fn position(self) -> usize {
+        (self.0 >> u8::BITS) as usize
+    }
+
+    fn tag(self) -> u8 {
+        self.0 as u8
+    }
 }
 
-fn weight(key: &Key, row: Option<&Stored>) -> usize {
-    ROW_BYTES + key.as_str().len() + row.map_or(0, Stored::value_bytes)
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([Pointer; WAYS]);
+
+pub(crate) struct RowCache {
+    /// It grows during the first turn.
+    ring: Vec<u8>,
+    /// The positions of the rows that count, unless the ring has come round to them again.
+    first: usize,
+    next: usize,
+    /// Empty until the first row.
+    index: Vec<Bucket>,
+    hasher: FixedState,
 }
 
 impl RowCache {
-    pub fn get(&self, key: &Key) -> Option<&Option<Stored>> {
-        self.rows.get(key)
+    /// The `seed` says which keys share a bucket, so that a simulated run can be repeated.
+    pub fn new(seed: u64) -> RowCache {
+        // A pointer that was never set is to position 0.
+        let (first, next) = (RING_BYTES, RING_BYTES);
+        let hasher = FixedState::with_seed(seed);
+        RowCache { ring: Vec::new(), first, next, index: Vec::new(), hasher }
     }
 
-    pub fn put(&mut self, key: &Key, row: Option<Stored>) {
-        self.bytes += weight(key, row.as_ref());
-        match self.rows.insert(key.clone(), row) {
-            Some(replaced) => self.bytes -= weight(key, replaced.as_ref()),
-            None => self.oldest_first.push_back(key.clone()),
+    pub fn clear(&mut self) {
+        self.first = self.next;
+    }
+
+    fn bucket_and_tag(&self, key: &[u8]) -> (usize, u8) {
+        let hash = self.hasher.hash_one(key);
+        ((hash >> u8::BITS) as usize % BUCKETS, hash as u8)
+    }
+
+    fn holds(&self, pointer: Pointer) -> bool {
+        pointer.position() >= self.first.max(self.next - RING_BYTES)
+    }
+
+    /// `Some(None)` for a key that is known to be absent.
+    pub fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let (bucket, tag) = self.bucket_and_tag(key);
+        let mut pointers = self.index.get(bucket)?.0.into_iter();
+        let pointer = pointers.find(|it| it.tag() == tag && self.holds(*it))?;
+        let (key_bytes, rest) = self.ring[pointer.position() % RING_BYTES..].split_first_chunk()?;
+        let (value_bytes, rest) = rest.split_first_chunk()?;
+        let (theirs, rest) = rest.split_at(u32::from_le_bytes(*key_bytes) as usize);
+        let value_bytes = Some(u32::from_le_bytes(*value_bytes)).filter(|it| *it != ABSENT);
+        (theirs == key).then(|| value_bytes.map(|bytes| &rest[..bytes as usize]))
+    }
+
+    pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let bytes = 2 * LENGTH_BYTES + key.len() + value.map_or(0, <[u8]>::len);
+        if bytes > RING_BYTES {
+            return self.clear();
         }
-        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.bytes > CACHE_BYTES) {
-            self.bytes -= weight(&oldest, self.rows.remove(&oldest).flatten().as_ref());
+        let position = self.take_room(bytes);
+        let lengths = [key.len() as u32, value.map_or(ABSENT, |value| value.len() as u32)];
+        let lengths = lengths.map(u32::to_le_bytes);
+        let mut room = &mut self.ring[position % RING_BYTES..];
+        for piece in [lengths.as_flattened(), key, value.unwrap_or_default()] {
+            room.split_off_mut(..piece.len()).expect("room was taken").copy_from_slice(piece);
         }
+
+        self.index.resize(BUCKETS, Bucket::default());
+        let (bucket, tag) = self.bucket_and_tag(key);
+        let pointers = self.index[bucket].0.iter_mut();
+        let way = pointers.min_by_key(|it| (it.position() == 0 || it.tag() != tag, **it));
+        *way.expect("a bucket has ways") = Pointer::new(position, tag);
+    }
+
+    /// No row goes round the end.
+    fn take_room(&mut self, bytes: usize) -> usize {
+        let fits = self.next % RING_BYTES + bytes <= RING_BYTES;
+        let position = if fits { self.next } else { self.next.next_multiple_of(RING_BYTES) };
+        self.next = position + bytes;
+        self.ring.reserve_exact(RING_BYTES - self.ring.len());
+        self.ring.resize(self.ring.len().max(position % RING_BYTES + bytes), 0);
+        position
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Stamp, Timestamp};
+    use std::collections::HashMap;
 
     use super::*;
 
     #[test]
     fn the_oldest_rows_make_way_when_others_come_or_grow() {
-        let stamp = Stamp { ts: Timestamp(1), id: Default::default() };
-        let row = |bytes| Some(Stored::Record { stamp, value: vec![0; bytes].into() });
-        let mut cache = RowCache::default();
-        let mut check = |key: &str, row, expected: &str| {
-            cache.put(&key.into(), row);
-            let held = ["a", "b", "c", "d"].into_iter().filter(|it| cache.rows.contains_key(*it));
-            assert_eq!(held.collect::<String>(), expected);
+        let mut cache = RowCache::new(1);
+        let mut check = |key: &str, bytes: Option<usize>, expected: &str| {
+            cache.put(key.as_bytes(), bytes.map(|bytes| vec![1; bytes]).as_deref());
+            let is_held = |key: &&str| cache.get(key.as_bytes()).is_some();
+            assert_eq!(
+                String::from_iter(["a", "b", "c", "d"].into_iter().filter(is_held)),
+                expected
+            );
         };
-        check("a", row(CACHE_BYTES / 3), "a");
-        check("b", row(CACHE_BYTES / 3), "ab");
-        check("c", row(1), "abc");
-        check("c", row(CACHE_BYTES / 3), "bc");
-        check("c", None, "bc");
-        check("d", row(CACHE_BYTES / 2), "bcd");
-        check("a", row(CACHE_BYTES), "");
+        check("a", Some(RING_BYTES / 3), "a");
+        check("b", Some(RING_BYTES / 3), "ab");
+        check("c", Some(1), "abc");
+        check("c", Some(RING_BYTES / 3), "bc");
+        check("c", None, "c");
+        check("d", Some(RING_BYTES / 2), "cd");
+        check("d", Some(RING_BYTES), "");
+    }
+
+    /// There are more keys than pointers, so buckets overflow and tags clash, over several turns.
+    #[test]
+    fn it_answers_with_the_last_row_that_was_put_or_not_at_all() {
+        const KEYS: u64 = 400_000;
+        let (mut cache, mut model, mut hits) = (RowCache::new(1), HashMap::new(), 0);
+        let draw = |step: u64, what: u8| FixedState::default().hash_one((step, what));
+        for step in 0..2_000_000 {
+            let key = (draw(step, 0) % KEYS).to_le_bytes();
+            let value = Some(step.to_le_bytes().repeat((draw(step, 1) % 16) as usize));
+            let value = value.filter(|_| draw(step, 2) % 8 > 0);
+            cache.put(&key, value.as_deref());
+            assert_eq!(cache.get(&key), Some(value.as_deref()));
+            model.insert(key, value);
+
+            let other = (draw(step, 3) % KEYS).to_le_bytes();
+            if let Some(found) = cache.get(&other) {
+                assert_eq!(Some(found), model.get(&other).map(Option::as_deref));
+                hits += 1;
+            }
+            if step == 800_000 {
+                cache.clear();
+                model.clear();
+            }
+        }
+        assert!(hits > 800_000, "{hits}");
     }
 }

@@ -127,6 +127,14 @@ impl Stored {
         if let Stored::Record { value, .. } = self { value.len() } else { 0 }
     }
 
+    /// The version and the value's length in an encoded [`Stored::Record`], if that is what it is.
+    pub fn outline(row: &[u8]) -> Option<(Version, usize)> {
+        const RECORD_VARIANT: u8 = 0;
+        let mut rest = row.strip_prefix(&[RECORD_VARIANT])?;
+        let (stamp, value_bytes) = <(Stamp, u32)>::deserialize(&mut rest).ok()?;
+        (rest.len() == value_bytes as usize).then_some((Version::Written(stamp), rest.len()))
+    }
+
     /// What a key holds after a write. A write that is already reflected changes nothing, so that
     /// applying an epoch can be interrupted and begun again.
     pub fn after(before: Option<Stored>, stamp: Stamp, write: &Write) -> Option<Stored> {

@@ -98,7 +98,7 @@ impl<S: Store> Replica<S> {
             self.hasten(stamp, None);
         }
         self.standing_mut().closed = epoch;
-        self.claims.rest();
+        self.ledger.claims.rest();
         // Its waiters are refused. A waiter always comes after what it waits for.
         let end = self.stamps(epoch, epoch).end;
         let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);

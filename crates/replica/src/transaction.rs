@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use smallvec::SmallVec;
 
 use crate::blaming::Testimony;
-use crate::claims::Hold;
+use crate::claims::{Hold, Places};
 use crate::peers::BySeat;
 use crate::record::{Fact, Name, Record};
 use crate::{Replica, Store, budgets};
@@ -84,6 +84,8 @@ pub(crate) struct Transaction {
     #[borsh(skip)]
     pub hold: Hold,
     #[borsh(skip)]
+    pub places: Places,
+    #[borsh(skip)]
     pub pending: Pending,
 }
 
@@ -133,6 +135,7 @@ impl Transaction {
             announced: false,
             known_to: BySeat::default(),
             hold: Hold::None,
+            places: Places::default(),
             pending: Pending::default(),
         }
     }
@@ -246,13 +249,8 @@ impl<S: Store> Replica<S> {
         let transaction = self.transactions.get_mut(&stamp).expect("only a known one has a hold");
         let before = std::mem::replace(&mut transaction.hold, hold);
         let Some(part) = transaction.part.as_ref().filter(|_| before != hold) else { return };
-        self.claims.change(stamp, part, before, hold);
+        self.ledger.claims.change(stamp, part, &mut transaction.places, before, hold);
         self.amending.note_hold(stamp, part, hold);
-        match (before, hold) {
-            (Hold::Committed, _) => self.ledger.remove(stamp, part),
-            (_, Hold::Committed) => self.ledger.insert(stamp, part),
-            _ => {}
-        }
         if matches!(hold, Hold::None | Hold::Committed) {
             self.wake_waiters(stamp);
             self.release_reads(stamp);

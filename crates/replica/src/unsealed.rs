@@ -27,8 +27,7 @@ impl Unsealed {
         earlier.insert(earlier.len() - later, entry);
     }
 
-    /// Says whether any are left.
-    pub fn remove(&mut self, stamp: Stamp) -> bool {
+    pub fn remove(&mut self, stamp: Stamp) {
         let earlier = self.earlier.as_mut().map(|earlier| &mut earlier.0);
         if self.newest.take_if(|(newest, _)| *newest == stamp).is_some() {
             self.newest = earlier.and_then(VecDeque::pop_back);
@@ -39,7 +38,6 @@ impl Unsealed {
         {
             earlier.remove(place);
         }
-        self.newest.is_some()
     }
 
     pub fn newest_first(&self) -> impl Iterator<Item = &(Stamp, Write)> {
@@ -66,7 +64,7 @@ mod tests {
                     unsealed.insert(stamp, Write::Delete);
                 } else {
                     model.remove(&stamp);
-                    assert_eq!(unsealed.remove(stamp), !model.is_empty());
+                    unsealed.remove(stamp);
                 }
                 assert!(unsealed.newest_first().map(|(stamp, _)| stamp).eq(model.iter().rev()));
             }

@@ -183,7 +183,7 @@ impl<S: Store> Replica<S> {
             (None, Some(Decision::Abort), _) => Verdict::Vote(Vote::Abort(Reason::Overtaken)),
             (None, None, Some(part)) => self.judge(header, &part),
         };
-        let work_bytes = self.claims.take_work_bytes() + self.ledger.take_work_bytes();
+        let work_bytes = self.ledger.claims.take_work_bytes() + self.ledger.take_work_bytes();
         self.budgets.charge_checking(header.author(), self.now, work_bytes);
         let stamp = header.stamp();
         match verdict {
@@ -244,7 +244,7 @@ impl<S: Store> Replica<S> {
         if self.transactions[&stamp].pending.is_dismissed {
             return abort(Reason::Overtaken);
         }
-        let earlier = match self.claims.obstacle(stamp, part) {
+        let earlier = match self.ledger.claims.obstacle(stamp, part) {
             Some(Obstacle::Later(later)) => return Verdict::Overtaken(later),
             Some(Obstacle::Earlier(earlier)) => Some(earlier),
             None => None,

@@ -95,7 +95,10 @@ impl Snapshot for Pinned {
     }
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        self.borrow_owner().scan(self.options(), from, before, visit);
+        // An errand goes through much that no one will ask for again.
+        let mut options = self.options();
+        options.fill_cache(false);
+        self.borrow_owner().scan(options, from, before, visit);
     }
 }
 
