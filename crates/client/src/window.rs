@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use ledgerline_protocol::ShardId;
 
-/// How long a commit may spend in queues. It is more than the usual one does at the peak rate, and
-/// much less than replicas wait before they finish it themselves.
-const QUEUEING: Duration = Duration::from_millis(100);
+/// How long a commit may spend in queues. It is more than nearly all do at the peak rate, where
+/// holding back would only add to the tail, and half of what replicas wait before they finish one.
+const QUEUEING: Duration = Duration::from_millis(200);
 
 /// A shard's distance is its quickest commit. It is forgotten by one part in so many of the time
 /// that passes, since routes change, but only up to a bound, since an overload may last.
@@ -129,7 +129,7 @@ mod tests {
             in_flight -= usize::from(!window.has_room(in_flight - 1));
             in_flight += usize::from(window.has_room(in_flight) && in_flight < 2_000);
         }
-        assert!((80..130).contains(&in_flight), "{in_flight}");
+        assert!((180..230).contains(&in_flight), "{in_flight}");
 
         (0..20).for_each(|_| observe(&mut window, 0, 5, 5));
         assert!(window.has_room(usize::MAX));
