@@ -174,6 +174,7 @@ in `crates/cli/tests` that failed before its fix.
 | The repeat of a saved, idempotent transaction was denied, and not recognized | The same: the first run's writes made the second break a rule | The same |
 | A transaction was refused for as long as a shard that it no longer needed was down | A stale remembered record named a key there, and it was never sent | After an outage it reads afresh |
 | With the founding charter file, the shell and a fresh gateway called any header of a later version a stranger's, and the library never asked about a new member's | Headers had begun to name their version, and were checked before any replica was dialled | The chain is fetched first. This is the way out of "unknown" |
+| After that fix, such a header was still called a stranger's if the shard that answered first lacked the link | Any one shard's word on the chain was taken as the last | Its outcome is "unknown", which can be asked again |
 | `verify` named a seat's new operator as the signer of old proofs, and of the lies that the old one was replaced for | It looked in the newest charter | It looks in the one that governed the statement |
 | Adds of 2^63 - 1, 5 and 1 - 2^63 to one key were saved as an add of 0 | Their sum saturated | It is denied |
 | A record that a snapshot showed was remembered as the present | Snapshots read through a transaction | They leave the memory alone |

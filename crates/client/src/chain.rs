@@ -62,12 +62,17 @@ impl Client {
         Ok(self.charter().clone())
     }
 
-    /// The chain of charters, brought up to date if `header` names a version that it lacks.
+    /// The chain of charters by which to judge `header`, brought up to date if need be.
+    ///
+    /// The shard that answers first may lack a link under which another has committed. So a version
+    /// that cannot be had yet makes the outcome [unknown](Error::Unknown), and not the header bad.
     pub async fn charter_for(&self, header: &Header) -> Result<Arc<Charter>, Error> {
-        match self.charter() {
-            charter if header.charter() <= charter.version() => Ok(charter.clone()),
-            _ => self.newest_charter().await,
-        }
+        let charter = match self.charter() {
+            charter if header.is_ahead_of(charter) => self.newest_charter().await.ok(),
+            charter => Some(charter.clone()),
+        };
+        let unknown = || Error::Unknown { header: header.clone(), submission: None };
+        charter.filter(|charter| !header.is_ahead_of(charter)).ok_or_else(unknown)
     }
 
     async fn vouched_version(&self, shard: ShardId) -> Result<u32, Error> {

@@ -254,12 +254,10 @@ impl Client {
         goal: Goal,
         deadline: Timestamp,
     ) -> Result<Outcome, Error> {
-        let finishing = async {
-            self.charter_for(header).await?;
-            let asked = header.clone();
-            self.driver().ask(move |session| session.finish(asked, goal, deadline)).await
-        };
-        match finishing.await {
+        // If this fails, the shards that the header names may still supply the link.
+        let _ = self.charter_for(header).await;
+        let asked = header.clone();
+        match self.driver().ask(move |session| session.finish(asked, goal, deadline)).await {
             Ok(Done::Committed { proof: Some(proof), .. }) => Ok(Outcome::Committed(proof)),
             Ok(Done::Aborted { .. }) => Ok(Outcome::Aborted),
             _ => Err(Error::Unknown { header: header.clone(), submission: None }),

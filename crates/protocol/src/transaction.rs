@@ -172,6 +172,11 @@ impl Header {
         parts[self.id().draw(0) as usize % parts.len()].0
     }
 
+    /// Whether it is of this consortium, and names a version of the charter that we lack.
+    pub fn is_ahead_of(&self, charter: &Charter) -> bool {
+        self.0.0.consortium == charter.consortium() && self.charter() > charter.version()
+    }
+
     /// Checks that the header is well-formed, and of a version of the charter that we have.
     pub fn check(&self, charter: &Charter) -> Result<(), Invalid> {
         (self.charter() <= charter.version()).then_some(()).ok_or(Invalid::Header)?;

@@ -1,8 +1,11 @@
 //! Who is let in, and what callers are told when things go wrong.
 
 use std::fs;
+use std::time::SystemTime;
 
 use ledgerline_cluster::Plan;
+use ledgerline_gateway::json::Base64;
+use ledgerline_protocol::{ConsortiumId, Digest, Header, MemberId, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
@@ -85,4 +88,19 @@ fn an_unknown_outcome_can_be_asked_for_later_and_an_unavailable_commit_has_no_ef
     cluster.start(crate::BINARY).unwrap();
     eventually("the gateway is ready again", || gateway.call("/readyz", &[]).0 == 200);
     assert!(!exists("refused"));
+}
+
+/// The shard that answers first may be the last to get a link, under which others have committed.
+#[test]
+fn a_header_of_a_charter_that_cannot_be_fetched_yet_is_unknown_and_not_a_strangers() {
+    let cluster = TestCluster::start(&Plan::default());
+    let gateway = Gateway::start(&cluster);
+    let problem_with = |consortium| {
+        let (ts, parts) = (SystemTime::now().into(), vec![(ShardId(0), Digest::default())]);
+        let header = Header::new((consortium, 2), MemberId(0), ts, parts, Digest::default());
+        gateway.post("/v1/outcome", &json!({"header": Base64::of(&header)}))["type"].clone()
+    };
+    let ours = cluster.charter().consortium();
+    assert_eq!(problem_with(ours), "urn:ledgerline:unknown");
+    assert_eq!(problem_with(ConsortiumId(ours.0.map(|byte| !byte))), "urn:ledgerline:not-found");
 }
