@@ -165,7 +165,7 @@ No random run reached the barring of a debtor any more, in 28,000 seeds, so a lo
 ## A fifth reading: the client, the gateway and the shared vocabulary
 
 We found no way to have a proof accepted that should not be, to apply a transaction twice, to mint money, or to make a client panic. The faults were in what surrounds the vote. Each has a test
-in `crates/cli/tests` that failed before its fix.
+that failed before its fix.
 
 | what went wrong | why | now |
 |---|---|---|
@@ -178,12 +178,12 @@ in `crates/cli/tests` that failed before its fix.
 | `verify` named a seat's new operator as the signer of old proofs, and of the lies that the old one was replaced for | It looked in the newest charter | It looks in the one that governed the statement |
 | Adds of 2^63 - 1, 5 and 1 - 2^63 to one key were saved as an add of 0 | Their sum saturated | It is denied |
 | A record that a snapshot showed was remembered as the present | Snapshots read through a transaction | They leave the memory alone |
+| A replica that refused a snapshot or a feed which it had not reached was taken to be out of service. Beside one that was down, the shard seemed to lack its quorum | The refusal is the one that a starting replica gives | Such a refusal says nothing of its service |
 
 Left as it is, from reading alone:
 
 - A liar can slow an audit to one answer in 5 s. Dropping the slowest replica would also drop an honest one that is far away.
 - A member that may create a key but not read it infers that the key is taken from two aborts for a stale read, and reads that then hold. A liar and a laggard could cause both. Nothing is written.
-- A replica that refuses a snapshot which it has not reached is taken to be out of service until its next reply. Beside a silent one, that can cost a transaction a pause of 50 ms.
 - A liar that floods a client with well-formed replies gets its share of every poll, and is never cut off.
 
 ## A sixth reading: the replica, its disk and its server

@@ -186,6 +186,10 @@ impl Read {
         self.timeout_at = turn.now + patience;
     }
 
+    pub fn is_of_a_seal(&self) -> bool {
+        self.query.at.is_some() || self.is_of_feed()
+    }
+
     /// A feed's page takes longer than other reads, costs more to ask for twice, and is in no hurry.
     fn is_of_feed(&self) -> bool {
         matches!(self.query.target, Target::Changes(_))

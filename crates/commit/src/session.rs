@@ -274,7 +274,9 @@ impl Session {
         if matches!(reply, Reply::CharterVersion(_) | Reply::Amendment(_)) {
             return self.hear_of_charter(from, reply);
         }
-        self.roster.heard(from, &reply);
+        if !self.may_only_lag(&reply) {
+            self.roster.heard(from, &reply);
+        }
         // A complaint about an outcome's MACs comes when its task is over.
         if let Reply::Garbled { id, signers } = &reply {
             self.announcements.complained(from, *id);
@@ -297,6 +299,19 @@ impl Session {
             self.inbox.extend(others.iter().map(|tag| (*tag, from, reply.clone())));
             self.inbox.push((*last, from, reply));
         }
+    }
+
+    /// A replica in full service is also "not ready" for a snapshot or a feed that it has yet to
+    /// reach. Once a task is over, there is no telling whether it was one of those.
+    fn may_only_lag(&self, reply: &Reply) -> bool {
+        let Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotReady } = reply
+        else {
+            return false;
+        };
+        self.tasks.get(tag).is_none_or(|task| match &task.machine {
+            Machine::Read(read) => read.is_of_a_seal(),
+            Machine::Settle(_) | Machine::Lookup(_) => false,
+        })
     }
 
     /// A hint from the transport, which saves waiting to find out.

@@ -1,7 +1,10 @@
 //! Telling whether a shard has its quorum, and aiming a timestamp.
 
-use ledgerline_commit::Done;
-use ledgerline_protocol::{Health, Phase, Reply, Request, ShardId, Timestamp};
+use ledgerline_commit::{Breadth, Done};
+use ledgerline_protocol::{
+    Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId, Subject,
+    Target, Timestamp,
+};
 use ledgerline_samples::{TS, charter, replica};
 
 use crate::script::*;
@@ -104,4 +107,31 @@ fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word
         [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
         assert!(!reachable(script));
     }));
+}
+
+#[test]
+fn a_replica_that_has_yet_to_reach_a_seal_is_not_taken_to_be_out_of_service() {
+    let is_reachable_after_refusing = |query: &Query, has_ended: bool| {
+        let mut script = Script::idle();
+        script.session.connected(replica(0, 5), false);
+        let tag = script.session.read(query.clone(), Breadth::Wide, script.deadline());
+        script.step();
+        if has_ended {
+            script.session.cancel(tag);
+        }
+        let (subject, refusal) = (Subject::Tag(tag), Refusal::NotReady);
+        script.say(0, &[4], |_| Reply::Refused { subject, refusal });
+        reachable(&mut script)
+    };
+    let present = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    let snapshot = Query { at: Some(Epoch(9)), ..present.clone() };
+    let (prefix, from) = ("note/r0".into(), Place { epoch: Epoch(9), after: None });
+    let changes = FeedQuery { shard: ShardId(0), prefix, from, through: Epoch(9) };
+    let feed = Query { target: Target::Changes(Box::new(changes)), at: None };
+
+    assert!(!is_reachable_after_refusing(&present, false));
+    for query in [snapshot, feed] {
+        assert!(is_reachable_after_refusing(&query, false));
+        assert!(is_reachable_after_refusing(&query, true));
+    }
 }
