@@ -49,7 +49,8 @@ async fn serve(Arguments { charter, key, token_file, listen }: Arguments) -> any
     };
     println!("The gateway of {} is at http://{}", client.name(), listener.local_addr()?);
     println!("Its token is in {}. Press Ctrl-C to stop it.", token_file.display());
-    Ok(gateway(client, token).serve(listener, stop).await?)
+    gateway(client, token).serve(listener, stop).await;
+    Ok(())
 }
 
 /// With claims in its console, if the consortium has any.

@@ -96,11 +96,7 @@ impl Playground {
         let mut tasks = JoinSet::new();
         let exchange = Exchange { meter: gateway.meter(), ..exchange.clone() };
         tasks.spawn(traffic::settle_claims(exchange, settings.subscribe()));
-        tasks.spawn(async {
-            if let Err(error) = gateway.serve(listener, std::future::pending()).await {
-                tracing::error!(%error, "the console has stopped");
-            }
-        });
+        tasks.spawn(gateway.serve(listener, std::future::pending()));
         Ok(Playground { address, orders, settings, _tasks: tasks })
     }
 

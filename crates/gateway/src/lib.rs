@@ -5,6 +5,7 @@
 //! versions, and a commit names the versions that it rests on.
 
 mod commit;
+mod connections;
 mod console;
 mod extract;
 mod feed;

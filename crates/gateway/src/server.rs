@@ -1,20 +1,18 @@
 //! Putting the routes together, and serving them.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
-use axum::serve::ListenerExt;
-use futures::FutureExt;
 use ledgerline_client::{Client, ClusterStatus, Error};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::connections::{self, Limits};
 use crate::metrics::Metrics;
 use crate::survey::Survey;
 use crate::{Meter, Panel, Problem, ProblemType, Token};
@@ -25,8 +23,8 @@ const BODY_BYTES: usize = 16 << 20;
 const REQUESTS_IN_FLIGHT: usize = 1_024;
 const OPEN_FEEDS: usize = 64;
 
-/// Long enough for a commit that is under way to learn its outcome. Feeds never end by themselves.
-const FAREWELL: Duration = Duration::from_secs(6);
+/// More connections than requests, so that a caller who is one too many can be told so.
+const LIMITS: Limits = Limits { connections: 4_096, patience: Duration::from_secs(30) };
 
 pub struct Gateway {
     shared: Arc<Shared>,
@@ -79,14 +77,8 @@ impl Gateway {
         self,
         listener: TcpListener,
         stop: impl Future<Output = ()> + Send + 'static,
-    ) -> io::Result<()> {
-        let stop = stop.shared();
-        // If this fails, a small write may wait for the last one to be acknowledged: no worse.
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        tokio::select! {
-            result = axum::serve(listener, self.router()).with_graceful_shutdown(stop.clone()) => result,
-            () = stop.then(|()| tokio::time::sleep(FAREWELL)) => Ok(()),
-        }
+    ) {
+        connections::serve(listener, self.router(), LIMITS, stop).await;
     }
 
     fn router(self) -> Router {
