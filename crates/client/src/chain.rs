@@ -17,18 +17,19 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How long after a rival's abort, or a passing outage, a proposal is submitted again.
 const RESUBMIT_AFTER: Duration = Duration::from_millis(100);
 
-/// Every chain that a client has held. It only grows, so reading it takes no lock.
-pub(crate) struct Chain {
+/// The longest chain that a client or any of its drivers has. The shorter ones stay, so that reading
+/// it takes no lock.
+pub(crate) struct SharedChain {
     charter: Arc<Charter>,
-    longer: OnceLock<Box<Chain>>,
+    longer: OnceLock<Box<SharedChain>>,
 }
 
-impl Chain {
-    pub fn new(charter: Arc<Charter>) -> Chain {
-        Chain { charter, longer: OnceLock::new() }
+impl SharedChain {
+    pub fn new(charter: Arc<Charter>) -> SharedChain {
+        SharedChain { charter, longer: OnceLock::new() }
     }
 
-    fn last(&self) -> &Chain {
+    fn last(&self) -> &SharedChain {
         let chains = std::iter::successors(Some(self), |chain| chain.longer.get().map(Box::as_ref));
         chains.last().expect("there is a first")
     }
@@ -40,7 +41,7 @@ impl Chain {
     pub fn grow(&self, charter: &Arc<Charter>) {
         let mut last = self.last();
         while last.charter.version() < charter.version() {
-            last = last.longer.get_or_init(|| Box::new(Chain::new(charter.clone())));
+            last = last.longer.get_or_init(|| Box::new(SharedChain::new(charter.clone())));
         }
     }
 }

@@ -8,17 +8,16 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::{Breadth, Done, Goal};
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Answer, Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Phase, Proof, Query,
-    Refusal, ReplicaId, Report, SecretKey, ShardId, Stamp, Target, Timestamp, Value, Verified,
-    Violation,
+    Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Phase, Proof, ReplicaId, Report,
+    SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
 };
 
 use crate::admission::Admission;
-use crate::chain::Chain;
+use crate::chain::SharedChain;
 use crate::driver::{Handle, Lane, now};
 use crate::memory::Memory;
 use crate::queues::Queues;
-use crate::transaction::{Reading, record_of, total_of};
+use crate::reading::{Reading, record_of, total_of};
 use crate::{Error, Outage, Snapshot, Transaction};
 
 /// How long a call may take unless it is told otherwise.
@@ -31,7 +30,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Client(Arc<Shared>);
 
 struct Shared {
-    chain: Arc<Chain>,
+    chain: Arc<SharedChain>,
     member: MemberId,
     key: SecretKey,
     driver: Handle,
@@ -55,7 +54,7 @@ impl Client {
         let Some(Party::Member(member)) = charter.holder(&key.public()) else {
             return Err(Error::Stranger);
         };
-        let chain = Arc::new(Chain::new(charter));
+        let chain = Arc::new(SharedChain::new(charter));
         let driver = Handle::spawn(&chain, key, Lane::Ordinary)?;
         let (key, express) = (key.clone(), OnceLock::new());
         Ok(Client(Arc::new(Shared {
@@ -75,7 +74,7 @@ impl Client {
         self.0.chain.newest()
     }
 
-    pub(crate) fn chain(&self) -> &Chain {
+    pub(crate) fn chain(&self) -> &SharedChain {
         &self.0.chain
     }
 
@@ -226,7 +225,7 @@ impl Client {
         self.finish(header, Goal::Receipts, deadline).await
     }
 
-    /// One replica's word on itself. Nothing but monitoring may rely on it.
+    /// One replica's word on itself, unchecked.
     pub async fn health(&self, replica: ReplicaId) -> Result<Health, Error> {
         match self.driver().ask(move |session| session.health(replica, now() + TIMEOUT)).await? {
             Done::Health(health) => Ok(*health?),
@@ -261,27 +260,6 @@ impl Client {
             Ok(Done::Committed { proof: Some(proof), .. }) => Ok(Outcome::Committed(proof)),
             Ok(Done::Aborted { .. }) => Ok(Outcome::Aborted),
             _ => Err(Error::Unknown { header: header.clone(), submission: None }),
-        }
-    }
-
-    pub(crate) fn expect_counter(&self, key: &Key, counter: bool) -> Result<(), Error> {
-        let fits = self.charter().locate(key)?.kind().is_counter() == counter;
-        fits.then_some(()).ok_or(Violation::WrongKind.into())
-    }
-
-    pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
-        let Reading { breadth, at, deadline, .. } = reading;
-        let query = Query { target, at };
-        match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
-            Done::Read(answer) => Ok(answer?),
-            _ => unreachable!("a read ends with an answer"),
-        }
-    }
-
-    pub(crate) async fn read_entry(&self, key: Key, reading: Reading) -> Result<Entry, Error> {
-        match self.read(Target::Key(key), reading).await? {
-            Answer::Entry(entry) => Ok(entry),
-            _ => Err(Refusal::Invalid.into()),
         }
     }
 }

@@ -18,7 +18,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::chain::Chain;
+use crate::chain::SharedChain;
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -70,7 +70,7 @@ struct Gauges {
 }
 
 impl Handle {
-    pub fn spawn(chain: &Arc<Chain>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
+    pub fn spawn(chain: &Arc<SharedChain>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
         let charter = chain.newest();
         let mut endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
@@ -168,7 +168,7 @@ impl Handle {
 }
 
 struct Driver {
-    chain: Arc<Chain>,
+    chain: Arc<SharedChain>,
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,

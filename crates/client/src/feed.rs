@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 
 use crate::client::TIMEOUT;
 use crate::driver::now;
-use crate::transaction::Reading;
+use crate::reading::Reading;
 use crate::{Client, Cursor, Error, Outage};
 
 /// A seal that is overdue is asked for this many times an epoch.

@@ -33,8 +33,12 @@ mod cursor;
 mod driver;
 mod error;
 mod feed;
+mod footprint;
 mod memory;
 mod queues;
+mod reading;
+mod run;
+mod sending;
 mod setback;
 mod snapshot;
 mod status;
@@ -53,7 +57,8 @@ pub use ledgerline_protocol::{
     TransactionId, Value, Verified, Violation, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
+pub use reading::Stretch;
 pub use snapshot::Snapshot;
 pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use transact::{Options, Saved};
-pub use transaction::{Stretch, Transaction};
+pub use transaction::Transaction;

@@ -25,7 +25,7 @@ pub(crate) struct Queues(Mutex<HashMap<Key, Queue>>);
 
 #[derive(Default)]
 struct Queue {
-    places: usize,
+    tickets: usize,
     turn: Arc<Turn<Luck>>,
     /// What the first in line is waiting out for all of them, if anything.
     outage: Option<Outage>,
@@ -42,8 +42,8 @@ struct Luck {
     rests_until: Timestamp,
 }
 
-/// A place in one key's queue, which is given up by dropping it.
-pub(crate) struct Place<'a> {
+/// One transaction's claim to a turn at one key, which is given up by dropping it.
+pub(crate) struct Ticket<'a> {
     queues: &'a Queues,
     key: Key,
     turn: Option<OwnedMutexGuard<Luck>>,
@@ -55,45 +55,45 @@ impl Queues {
     }
 
     /// Becomes first in the queue of each of `keys`, if no one is in any of them.
-    pub fn take_front<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Vec<Place<'_>>> {
+    pub fn take_front<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Vec<Ticket<'_>>> {
         let take = |key: &Key| {
             let turn = self.join(key).try_lock_owned().ok();
-            Some(Place { queues: self, key: key.clone(), turn })
-                .filter(|place| place.turn.is_some())
+            Some(Ticket { queues: self, key: key.clone(), turn })
+                .filter(|ticket| ticket.turn.is_some())
         };
         keys.map(take).collect()
     }
 
     /// Waits until it is first in the queue of each of `keys`. They must be sorted, and the caller
-    /// must hold no other place, so that waits form no cycle.
+    /// must hold no other ticket, so that waits form no cycle.
     pub async fn reach_front(
         &self,
         keys: Vec<Key>,
         patience: Duration,
-    ) -> Result<Vec<Place<'_>>, Error> {
-        let (mut places, give_up) = (Vec::new(), Instant::now() + patience);
+    ) -> Result<Vec<Ticket<'_>>, Error> {
+        let (mut tickets, give_up) = (Vec::new(), Instant::now() + patience);
         for key in keys {
             let turn = self.join(&key);
-            let mut place = Place { queues: self, key, turn: None };
+            let mut ticket = Ticket { queues: self, key, turn: None };
             let Ok(turn) = timeout_at(give_up, turn.lock_owned()).await else {
-                let outage = self.lock()[&place.key].outage;
+                let outage = self.lock()[&ticket.key].outage;
                 return Err(outage.map_or(Error::Conflict, Error::Unavailable));
             };
-            place.turn = Some(turn);
-            places.push(place);
+            ticket.turn = Some(turn);
+            tickets.push(ticket);
         }
-        Ok(places)
+        Ok(tickets)
     }
 
     fn join(&self, key: &Key) -> Arc<Turn<Luck>> {
         let mut queues = self.lock();
         let queue = queues.entry(key.clone()).or_default();
-        queue.places += 1;
+        queue.tickets += 1;
         queue.turn.clone()
     }
 }
 
-impl Place<'_> {
+impl Ticket<'_> {
     pub fn key(&self) -> &Key {
         &self.key
     }
@@ -137,16 +137,16 @@ impl Place<'_> {
     /// Whether others are waiting for the key, in this client or in others.
     pub fn is_awaited(&self) -> bool {
         self.turn.as_ref().is_some_and(|luck| luck.is_contested)
-            || self.queues.lock()[&self.key].places > 1
+            || self.queues.lock()[&self.key].tickets > 1
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         let mut queues = self.queues.lock();
-        let queue = queues.get_mut(&self.key).expect("a queue outlives its places");
-        queue.places -= 1;
-        if queue.places == 0 {
+        let queue = queues.get_mut(&self.key).expect("a queue outlives its tickets");
+        queue.tickets -= 1;
+        if queue.tickets == 0 {
             queues.remove(&self.key);
         }
     }
@@ -162,18 +162,21 @@ mod tests {
     #[test]
     fn a_queue_rests_long_only_if_its_own_record_keeps_changing() {
         let (queues, key, now) = (Queues::default(), Key::from("a"), Timestamp(0));
-        let mut place = queues.take_front([&key].into_iter()).unwrap().remove(0);
-        let longest_rest = |place: &mut Place, version| {
+        let mut ticket = queues.take_front([&key].into_iter()).unwrap().remove(0);
+        let longest_rest = |ticket: &mut Ticket, version| {
             let read = Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
-            place.lost(read, Duration::from_millis(100), now);
-            place.turn.as_ref().unwrap().longest_rest.as_millis()
+            ticket.lost(read, Duration::from_millis(100), now);
+            ticket.turn.as_ref().unwrap().longest_rest.as_millis()
         };
-        assert_eq!([1, 1, 1].map(|version| longest_rest(&mut place, version)), [2, 2, 2]);
-        assert!(place.is_beaten() && !place.is_awaited());
-        assert_eq!([2, 3, 4].map(|version| longest_rest(&mut place, version)), [400, 1_600, 2_000]);
+        assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
+        assert!(ticket.is_beaten() && !ticket.is_awaited());
+        assert_eq!(
+            [2, 3, 4].map(|version| longest_rest(&mut ticket, version)),
+            [400, 1_600, 2_000]
+        );
 
-        place.won();
-        assert!(!place.is_beaten() && place.is_awaited() && place.rests_until() == now);
+        ticket.won();
+        assert!(!ticket.is_beaten() && ticket.is_awaited() && ticket.rests_until() == now);
     }
 
     #[tokio::test]

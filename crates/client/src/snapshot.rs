@@ -1,11 +1,12 @@
 //! Reading the whole database as it was at one seal.
 
+use futures::future::try_join_all;
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
 
 use crate::client::TIMEOUT;
-use crate::transaction::Reading;
-use crate::{Client, Error, Stretch, Transaction};
+use crate::reading::{Reading, record_of, total_of};
+use crate::{Client, Error, Stretch};
 
 /// Exactly the transactions with a timestamp before [`as_of`](Self::as_of), on every shard.
 ///
@@ -31,37 +32,47 @@ impl Snapshot {
     }
 
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
-        self.reader().get(key).await
+        let key = key.into();
+        self.client.expect_counter(&key, false)?;
+        self.entry(key).await.map(record_of)
     }
 
     pub async fn get_many(
         &self,
         keys: impl IntoIterator<Item = impl Into<Key>>,
     ) -> Result<Vec<Option<Value>>, Error> {
-        self.reader().get_many(keys).await
+        let keys: Vec<Key> = keys.into_iter().map(Into::into).collect();
+        try_join_all(keys.into_iter().map(|key| self.get(key))).await
     }
 
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
-        self.reader().counter(key).await
+        let key = key.into();
+        self.client.expect_counter(&key, true)?;
+        self.entry(key).await.map(|entry| total_of(&entry))
     }
 
     pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
-        self.reader().entry(key.into()).await
+        self.client.read_entry(key.into(), self.reading()).await
     }
 
     /// The first `limit` records in `range`, in the order of their keys.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
-        self.reader().scan(range, limit).await
+        let (mut records, mut rest, reading) = (Vec::new(), Some(range), self.reading());
+        while let Some(range) = rest.take().filter(|_| records.len() < limit) {
+            let wanted = limit - records.len();
+            let stretch = self.client.read_stretch(range.clone(), wanted, reading).await?;
+            rest = stretch.rest_of(range);
+            records.extend(stretch.rows.into_iter().map(|row| (row.key, row.value)));
+        }
+        Ok(records)
     }
 
-    /// See [`Transaction::stretch`].
+    /// See [`Transaction::stretch`](crate::Transaction::stretch).
     pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
-        self.reader().stretch(range, limit).await
+        self.client.read_stretch(range, limit, self.reading()).await
     }
 
-    /// A transaction that is never committed, and is dropped with what it has read.
-    fn reader(&self) -> Transaction {
-        let reading = Reading { at: Some(self.epoch), ..Reading::within(TIMEOUT, Breadth::Narrow) };
-        Transaction::new(self.client.clone(), reading)
+    fn reading(&self) -> Reading {
+        Reading { at: Some(self.epoch), ..Reading::within(TIMEOUT, Breadth::Narrow) }
     }
 }

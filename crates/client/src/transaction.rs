@@ -1,43 +1,13 @@
-//! What one attempt at a transaction has read, and means to write.
+//! What a closure can do in one attempt at a transaction.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use futures::future::try_join_all;
-use ledgerline_commit::Breadth;
-use ledgerline_protocol::{
-    Answer, Draft, Entry, Epoch, Key, KeyRange, Refusal, Row, Scan, Target, Timestamp, Value,
-    Version, Violation, Write, limits, scan_version,
-};
+use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Value, Write, scan_version};
 
-use crate::driver::now;
-use crate::{Client, Error};
-
-/// How to read.
-#[derive(Clone, Copy)]
-pub(crate) struct Reading {
-    pub breadth: Breadth,
-    pub at: Option<Epoch>,
-    pub deadline: Timestamp,
-    pub recall: Recall,
-}
-
-/// Which of the records that the client remembers will do in place of a read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Recall {
-    Nothing,
-    Trusted,
-    /// For a transaction that has only waited for this client's own updates. It knows the newest
-    /// version before any other client can, and a read would throw that start away.
-    Everything,
-}
-
-impl Reading {
-    pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
-        Reading { breadth, at: None, deadline: now() + timeout, recall: Recall::Nothing }
-    }
-}
+use crate::footprint::Footprint;
+use crate::reading::{Reading, Recall, record_of, total_of};
+use crate::{Client, Error, Stretch};
 
 /// A cheap handle on one attempt at a transaction.
 ///
@@ -51,117 +21,6 @@ struct Shared {
     client: Client,
     reading: Reading,
     footprint: Mutex<Footprint>,
-}
-
-#[derive(Default)]
-pub(crate) struct Footprint {
-    pub seen: BTreeMap<Key, Entry>,
-    /// Which of those were remembered, and not read.
-    pub recalled: Vec<Key>,
-    pub scans: Vec<Scan>,
-    pub writes: BTreeMap<Key, Write>,
-    /// Keys that were created without a look, on the assumption that they are absent.
-    pub assumed_absent: Vec<Key>,
-    /// Keys that an earlier attempt's assumption was wrong about, with what they held.
-    pub taken: BTreeMap<Key, Entry>,
-    /// Why a write, which has no result of its own, cannot be made.
-    pub failed_write: Option<Error>,
-    /// Why a read failed. The closure may have wrapped that error in one of its own.
-    pub failed_read: Option<Error>,
-}
-
-impl Footprint {
-    /// The reads alone: a transaction that commits if they are all still true.
-    pub fn reads(&self) -> Draft {
-        let reads = self.seen.iter().map(|(key, entry)| (key.clone(), entry.version())).collect();
-        Draft { reads, writes: BTreeMap::new(), scans: self.scans.clone() }
-    }
-
-    pub fn draft(&self) -> Draft {
-        let mut draft = Draft { writes: self.writes.clone(), ..self.reads() };
-        draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
-        draft
-    }
-
-    /// The keys that it both read and writes, in order.
-    pub fn updates(&self) -> impl Iterator<Item = &Key> {
-        self.writes.keys().filter(|key| self.seen.contains_key(*key))
-    }
-
-    fn write(&mut self, key: Key, write: Write) {
-        let write = match (self.writes.get(&key), write) {
-            (Some(Write::Add(sum)), Write::Add(amount)) => {
-                sum.checked_add(amount).map(Write::Add).ok_or(Violation::Amount)
-            }
-            (Some(Write::Add(_)), _) | (Some(_), Write::Add(_)) => Err(Violation::WrongKind),
-            (_, write) => Ok(write),
-        };
-        match write {
-            Ok(write) => drop(self.writes.insert(key, write)),
-            Err(violation) => _ = self.failed_write.get_or_insert(violation.into()),
-        }
-    }
-
-    /// Takes in a read. If two of one key ran together, both callers get the one that is validated.
-    fn see(&mut self, key: Key, entry: Entry) -> Entry {
-        let entry = self.seen.entry(key.clone()).or_insert(entry).clone();
-        // A part names one version of a key, so a commit would check the assumption and not this.
-        if entry != Entry::Absent && self.assumed_absent.contains(&key) {
-            self.failed_write.get_or_insert(Error::AlreadyExists { key });
-        }
-        entry
-    }
-
-    /// Whether `key` can be created, as far as is known without asking.
-    fn claim(&mut self, key: &Key) -> bool {
-        if let Some(write) = self.writes.get(key) {
-            return *write == Write::Delete;
-        }
-        if let Some(entry) = self.taken.remove(key) {
-            self.seen.entry(key.clone()).or_insert(entry);
-        }
-        if !self.seen.contains_key(key) {
-            self.assumed_absent.push(key.clone());
-        }
-        self.seen.get(key).is_none_or(|entry| *entry == Entry::Absent)
-    }
-
-    /// Lays this transaction's writes over what was scanned.
-    fn overlay(&self, Stretch { range, rows, .. }: Stretch) -> BTreeMap<Key, Value> {
-        let mut records: BTreeMap<_, _> =
-            rows.into_iter().map(|row| (row.key, row.value)).collect();
-        for (key, write) in self.writes.iter().filter(|(key, _)| range.contains(key.as_str())) {
-            match write {
-                Write::Put(value) => records.insert(key.clone(), value.clone()),
-                Write::Delete | Write::Add(_) => records.remove(key),
-            };
-        }
-        records
-    }
-}
-
-/// The start of a scanned range.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stretch {
-    /// The range of which `rows` are all the records.
-    pub range: KeyRange,
-    pub rows: Vec<Row>,
-    /// Whether the range that was asked for goes on past this one.
-    pub more: bool,
-}
-
-pub(crate) fn record_of(entry: Entry) -> Option<Value> {
-    match entry {
-        Entry::Record { value, .. } => Some(value),
-        Entry::Absent | Entry::Counter { .. } => None,
-    }
-}
-
-pub(crate) fn total_of(entry: &Entry) -> i128 {
-    match entry {
-        Entry::Counter { total, .. } => *total,
-        Entry::Absent | Entry::Record { .. } => 0,
-    }
 }
 
 impl Transaction {
@@ -220,9 +79,7 @@ impl Transaction {
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
             let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
             let stretch = self.stretch(range.clone(), wanted).await?;
-            if stretch.more {
-                rest = Some(KeyRange { after: stretch.range.through.clone(), ..range });
-            }
+            rest = stretch.rest_of(range);
             records.extend(self.footprint().overlay(stretch));
         }
         records.truncate(limit);
@@ -231,22 +88,14 @@ impl Transaction {
 
     /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
     /// they were before this transaction.
-    pub async fn stretch(&self, mut range: KeyRange, limit: usize) -> Result<Stretch, Error> {
-        let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
-        let target = Target::Range { range: range.clone(), limit };
-        let answer = self.0.client.read(target, self.0.reading).await;
-        let Answer::Rows { rows, more } = self.note(answer)? else {
-            return Err(Refusal::Invalid.into());
-        };
-        let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
-        let more = stopped_at.is_some();
-        range.through = stopped_at.or(range.through);
-        let scan = Scan { range: range.clone(), version: scan_version(&rows) };
+    pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
+        let stretch = self.note(self.0.client.read_stretch(range, limit, self.0.reading).await)?;
+        let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
         let scans = &mut self.footprint().scans;
         if !scans.contains(&scan) {
             scans.push(scan);
         }
-        Ok(Stretch { range, rows, more })
+        Ok(stretch)
     }
 
     /// Writes a record, whatever the key holds.
@@ -298,8 +147,8 @@ impl Transaction {
                 let known = memory.stamp(&key);
                 let entry =
                     self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
-                // Neither a snapshot nor an answer that our own write has overtaken is the present.
-                if self.0.reading.at.is_none() && memory.stamp(&key) == known {
+                // An answer that our own write has overtaken does not show the memory to be stale.
+                if memory.stamp(&key) == known {
                     memory.confirm(&key, &entry);
                 }
                 entry

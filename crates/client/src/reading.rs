@@ -1,0 +1,108 @@
+//! Reading from replicas, for a transaction, a snapshot, a feed or a lone read.
+
+use std::time::Duration;
+
+use ledgerline_commit::{Breadth, Done};
+use ledgerline_protocol::{
+    Answer, Entry, Epoch, Key, KeyRange, Query, Refusal, Row, Target, Timestamp, Value, Violation,
+    limits,
+};
+
+use crate::driver::now;
+use crate::{Client, Error};
+
+/// How to read.
+#[derive(Clone, Copy)]
+pub(crate) struct Reading {
+    pub breadth: Breadth,
+    pub at: Option<Epoch>,
+    pub deadline: Timestamp,
+    pub recall: Recall,
+}
+
+/// Which of the records that the client remembers will do in place of a read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Recall {
+    Nothing,
+    Trusted,
+    /// For a transaction that has only waited for this client's own updates. It knows the newest
+    /// version before any other client can, and a read would throw that start away.
+    Everything,
+}
+
+impl Reading {
+    pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
+        Reading { breadth, at: None, deadline: now() + timeout, recall: Recall::Nothing }
+    }
+}
+
+/// The start of a scanned range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    /// The range of which `rows` are all the records.
+    pub range: KeyRange,
+    pub rows: Vec<Row>,
+    /// Whether the range that was asked for goes on past this one.
+    pub more: bool,
+}
+
+impl Stretch {
+    /// What is still to be read of the range that was `asked` for.
+    pub(crate) fn rest_of(&self, asked: KeyRange) -> Option<KeyRange> {
+        self.more.then(|| KeyRange { after: self.range.through.clone(), ..asked })
+    }
+}
+
+pub(crate) fn record_of(entry: Entry) -> Option<Value> {
+    match entry {
+        Entry::Record { value, .. } => Some(value),
+        Entry::Absent | Entry::Counter { .. } => None,
+    }
+}
+
+pub(crate) fn total_of(entry: &Entry) -> i128 {
+    match entry {
+        Entry::Counter { total, .. } => *total,
+        Entry::Absent | Entry::Record { .. } => 0,
+    }
+}
+
+impl Client {
+    pub(crate) fn expect_counter(&self, key: &Key, counter: bool) -> Result<(), Error> {
+        let fits = self.charter().locate(key)?.kind().is_counter() == counter;
+        fits.then_some(()).ok_or(Violation::WrongKind.into())
+    }
+
+    pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
+        let Reading { breadth, at, deadline, .. } = reading;
+        let query = Query { target, at };
+        match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
+            Done::Read(answer) => Ok(answer?),
+            _ => unreachable!("a read ends with an answer"),
+        }
+    }
+
+    pub(crate) async fn read_entry(&self, key: Key, reading: Reading) -> Result<Entry, Error> {
+        match self.read(Target::Key(key), reading).await? {
+            Answer::Entry(entry) => Ok(entry),
+            _ => Err(Refusal::Invalid.into()),
+        }
+    }
+
+    pub(crate) async fn read_stretch(
+        &self,
+        mut range: KeyRange,
+        limit: usize,
+        reading: Reading,
+    ) -> Result<Stretch, Error> {
+        let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
+        let target = Target::Range { range: range.clone(), limit };
+        let Answer::Rows { rows, more } = self.read(target, reading).await? else {
+            return Err(Refusal::Invalid.into());
+        };
+        let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
+        let more = stopped_at.is_some();
+        range.through = stopped_at.or(range.through);
+        Ok(Stretch { range, rows, more })
+    }
+}

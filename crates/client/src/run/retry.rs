@@ -1,0 +1,187 @@
+//! Whether an attempt that was not saved is followed by another, and how soon.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
+
+use super::Run;
+use crate::driver::now;
+use crate::footprint::Footprint;
+use crate::queues::Ticket;
+use crate::setback::{Setback, Source};
+use crate::{Error, Outage};
+
+/// The pause before a retry is random, up to a bound that doubles from the first to the last.
+const BACK_OFF_FIRST: Duration = Duration::from_millis(2);
+const BACK_OFF_LAST: Duration = Duration::from_millis(500);
+
+/// An outage does not end as soon as a conflict does.
+const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// How a transaction's timeout is spent.
+#[derive(Clone, Copy)]
+pub(super) struct Deadlines {
+    /// For a retry after the replicas have aborted it. A contested attempt can wait long.
+    contested: Timestamp,
+    /// For the first attempt, and for a retry after an outage.
+    pub sending: Timestamp,
+    /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
+    /// if its thread is busy redialling.
+    pub outcome: Timestamp,
+}
+
+impl Deadlines {
+    pub fn within(timeout: Duration) -> Deadlines {
+        let began = now();
+        let after = |share| began + timeout.mul_f64(share);
+        Deadlines { contested: after(0.6), sending: after(0.85), outcome: after(0.95) }
+    }
+}
+
+impl Run<'_> {
+    /// Gets ready for another attempt, or says why there is not to be one.
+    pub async fn recover(&mut self, setback: Setback, footprint: &Footprint) -> Result<(), Error> {
+        let Setback { error, reason, source } = setback;
+        self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
+        self.delayed_by = if let Error::Unavailable(why) = error { why } else { Outage::TimedOut };
+        let least = match error {
+            Error::Conflict if source == Source::Sibling => {
+                self.conflicts += 1;
+                return self.queue_up(footprint).await;
+            }
+            Error::Conflict => {
+                self.contest(source, reason, footprint).await?;
+                Duration::ZERO
+            }
+            // The time ran out in the middle of an attempt, because conflicts had used it up.
+            Error::Unavailable(Outage::TimedOut)
+                if self.conflicts > 0 && !self.met_outage && now() >= self.deadline =>
+            {
+                return Err(Error::Conflict);
+            }
+            Error::Unavailable(Outage::Stopped | Outage::Rejected(_) | Outage::Overloaded) => {
+                return Err(error);
+            }
+            Error::Unavailable(outage) => {
+                // Or a passing outage could end it with much of its time unused.
+                self.deadline = self.deadlines.sending;
+                self.met_outage = true;
+                self.make_way(outage, footprint);
+                OUTAGE_PAUSE
+            }
+            _ => return Err(error),
+        };
+        self.back_off(least, error).await
+    }
+
+    /// Learns what it can from a race lost to another client, and lines up for the next.
+    async fn contest(
+        &mut self,
+        source: Source,
+        reason: Option<Reason>,
+        footprint: &Footprint,
+    ) -> Result<(), Error> {
+        let aborted = source == Source::Votes;
+        (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
+        self.met_outage = false;
+        for ticket in &mut self.tickets {
+            if let Some(read) = footprint.seen.get(ticket.key()) {
+                ticket.lost(read.version(), now().since(self.began), now());
+            }
+        }
+        self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
+        if aborted && reason != Some(Reason::Overtaken) {
+            self.check_assumptions(footprint).await?;
+        }
+        // With a key found taken, the next attempt is no race.
+        if self.taken.is_empty() {
+            self.deadline = self.deadlines.contested;
+        }
+        self.queue_up(footprint).await
+    }
+
+    /// Pauses, or gives up with `error` if that would leave no time.
+    async fn back_off(&self, least: Duration, error: Error) -> Result<(), Error> {
+        let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
+        let pause = least + most.mul_f64(rand::random());
+        if now() + pause >= self.deadline {
+            return Err(error);
+        }
+        // With a key found taken, the next attempt is no race, and only settles the answer.
+        if self.taken.is_empty() {
+            tokio::time::sleep(pause).await;
+        }
+        Ok(())
+    }
+
+    /// Lets those behind it go first, unless they must meet the same outage. Then each would only
+    /// spend an attempt to find that out, and another to queue again, for as long as it lasted.
+    fn make_way(&mut self, outage: Outage, footprint: &Footprint) {
+        let shard_of = |key: &Key| self.client.charter().locate(key).ok().map(|it| it.shard);
+        let is_shared = |ticket: &Ticket| match outage {
+            Outage::NoQuorum(shard) => shard_of(ticket.key()) == Some(shard),
+            _ => {
+                let mut keys = footprint.seen.keys().chain(footprint.writes.keys());
+                footprint.scans.is_empty()
+                    && keys.all(|key| shard_of(key) == shard_of(ticket.key()))
+            }
+        };
+        if self.tickets.iter().all(is_shared) {
+            self.tickets.iter().for_each(|ticket| ticket.waits_out(Some(outage)));
+        } else {
+            self.tickets.clear();
+        }
+    }
+
+    async fn queue_up(&mut self, footprint: &Footprint) -> Result<(), Error> {
+        if self.tickets.is_empty() {
+            let (keys, patience) =
+                (footprint.updates().cloned().collect(), self.deadline.since(now()));
+            self.tickets = self.client.queues().reach_front(keys, patience).await?;
+        }
+        let rests_until = self.tickets.iter().map(Ticket::rests_until).max().unwrap_or_default();
+        if rests_until >= self.deadline {
+            return Err(Error::Conflict);
+        }
+        if rests_until > now() {
+            self.reads_widely = true;
+            tokio::time::sleep(rests_until.since(now())).await;
+        }
+        Ok(())
+    }
+
+    /// Looks whether a conflict came from creating a key that is taken.
+    ///
+    /// That alone does not end the transaction: the key may have been chosen from a stale read, as
+    /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
+    async fn check_assumptions(&mut self, footprint: &Footprint) -> Result<(), Error> {
+        let keys = &footprint.assumed_absent;
+        let reading = self.reading();
+        let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
+        let (mut unreadable, mut all_known) = (None, true);
+        for (key, entry) in keys.iter().zip(join_all(reads).await) {
+            match entry {
+                Ok(Entry::Record { stamp, .. }) if self.request.as_ref() == Some(key) => {
+                    let search = self.client.provenance(key, stamp);
+                    let found =
+                        tokio::time::timeout(self.deadlines.outcome.since(now()), search).await;
+                    let proof = found.ok().and_then(Result::ok).map(Box::new);
+                    return Err(Error::AlreadySaved { proof });
+                }
+                Ok(Entry::Absent) => {}
+                Ok(entry) => drop(self.taken.insert(key.clone(), entry)),
+                Err(Error::Denied(_)) => unreadable = unreadable.or(Some(key)),
+                Err(_) => all_known = false,
+            }
+        }
+        // A member may be allowed to create what it may not read. Then the key is taken if replicas
+        // keep finding a read stale, and nothing else that was read is.
+        match unreadable.filter(|_| all_known && self.stale >= 2 && self.taken.is_empty()) {
+            Some(key) if self.confirm(footprint).await.is_ok() => {
+                Err(Error::AlreadyExists { key: key.clone() })
+            }
+            _ => Ok(()),
+        }
+    }
+}

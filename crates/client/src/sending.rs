@@ -1,0 +1,53 @@
+//! Giving one attempt its timestamp, and taking it to its outcome.
+
+use std::time::{Duration, Instant};
+
+use ledgerline_commit::{Done, Session};
+use ledgerline_protocol::{Draft, Submission, Timestamp, Version};
+
+use crate::driver::Lane;
+use crate::setback::Setback;
+use crate::{Client, Error, Outage, Saved};
+
+impl Client {
+    pub(crate) fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
+        // A writer's clock may be ahead of ours, and a transaction must come after what it read.
+        let just_after = |version: &Version| match version {
+            Version::Written(stamp) => Some(stamp.ts + Duration::from_micros(1)),
+            Version::Absent | Version::Adds(_) => None,
+        };
+        let ts = draft.reads.values().filter_map(just_after).fold(aim, Timestamp::max);
+        Ok(draft.build(self.charter(), self.member(), ts, rand::random())?)
+    }
+
+    /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
+    /// Says also how long it took, unless something other than the load held it up.
+    pub(crate) async fn send(
+        &self,
+        lane: Lane,
+        deadline: Timestamp,
+        build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
+    ) -> Result<(Saved<()>, Option<Duration>), Setback> {
+        let sent_at = Instant::now();
+        let start = move |session: &mut Session, now| {
+            let submission = build(session, now)?;
+            let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
+            match lost {
+                Some(shard) => Err(Outage::NoQuorum(shard).into()),
+                None => Ok((session.commit(submission.clone(), deadline), submission)),
+            }
+        };
+        let (done, submission) = self.driver_for(lane).await.run(start).await?;
+        match done {
+            Ok(Done::Committed { proof: Some(proof), fast, held_up }) => {
+                let saved = Saved { value: (), proof, submission, attempts: 1, fast };
+                Ok((saved, (!held_up).then(|| sent_at.elapsed())))
+            }
+            Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
+            _ => {
+                let header = submission.header.clone();
+                Err(Error::Unknown { header, submission: Some(submission) }.into())
+            }
+        }
+    }
+}
