@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
 //! | `settle` | one transaction, from its header to its outcome and its proof |
-//! | `tally` | what one shard has signed about it, verified only when it is needed |
+//! | `testimony` | what one shard has signed about it, verified only when it is needed |
 //! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
 //! | `lookup` | headers, seals and health |
@@ -23,7 +23,7 @@ mod read;
 mod roster;
 mod session;
 mod settle;
-mod tally;
+mod testimony;
 mod turn;
 
 pub use done::{Done, ReadError};

@@ -90,32 +90,32 @@ pub async fn feed(
     headers: HeaderMap,
     Parameters(subscription): Parameters<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
-    let place = shared.feeds.clone().try_acquire_owned();
-    let _place = place.map_err(|_| Error::from(Outage::Overloaded))?;
+    let permit = shared.feeds.clone().try_acquire_owned();
+    let _permit = permit.map_err(|_| Error::from(Outage::Overloaded))?;
     let start = match (single(&headers, "Last-Event-ID")?, subscription.start) {
         (Some(id), _) => Start::After(String::from_utf8_lossy(id).parse()?),
         (None, Beginning::Now) => Start::Now,
         (None, Beginning::Oldest) => Start::Oldest,
     };
-    let follower = Follower {
+    let subscriber = Subscriber {
         feed: shared.client.feed(&subscription.prefix, start).await?,
         client: shared.client.clone(),
         once: subscription.once,
         stage: Stage::Opening,
-        _place,
+        _permit,
     };
-    Ok(Sse::new(futures::stream::unfold(follower, |mut follower| async move {
-        follower.next_event().await.map(|event| (event, follower))
+    Ok(Sse::new(futures::stream::unfold(subscriber, |mut subscriber| async move {
+        subscriber.next_event().await.map(|event| (event, subscriber))
     })))
 }
 
 /// It reads on only as fast as the caller does, so there is no queue.
-struct Follower {
+struct Subscriber {
     feed: Feed,
     client: Client,
     once: bool,
     stage: Stage,
-    _place: OwnedSemaphorePermit,
+    _permit: OwnedSemaphorePermit,
 }
 
 enum Stage {
@@ -125,7 +125,7 @@ enum Stage {
     Ended,
 }
 
-impl Follower {
+impl Subscriber {
     async fn next_event(&mut self) -> Option<Result<Event, axum::Error>> {
         let next = match self.stage {
             Stage::Ended => return None,

@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::str::FromStr;
-use std::time::{Duration, UNIX_EPOCH};
 
 use base64::Engine;
 use base64::engine::general_purpose::{GeneralPurpose, PAD};
@@ -13,9 +12,6 @@ use utoipa::ToSchema;
 
 const BASE64: GeneralPurpose =
     GeneralPurpose::new(&base64::alphabet::STANDARD, PAD.with_decode_allow_trailing_bits(true));
-
-/// The end of the year 9999, after which there is no standard way to write a date.
-const LAST_DATE: Timestamp = Timestamp(253_402_300_799_000_000);
 
 /// Bytes, in standard base64 with padding.
 #[derive(Clone, Debug, ToSchema)]
@@ -122,6 +118,5 @@ pub fn version(version: Version) -> String {
 }
 
 pub fn date(ts: Timestamp) -> String {
-    let time = UNIX_EPOCH + Duration::from_micros(ts.min(LAST_DATE).0);
-    humantime::format_rfc3339_micros(time).to_string()
+    humantime::format_rfc3339_micros(ts.date()).to_string()
 }

@@ -23,7 +23,7 @@ pub async fn admit(shared: State, request: Request, next: Next) -> Result<Respon
         let detail = "send the gateway's token, as \"Authorization: Bearer TOKEN\"";
         return Err(Problem::new(ProblemType::Unauthorized, detail));
     }
-    let _place = shared.requests.try_acquire().map_err(|_| Error::from(Outage::Overloaded))?;
+    let _permit = shared.requests.try_acquire().map_err(|_| Error::from(Outage::Overloaded))?;
     Ok(next.run(request).await)
 }
 

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use ledgerline_client::{Charter, Client, Entry, Header, Key, Proof, Submission, Verified};
-use ledgerline_protocol::{Evidence, ShardProof, Verifier, Write, decode};
+use ledgerline_protocol::{ShardProof, Verifier, Write, decode};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -42,17 +42,12 @@ impl Committed {
         let header = &proof.header;
         // A seat may since have gone to someone who signed none of this.
         let then = charter.at(header.ts());
-        let shards = header.shards().zip(&proof.shards).map(|(shard, shard_proof)| {
-            let (certificate, sealed_in) = match (shard_proof, &proof.finality) {
-                (ShardProof::Votes(votes), _) => (votes, None),
-                (ShardProof::Receipt(receipt), _) => {
-                    (&receipt.seal.signatures, Some(receipt.seal.report.epoch.0))
-                }
-                (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => (acks, None),
-                (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),
+        let shards = proof.quorums().map(|(shard, shard_proof, signatures)| {
+            let sealed_in = match shard_proof {
+                ShardProof::Receipt(receipt) => Some(receipt.seal.report.epoch.0),
+                ShardProof::Votes(_) | ShardProof::Acked => None,
             };
-            let replicas = certificate.signatures().map(|signature| shard.replica(signature.seat));
-            let operators = replicas.map(|id| then.replica(id).operator.clone()).collect();
+            let operators = signatures.operators(shard, then).into_iter().map(Into::into).collect();
             let region = charter.shard(shard).region.clone();
             Signers { shard: shard.0, region, operators, sealed_in }
         });

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::quorum::{OVERLAP, REPLICAS};
-use crate::{Epoch, Mac, Report, Seat};
+use crate::{Digest, Epoch, Hasher, Mac, MacKeys, Report, Seat, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AuditQuery {
@@ -35,6 +35,16 @@ pub enum AuditAnswer {
 pub struct Tallies {
     pub macs: [Mac; REPLICAS],
     pub more: bool,
+}
+
+impl MacKeys {
+    /// A MAC on a `page` for each seat of our shard, which that seat would make alike for us.
+    pub fn tallies(&self, about: Timestamp, context: Digest, page: Digest) -> [Mac; REPLICAS] {
+        let digest = Hasher::new("tally").with(&(context, page)).finish();
+        std::array::from_fn(|seat| {
+            self.mutual(self.owner().shard.replica(Seat::wrapping(seat as u64)), about, &digest)
+        })
+    }
 }
 
 /// What the tallies of one page show about one replica.

@@ -30,7 +30,7 @@ static BASE: LazyLock<Option<Table>> =
     LazyLock::new(|| Table::new(&ED25519_BASEPOINT_POINT, Width::Wide));
 
 /// What a signature brings to the equation.
-struct Terms {
+struct Operands {
     /// `R`, as it was sent.
     commitment: CompressedEdwardsY,
     /// `k`.
@@ -39,15 +39,15 @@ struct Terms {
     response: Scalar,
 }
 
-impl Terms {
-    fn of(signed: &SignedMessage) -> Option<Terms> {
+impl Operands {
+    fn of(signed: &SignedMessage) -> Option<Operands> {
         let (commitment, response) =
             (*signed.signature.first_chunk()?, *signed.signature.last_chunk()?);
         let hash = Sha512::new()
             .chain_update(commitment)
             .chain_update(signed.key.0)
             .chain_update(signed.message.0);
-        Some(Terms {
+        Some(Operands {
             response: Scalar::from_canonical_bytes(response).into_option()?,
             commitment: CompressedEdwardsY(commitment),
             challenge: Scalar::from_bytes_mod_order_wide(&hash.finalize().into()),
@@ -75,7 +75,7 @@ impl Ed25519 {
     /// `R` and `sB - kA`, if there are tables for it and `s` is canonical.
     fn tabulated(&self, signed: &SignedMessage) -> Option<(CompressedEdwardsY, Sum<'_>)> {
         let (negated_key, base) = (self.keys.negated_table(signed.key)?, BASE.as_ref()?);
-        let Terms { commitment, challenge, response } = Terms::of(signed)?;
+        let Operands { commitment, challenge, response } = Operands::of(signed)?;
         Some((commitment, [(response, base), (challenge, negated_key)]))
     }
 
@@ -103,7 +103,7 @@ impl Ed25519 {
 
     /// `R + kA - sB`, or nothing if something is malformed.
     fn remainder(&self, signed: &SignedMessage) -> Option<EdwardsPoint> {
-        let Terms { commitment, challenge, response } = Terms::of(signed)?;
+        let Operands { commitment, challenge, response } = Operands::of(signed)?;
         let key = self.keys.point(signed.key)?;
         let rest = EdwardsPoint::vartime_double_scalar_mul_basepoint(&challenge, &key, &-response);
         Some(commitment.decompress()? + rest)
@@ -119,11 +119,11 @@ impl Ed25519 {
         for same_key in by_key.chunk_by(|a, b| a.key == b.key) {
             let mut of_key = Scalar::ZERO;
             for signed in same_key {
-                let (terms, weight) = (Terms::of(signed)?, self.weight());
-                of_base -= weight * terms.response;
-                of_key += weight * terms.challenge;
+                let (operands, weight) = (Operands::of(signed)?, self.weight());
+                of_base -= weight * operands.response;
+                of_key += weight * operands.challenge;
                 scalars.push(weight);
-                points.push(terms.commitment.decompress()?);
+                points.push(operands.commitment.decompress()?);
             }
             scalars.push(of_key);
             points.push(self.keys.point(same_key[0].key)?);

@@ -2,8 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
-use crate::{Decision, Header, Invalid, Receipt, ShardId, Signature, Statement, Verifier, View};
+use crate::quorum::{FAST, JUSTIFYING, REPLICAS, RESPONSIVE, VOUCH, VoteQuorum};
+use crate::{
+    Charter, Decision, Header, Invalid, Receipt, ShardId, Signature, Statement, Verifier, View,
+};
 
 /// Signatures on one statement by distinct replicas of one shard, in the order of their seats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,12 @@ impl Certificate {
         }
         let (time, digest) = (statement.time(verifier.charter()), statement.digest());
         self.0.iter().try_for_each(|signature| verifier.check(shard, time, digest, signature))
+    }
+
+    /// The members whose replicas signed, by the version of the `charter` that governed the statement.
+    pub fn operators<'a>(&self, shard: ShardId, charter: &'a Charter) -> Vec<&'a str> {
+        let replicas = self.signatures().map(|signature| shard.replica(signature.seat));
+        replicas.map(|replica| charter.replica(replica).operator.as_str()).collect()
     }
 
     /// No more than could be valid, so that a padded certificate cannot swell a batch.
@@ -77,7 +85,7 @@ impl Justification {
     }
 
     pub fn verify(&self, header: &Header, verifier: &mut Verifier) -> Result<Justified, Invalid> {
-        self.count(header, OVERLAP, VOUCH, verifier).map(Justified)
+        self.count(header, JUSTIFYING, verifier).map(Justified)
     }
 
     /// Each certificate, with the shard that it claims to be from.
@@ -91,14 +99,13 @@ impl Justification {
     fn count(
         &self,
         header: &Header,
-        commits: usize,
-        aborts: usize,
+        quorum: VoteQuorum,
         verifier: &mut Verifier,
     ) -> Result<Decision, Invalid> {
         header.check(verifier.charter())?;
         let (fits, at_least) = match self {
-            Justification::Commit(votes) => (votes.len() == header.shards().len(), commits),
-            Justification::Abort { shard, .. } => (header.touches(*shard), aborts),
+            Justification::Commit(votes) => (votes.len() == header.shards().len(), quorum.commits),
+            Justification::Abort { shard, .. } => (header.touches(*shard), quorum.aborts),
         };
         if !fits {
             return Err(Invalid::Mismatch);
@@ -130,9 +137,7 @@ impl Evidence {
         header.check(verifier.charter())?;
         let stamp = header.stamp();
         match *self {
-            Evidence::Fast(ref votes) => {
-                votes.count(header, REPLICAS, OVERLAP, verifier).map(Final)
-            }
+            Evidence::Fast(ref votes) => votes.count(header, FAST, verifier).map(Final),
             Evidence::Slow { view, decision, ref acks } => {
                 let ack = Statement::Ack { stamp, view, decision };
                 acks.verify(header.log_shard(), ack, RESPONSIVE, verifier)?;

@@ -270,7 +270,8 @@ pub enum Phase {
     Serving,
 }
 
-/// One replica's word on itself. Nothing but monitoring may rely on it.
+/// One replica's word on itself, unchecked. Alone it serves only for monitoring, and to choose whom
+/// to ask. A client goes by the `charter` only as a quorum gives it, and then checks the links.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
     pub phase: Phase,

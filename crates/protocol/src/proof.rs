@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::quorum::{OVERLAP, REPLICAS};
 use crate::{
-    Certificate, Decision, Evidence, Header, Invalid, Receipt, Statement, Verified, Verifier,
+    Certificate, Decision, Evidence, Header, Invalid, Receipt, ShardId, Statement, Verified,
+    Verifier,
 };
 
 /// Shows anyone who has the charter that a transaction is committed for good.
@@ -61,5 +62,20 @@ impl Proof {
             None => unanimous || sealed,
         };
         is_final.then_some(Verified(self)).ok_or(Invalid::NotFinal)
+    }
+}
+
+impl Verified<Proof> {
+    /// Each touched shard, with its share of the proof and the quorum that signed that.
+    pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, &Certificate)> {
+        self.header.shards().zip(&self.shards).map(|(shard, proof)| {
+            let signatures = match (proof, &self.finality) {
+                (ShardProof::Votes(votes), _) => votes,
+                (ShardProof::Receipt(receipt), _) => &receipt.seal.signatures,
+                (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => acks,
+                (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),
+            };
+            (shard, proof, signatures)
+        })
     }
 }

@@ -8,10 +8,10 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use sha2::{Digest as _, Sha512};
 use siphasher::sip128::SipHasher24;
 
-use crate::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use crate::quorum::{FAST, JUSTIFYING, REPLICAS, RESPONSIVE, VoteQuorum};
 use crate::{
-    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, Seat,
-    SecretKey, ShardId, Statement, Timestamp,
+    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, SecretKey,
+    ShardId, Statement, Timestamp,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
@@ -94,14 +94,10 @@ impl MacKeys {
         macs
     }
 
-    /// A MAC on a `page` for each seat of our shard, which that seat would make alike for us.
-    pub fn tallies(&self, about: Timestamp, context: Digest, page: Digest) -> [Mac; REPLICAS] {
-        let digest = Hasher::new("tally").with(&(context, page)).finish();
-        std::array::from_fn(|seat| {
-            let other = self.me.shard.replica(Seat::wrapping(seat as u64));
-            let Pair { outgoing, incoming } = self.pair(other, about);
-            mac(if self.me < other { outgoing } else { incoming }, &digest)
-        })
+    /// A MAC on `digest` that `other` would make alike for us.
+    pub(crate) fn mutual(&self, other: ReplicaId, about: Timestamp, digest: &Digest) -> Mac {
+        let Pair { outgoing, incoming } = self.pair(other, about);
+        mac(if self.me < other { outgoing } else { incoming }, digest)
     }
 
     fn holds(&self, from: ReplicaId, about: Timestamp, statement: &Digest, claimed: Mac) -> bool {
@@ -127,7 +123,7 @@ impl Relayed {
     /// The counterpart of [`Justification::verify`](crate::Justification::verify).
     pub fn justifies(&self, header: &Header, keys: &MacKeys) -> Result<Justified, Garbled> {
         let count = self.count(header, keys)?;
-        count.votes(OVERLAP, VOUCH).map(Justified).ok_or(count.garbled)
+        count.votes(JUSTIFYING).map(Justified).ok_or(count.garbled)
     }
 
     /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for the fast and slow paths.
@@ -137,7 +133,7 @@ impl Relayed {
             Statement::Ack { decision, .. } => {
                 (count.good_in(header.log_shard()) >= RESPONSIVE).then_some(decision)
             }
-            _ => count.votes(REPLICAS, OVERLAP),
+            _ => count.votes(FAST),
         };
         decision.map(Final).ok_or(count.garbled)
     }
@@ -172,13 +168,12 @@ impl Count<'_> {
         signers.filter(|signer| signer.shard == shard && !self.garbled.0.contains(signer)).count()
     }
 
-    /// The decision, if it has so many commit votes in every shard, or so many aborts in one.
-    fn votes(&self, commits: usize, aborts: usize) -> Option<Decision> {
+    fn votes(&self, quorum: VoteQuorum) -> Option<Decision> {
         let Statement::Vote { decision, .. } = self.relayed.statement else { return None };
         let mut counts = self.header.shards().map(|shard| self.good_in(shard));
         let enough = match decision {
-            Decision::Commit => counts.all(|count| count >= commits),
-            Decision::Abort => counts.any(|count| count >= aborts),
+            Decision::Commit => counts.all(|count| count >= quorum.commits),
+            Decision::Abort => counts.any(|count| count >= quorum.aborts),
         };
         enough.then_some(decision)
     }

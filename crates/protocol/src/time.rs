@@ -28,6 +28,12 @@ pub struct Timestamp(pub u64);
 impl Timestamp {
     pub const NEVER: Timestamp = Timestamp(u64::MAX);
 
+    /// For showing. It stops at the end of the year 9999, after which dates have no standard form.
+    pub fn date(self) -> SystemTime {
+        const LAST: Duration = Duration::from_secs(253_402_300_799);
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.0).min(LAST)
+    }
+
     /// The time from `earlier` to this one, or zero if it is not earlier.
     pub fn since(self, earlier: Timestamp) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))

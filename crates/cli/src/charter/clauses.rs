@@ -1,7 +1,6 @@
 //! Terms in words, one clause to a line, for a member to read before it signs.
 
 use std::collections::HashSet;
-use std::time::{Duration, UNIX_EPOCH};
 
 use ledgerline_protocol::{
     MemberTerms, ReplicaTerms, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
@@ -20,10 +19,7 @@ pub fn difference(old: Option<&Terms>, new: &Terms) -> Vec<String> {
 }
 
 pub fn time(ts: Timestamp) -> String {
-    /// The end of the year 9999, beyond which the format has no words.
-    const LAST: Duration = Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(ts.0).min(LAST))
-        .to_string()
+    humantime::format_rfc3339_seconds(ts.date()).to_string()
 }
 
 /// Every field is named, so that a new one cannot be left out of what members are shown.

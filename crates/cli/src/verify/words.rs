@@ -1,16 +1,12 @@
 //! What has been verified, in plain words. Keys and values are a stranger's, so they are escaped.
 
-use std::time::{Duration, UNIX_EPOCH};
-
+use ledgerline_gateway::json::date;
 use ledgerline_protocol::{
     Certificate, Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Submission,
-    Timestamp, Value, Verified, Version, Write,
+    Value, Verified, Version, Write,
 };
 
 const SHOWN_BYTES: usize = 64;
-
-/// The end of the year 9999, after which there is no standard way to write a date.
-const LAST_DATE: Timestamp = Timestamp(253_402_300_799_000_000);
 
 pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
     let header = &proof.header;
@@ -26,18 +22,12 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
             date(header.ts())
         ),
     ];
-    for (id, shard_proof) in header.shards().zip(&proof.shards) {
-        let (signatures, did) = match (shard_proof, &proof.finality) {
-            (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => {
-                (acks, "acked its commit".to_owned())
-            }
-            (ShardProof::Acked, _) => {
-                unreachable!("a verified proof has the acks that it refers to")
-            }
-            (ShardProof::Votes(votes), _) => (votes, "voted to commit it".to_owned()),
-            (ShardProof::Receipt(receipt), _) => {
-                let epoch = receipt.seal.report.epoch;
-                (&receipt.seal.signatures, format!("sealed epoch {epoch} with it inside"))
+    for (id, shard_proof, signatures) in proof.quorums() {
+        let did = match shard_proof {
+            ShardProof::Acked => "acked its commit".to_owned(),
+            ShardProof::Votes(_) => "voted to commit it".to_owned(),
+            ShardProof::Receipt(receipt) => {
+                format!("sealed epoch {} with it inside", receipt.seal.report.epoch)
             }
         };
         lines.push(format!(
@@ -121,14 +111,6 @@ fn shard(charter: &Charter, id: ShardId) -> String {
 }
 
 fn signers(charter: &Charter, shard: ShardId, certificate: &Certificate) -> String {
-    let replicas = certificate.signatures().map(|signature| shard.replica(signature.seat));
-    let operators: Vec<_> = replicas.map(|replica| &*charter.replica(replica).operator).collect();
+    let operators = certificate.operators(shard, charter);
     format!("the {} replicas run by {}", operators.len(), operators.join(", "))
-}
-
-fn date(ts: Timestamp) -> String {
-    if ts > LAST_DATE {
-        return "after the year 9999".into();
-    }
-    humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(ts.0)).to_string()
 }

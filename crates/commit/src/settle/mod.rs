@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 
 use self::plan::{Basis, Plan};
 use crate::Done;
-use crate::tally::{Tally, Word};
+use crate::testimony::{Testimony, Word};
 use crate::turn::{Turn, vouched};
 
 const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
@@ -33,7 +33,7 @@ pub enum Goal {
 
 /// One touched shard.
 struct Side {
-    tally: Tally,
+    testimony: Testimony,
     /// Only the author has it.
     part: Option<Arc<Part>>,
     seats: [Heard; REPLICAS],
@@ -42,7 +42,10 @@ struct Side {
 impl Side {
     /// Its replicas, less any that is passed over.
     fn asked(&self) -> impl Iterator<Item = ReplicaId> {
-        self.tally.shard.replicas().filter(|replica| !self.seats[replica.seat.index()].passed_over)
+        self.testimony
+            .shard
+            .replicas()
+            .filter(|replica| !self.seats[replica.seat.index()].passed_over)
     }
 
     /// How many replicas have said that they could not vote at once.
@@ -104,7 +107,7 @@ impl Settle {
         let is_author = !parts.is_empty();
         let mut parts = parts.into_iter();
         let side = |shard| Side {
-            tally: Tally::new(shard, header.stamp()),
+            testimony: Testimony::new(shard, header.stamp()),
             part: parts.next(),
             seats: Default::default(),
         };
@@ -142,7 +145,9 @@ impl Settle {
                 self.hear(place, from, signed, reason, macs, turn)
             }
             Reply::Garbled { .. } => heard.unconvinced = place == self.log_side,
-            Reply::Sealed { receipt, .. } => side.tally.offer(from.seat, receipt, turn.verifier),
+            Reply::Sealed { receipt, .. } => {
+                side.testimony.offer(from.seat, receipt, turn.verifier)
+            }
             Reply::Blocked { .. } => heard.blocked = true,
             Reply::Refused { refusal, .. } if heard.voted_at.is_none() => {
                 heard.refusal = Some(refusal);
@@ -171,7 +176,7 @@ impl Settle {
         let suspect =
             turn.verifier.distrusts(Party::Replica(from)) || turn.roster.garbles(from, turn.now);
         let side = &mut self.sides[place];
-        if let Some(contradiction) = side.tally.add(word, signed.signature, macs, suspect)
+        if let Some(contradiction) = side.testimony.add(word, signed.signature, macs, suspect)
             && turn.roster.may_accuse(from, turn.now)
             && contradiction.verify(turn.verifier).is_ok()
         {
@@ -207,12 +212,12 @@ impl Settle {
         }
         if self.is_of_known_charter(turn) {
             for side in &mut self.sides {
-                side.tally.check_receipts(&self.header, turn.verifier);
+                side.testimony.check_receipts(&self.header, turn.verifier);
             }
         }
         let retry = turn.now >= self.retry_at;
         if retry {
-            self.sides.iter_mut().for_each(|side| side.tally.forgive());
+            self.sides.iter_mut().for_each(|side| side.testimony.forgive());
         }
         self.fall_back_on_signatures(retry, turn);
         // Each pass either discards a seat's signatures or moves on for good, so this ends.
@@ -272,14 +277,14 @@ impl Settle {
 
     /// Whether `side` has what the goal needs from it.
     fn can_prove(&self, side: &Side) -> bool {
-        side.tally.receipt().is_some()
+        side.testimony.receipt().is_some()
             || self.is_proven_by_acks(side)
-            || (self.goal == Goal::Proof && side.tally.count(COMMIT_VOTE) >= OVERLAP)
+            || (self.goal == Goal::Proof && side.testimony.count(COMMIT_VOTE) >= OVERLAP)
     }
 
     fn is_proven_by_acks(&self, side: &Side) -> bool {
         self.goal == Goal::Proof
-            && side.tally.shard == self.header.log_shard()
+            && side.testimony.shard == self.header.log_shard()
             && matches!(self.outcome, Some((_, Evidence::Slow { .. })))
     }
 
@@ -292,11 +297,13 @@ impl Settle {
         }
         let mut shards = Vec::new();
         let acked = self.is_proven_by_acks(&self.sides[self.log_side]).then_some(self.log_side);
-        for (place, Side { tally, .. }) in self.sides.iter_mut().enumerate() {
-            shards.push(match tally.receipt() {
+        for (place, Side { testimony, .. }) in self.sides.iter_mut().enumerate() {
+            shards.push(match testimony.receipt() {
                 _ if acked == Some(place) => ShardProof::Acked,
                 Some((_, receipt)) => ShardProof::Receipt(Box::new(receipt.clone())),
-                None => ShardProof::Votes(tally.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?),
+                None => {
+                    ShardProof::Votes(testimony.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?)
+                }
             });
         }
         let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
@@ -326,7 +333,7 @@ impl Settle {
         let is_direct = fast || matches!(self.outcome, Some((_, Evidence::Slow { view: 0, .. })));
         let held_it_up = |side: &Side| {
             side.obstructed() >= VOUCH
-                || turn.roster.unreachable_at(side.tally.shard) >= self.started
+                || turn.roster.unreachable_at(side.testimony.shard) >= self.started
         };
         Done::Committed { proof, fast, held_up: !is_direct || self.sides.iter().any(held_it_up) }
     }
@@ -343,7 +350,7 @@ impl Settle {
                     continue;
                 }
                 let (replica, is_good) =
-                    (side.tally.shard.replica(seat), side.tally.says(seat, COMMIT_VOTE));
+                    (side.testimony.shard.replica(seat), side.testimony.says(seat, COMMIT_VOTE));
                 turn.roster.voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
                 turn.roster.served(replica, is_good, turn.now);
             }

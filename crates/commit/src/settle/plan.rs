@@ -1,11 +1,11 @@
 //! Choosing what to do next from what replicas claim, and then verifying just enough to do it.
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{FAST, JUSTIFYING, OVERLAP, RESPONSIVE, VOUCH, VoteQuorum};
 use ledgerline_protocol::{Decision, Evidence, Justification, Seat, Verifier, View};
 
 use super::{ABORT_VOTE, COMMIT_VOTE, Goal, Settle, Side};
 use crate::roster::Roster;
-use crate::tally::Word;
+use crate::testimony::Word;
 use crate::turn::Turn;
 
 const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
@@ -31,15 +31,6 @@ impl Basis {
             Basis::Abort { .. } => Decision::Abort,
         }
     }
-
-    /// The votes that it takes from a shard to justify the decision, or if `fast`, to make it final.
-    pub fn votes(self, fast: bool) -> usize {
-        match (self, fast) {
-            (Basis::Commit, true) => REPLICAS,
-            (Basis::Commit, false) | (Basis::Abort { .. }, true) => OVERLAP,
-            (Basis::Abort { .. }, false) => VOUCH,
-        }
-    }
 }
 
 /// What is to make a decision final: one for each kind of [`Evidence`].
@@ -56,12 +47,12 @@ impl Side {
     fn hopes_for(&self, word: Word, roster: &Roster) -> usize {
         let is_due = |seat: &Seat| {
             let heard = &self.seats[seat.index()];
-            self.tally.lacks_vote(*seat)
+            self.testimony.lacks_vote(*seat)
                 && !heard.passed_over
                 && heard.refusal.is_none()
-                && roster.is_prompt(self.tally.shard.replica(*seat))
+                && roster.is_prompt(self.testimony.shard.replica(*seat))
         };
-        self.tally.count(word) + Seat::all().filter(is_due).count()
+        self.testimony.count(word) + Seat::all().filter(is_due).count()
     }
 }
 
@@ -80,35 +71,38 @@ impl Settle {
     }
 
     fn ground(&self) -> Option<Ground> {
-        for (side, Side { tally, .. }) in self.sides.iter().enumerate() {
-            if tally.receipt().is_some() {
+        for (side, Side { testimony, .. }) in self.sides.iter().enumerate() {
+            if testimony.receipt().is_some() {
                 return Some(Ground::Sealed { side });
             }
-            let is_vouched = |decision: &Decision| tally.count(Word::Outcome(*decision)) >= VOUCH;
+            let is_vouched =
+                |decision: &Decision| testimony.count(Word::Outcome(*decision)) >= VOUCH;
             if let Some(decision) = DECISIONS.into_iter().find(is_vouched) {
                 return Some(Ground::Vouched { side, decision });
             }
         }
-        if let Some(basis) = DECISIONS.into_iter().find_map(|decision| self.basis(decision, true)) {
+        if let Some(basis) = DECISIONS.into_iter().find_map(|decision| self.basis(decision, FAST)) {
             return Some(Ground::Fast(basis));
         }
-        let log = &self.sides[self.log_side].tally;
+        let log = &self.sides[self.log_side].testimony;
         log.acks()
             .find(|(_, view, decision)| log.count(Word::Ack(*view, *decision)) >= RESPONSIVE)
             .map(|(_, view, decision)| Ground::Slow { view, decision })
     }
 
-    fn basis(&self, decision: Decision, fast: bool) -> Option<Basis> {
-        let holds = |basis: &Basis| self.has_votes(*basis, fast);
+    fn basis(&self, decision: Decision, quorum: VoteQuorum) -> Option<Basis> {
+        let holds = |basis: &Basis| self.has_votes(*basis, quorum);
         match decision {
             Decision::Commit => Some(Basis::Commit).filter(holds),
             Decision::Abort => (0..self.sides.len()).map(|side| Basis::Abort { side }).find(holds),
         }
     }
 
-    pub(super) fn has_votes(&self, basis: Basis, fast: bool) -> bool {
+    pub(super) fn has_votes(&self, basis: Basis, quorum: VoteQuorum) -> bool {
         let vote = Word::Vote(basis.decision());
-        self.voters(basis).iter().all(|side| side.tally.count(vote) >= basis.votes(fast))
+        self.voters(basis)
+            .iter()
+            .all(|side| side.testimony.count(vote) >= quorum.of(basis.decision()))
     }
 
     /// The decision to show the log shard now, if any. It is chosen once, since showing both would
@@ -118,8 +112,10 @@ impl Settle {
             return None;
         }
         let may_abort = self.is_author || turn.now >= self.grace_ends;
-        let basis = match (self.basis(Decision::Commit, false), self.basis(Decision::Abort, false))
-        {
+        let basis = match (
+            self.basis(Decision::Commit, JUSTIFYING),
+            self.basis(Decision::Abort, JUSTIFYING),
+        ) {
             (Some(_), Some(abort)) if may_abort && self.acks_favour_abort() => abort,
             (commit, abort) => commit.or(abort)?,
         };
@@ -135,7 +131,7 @@ impl Settle {
 
     /// Whether someone has already got further with abort than commit can now catch up with.
     fn acks_favour_abort(&self) -> bool {
-        let acks = self.sides[self.log_side].tally.acks();
+        let acks = self.sides[self.log_side].testimony.acks();
         acks.filter(|(_, _, decision)| *decision == Decision::Abort).count() >= VOUCH
     }
 
@@ -144,10 +140,13 @@ impl Settle {
         let everywhere =
             |votes| self.sides.iter().all(|side| side.hopes_for(COMMIT_VOTE, roster) >= votes);
         match basis {
-            Basis::Commit => everywhere(REPLICAS),
+            Basis::Commit => everywhere(FAST.commits),
             Basis::Abort { .. } => {
-                everywhere(OVERLAP)
-                    || self.sides.iter().any(|side| side.hopes_for(ABORT_VOTE, roster) >= OVERLAP)
+                everywhere(JUSTIFYING.commits)
+                    || self
+                        .sides
+                        .iter()
+                        .any(|side| side.hopes_for(ABORT_VOTE, roster) >= FAST.aborts)
             }
         }
     }
@@ -156,15 +155,15 @@ impl Settle {
     /// transaction takes one batch.
     pub(super) fn expect_for(&self, plan: Plan, turn: &mut Turn) {
         let mut expect = |side: &Side, word, size| {
-            if side.tally.receipt().is_none() {
-                side.tally.expect(word, size, turn.verifier);
+            if side.testimony.receipt().is_none() {
+                side.testimony.expect(word, size, turn.verifier);
             }
         };
         match plan {
             Plan::Log(_) | Plan::Decide(Ground::Sealed { .. }) => {}
             Plan::Decide(Ground::Fast(basis)) => {
                 for side in self.voters(basis) {
-                    expect(side, Word::Vote(basis.decision()), basis.votes(true));
+                    expect(side, Word::Vote(basis.decision()), FAST.of(basis.decision()));
                 }
             }
             Plan::Decide(Ground::Slow { view, decision }) => {
@@ -200,11 +199,15 @@ impl Settle {
     pub(super) fn justify(
         &mut self,
         basis: Basis,
-        fast: bool,
+        quorum: VoteQuorum,
         verifier: &mut Verifier,
     ) -> Option<Justification> {
         let mut certify = |side: &mut Side| {
-            side.tally.certify(Word::Vote(basis.decision()), basis.votes(fast), verifier)
+            side.testimony.certify(
+                Word::Vote(basis.decision()),
+                quorum.of(basis.decision()),
+                verifier,
+            )
         };
         Some(match basis {
             Basis::Commit => {
@@ -212,7 +215,7 @@ impl Settle {
             }
             Basis::Abort { side } => {
                 let side = &mut self.sides[side];
-                Justification::Abort { shard: side.tally.shard, votes: certify(side)? }
+                Justification::Abort { shard: side.testimony.shard, votes: certify(side)? }
             }
         })
     }
@@ -224,20 +227,20 @@ impl Settle {
     ) -> Option<(Decision, Evidence)> {
         Some(match ground {
             Ground::Fast(basis) => {
-                (basis.decision(), Evidence::Fast(self.justify(basis, true, verifier)?))
+                (basis.decision(), Evidence::Fast(self.justify(basis, FAST, verifier)?))
             }
             Ground::Slow { view, decision } => {
-                let tally = &mut self.sides[self.log_side].tally;
-                let acks = tally.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
+                let testimony = &mut self.sides[self.log_side].testimony;
+                let acks = testimony.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
                 (decision, Evidence::Slow { view, decision, acks })
             }
             Ground::Vouched { side, decision } => {
-                let tally = &mut self.sides[side].tally;
-                let outcomes = tally.certify(Word::Outcome(decision), VOUCH, verifier)?;
-                (decision, Evidence::Vouched { shard: tally.shard, decision, outcomes })
+                let testimony = &mut self.sides[side].testimony;
+                let outcomes = testimony.certify(Word::Outcome(decision), VOUCH, verifier)?;
+                (decision, Evidence::Vouched { shard: testimony.shard, decision, outcomes })
             }
             Ground::Sealed { side } => {
-                let (decision, receipt) = self.sides[side].tally.receipt()?;
+                let (decision, receipt) = self.sides[side].testimony.receipt()?;
                 (decision, Evidence::Sealed(Box::new(receipt.clone())))
             }
         })

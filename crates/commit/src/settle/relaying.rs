@@ -1,11 +1,11 @@
 //! Showing replicas what others have said: under MACs at first, and in signatures where those fail.
 
-use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::quorum::{JUSTIFYING, REPLICAS};
 use ledgerline_protocol::{Decision, Evidence, Relayed, Request};
 
 use super::plan::{Basis, Ground};
 use super::{Heard, Settle, Side};
-use crate::tally::Word;
+use crate::testimony::Word;
 use crate::turn::Turn;
 
 impl Heard {
@@ -18,7 +18,7 @@ impl Settle {
     /// What `sides` have said of `word`, for the recipient at this place among our replicas.
     fn relayed(&self, sides: &[Side], word: Word, recipient: usize) -> Relayed {
         let mut macs = Vec::with_capacity(sides.len() * REPLICAS);
-        macs.extend(sides.iter().flat_map(|side| side.tally.macs(word, recipient)));
+        macs.extend(sides.iter().flat_map(|side| side.testimony.macs(word, recipient)));
         macs.sort_unstable_by_key(|(signer, _)| *signer);
         Relayed { statement: word.statement(self.header.stamp()), macs }
     }
@@ -42,12 +42,13 @@ impl Settle {
             return;
         };
         // Each failure discards a seat's signatures, and the rest may still be enough.
-        while self.justification.is_none() && self.has_votes(basis, false) {
+        while self.justification.is_none() && self.has_votes(basis, JUSTIFYING) {
+            let decision = basis.decision();
             for side in self.voters(basis) {
-                side.tally.expect(Word::Vote(basis.decision()), basis.votes(false), turn.verifier);
+                side.testimony.expect(Word::Vote(decision), JUSTIFYING.of(decision), turn.verifier);
             }
             turn.verifier.verify_expected();
-            self.justification = self.justify(basis, false, turn.verifier);
+            self.justification = self.justify(basis, JUSTIFYING, turn.verifier);
         }
         let seats = &mut self.sides[self.log_side].seats;
         for (replica, heard) in self.header.log_shard().replicas().zip(seats) {

@@ -1,0 +1,169 @@
+//! What makes terms a charter, and the indexes that are built while checking it.
+
+use std::collections::HashSet;
+
+use super::{Charter, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
+use crate::table::Table;
+use crate::{MemberId, Party, PublicKey, ReplicaId, ShardId, TableTerms};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CharterError {
+    #[error("the charter is not well-formed: {0}")]
+    Syntax(String),
+    #[error("the charter must have 1 to 65535 {0}")]
+    Count(&'static str),
+    #[error("\"{0}\" is not a name: use letters, digits, '-', '_' and '.'")]
+    Name(String),
+    #[error("the charter uses the name \"{0}\" twice")]
+    RepeatedName(String),
+    #[error("the key of {0} is also someone else's")]
+    RepeatedKey(String),
+    #[error("the key of {0} is one that anyone can sign for")]
+    WeakKey(String),
+    #[error("replica {0} is run by \"{1}\", who is not a member")]
+    UnknownOperator(ReplicaId, String),
+    #[error("{1} has two seats in shard {0}, so one dishonest member would be two faults")]
+    TwoSeats(u16, String),
+    #[error("table {0}: {1}")]
+    Table(String, String),
+    #[error("the charter's timing needs every entry above 0, and the grace below close_after_ms")]
+    Timing,
+    #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
+    Threshold,
+    #[error("\"{0}\" is expelled, but is not listed as a member")]
+    UnknownExpelled(String),
+    #[error("these terms succeed another charter, and count only as a link of its chain")]
+    NotFounding,
+    #[error("it does not name the charter in force as its predecessor")]
+    Superseded,
+    #[error("a new charter must {0}")]
+    Succession(&'static str),
+    #[error("the signature under key {0} is bad, is repeated, or is not a member's")]
+    Endorsement(String),
+    #[error("{signed} members have signed, and it takes {needed}")]
+    TooFewSignatures { signed: usize, needed: usize },
+    #[error("its first epoch is past, too near, or too far off")]
+    Notice,
+    #[error("nothing proves that the change was committed")]
+    Uncommitted,
+}
+
+pub(crate) fn is_name(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b))
+}
+
+impl Charter {
+    /// A founding charter. Later ones come only from [`amended`](Self::amended).
+    pub fn new(terms: Terms) -> Result<Charter, CharterError> {
+        if terms.succeeds.is_some() {
+            Err(CharterError::NotFounding)
+        } else {
+            Charter::index(terms)
+        }
+    }
+
+    pub(super) fn index(terms: Terms) -> Result<Charter, CharterError> {
+        let counts = [("members", terms.members.len()), ("shards", terms.shards.len())];
+        for (what, count) in counts.into_iter().chain([("tables", terms.tables.len() + 1)]) {
+            if !(1..=usize::from(u16::MAX)).contains(&count) {
+                return Err(CharterError::Count(what));
+            }
+        }
+        let Timing { epoch_ms, close_after_ms, grace_ms, skew_ms, retention_epochs } = terms.timing;
+        if [epoch_ms, grace_ms, skew_ms, retention_epochs].contains(&0)
+            || grace_ms >= close_after_ms
+        {
+            return Err(CharterError::Timing);
+        }
+        let (tables, shards, regions, members, parties, replica_keys) = Default::default();
+        let mut charter = Charter {
+            terms: terms.clone(),
+            begins: terms.begins(),
+            origin: None,
+            expelled: vec![false; terms.members.len()],
+            tables,
+            shards,
+            regions,
+            members,
+            parties,
+            replica_keys,
+        };
+        for (number, member) in terms.members.iter().enumerate() {
+            charter.add_member(MemberId(number as u16), member)?;
+        }
+        terms.expelled.iter().try_for_each(|name| charter.expel(name))?;
+        if !(1..=charter.parties.len()).contains(&terms.threshold.into()) {
+            return Err(CharterError::Threshold);
+        }
+        for (number, shard) in terms.shards.iter().enumerate() {
+            charter.add_shard(ShardId(number as u16), shard)?;
+        }
+        for table in [TableTerms::idempotency()].iter().chain(&terms.tables) {
+            charter.add_table(table)?;
+        }
+        Ok(charter)
+    }
+
+    fn add_member(&mut self, id: MemberId, member: &MemberTerms) -> Result<(), CharterError> {
+        if let Some(bad) = [&member.name, &member.role].into_iter().find(|name| !is_name(name)) {
+            return Err(CharterError::Name(bad.clone()));
+        }
+        if self.members.insert(member.name.clone(), id).is_some() {
+            return Err(CharterError::RepeatedName(member.name.clone()));
+        }
+        self.add_key(member.key, Party::Member(id), &member.name)
+    }
+
+    fn expel(&mut self, name: &str) -> Result<(), CharterError> {
+        let member = self.member_named(name).ok_or(CharterError::UnknownExpelled(name.into()))?;
+        self.expelled[usize::from(member.0)] = true;
+        self.parties.remove(&self.terms.members[usize::from(member.0)].key);
+        Ok(())
+    }
+
+    fn add_key(&mut self, key: PublicKey, party: Party, name: &str) -> Result<(), CharterError> {
+        if key.is_weak() {
+            return Err(CharterError::WeakKey(name.to_owned()));
+        }
+        match self.parties.insert(key, party) {
+            Some(_) => Err(CharterError::RepeatedKey(name.to_owned())),
+            None => Ok(()),
+        }
+    }
+
+    fn add_shard(&mut self, id: ShardId, shard: &ShardTerms) -> Result<(), CharterError> {
+        if !is_name(&shard.region) {
+            return Err(CharterError::Name(shard.region.clone()));
+        }
+        let mut operators = HashSet::new();
+        for (replica, ReplicaTerms { operator, key, .. }) in id.replicas().zip(&shard.replicas) {
+            if self
+                .member_named(operator)
+                .and_then(|member| self.in_good_standing(member))
+                .is_none()
+            {
+                return Err(CharterError::UnknownOperator(replica, operator.clone()));
+            }
+            if !operators.insert(operator) {
+                return Err(CharterError::TwoSeats(id.0, operator.clone()));
+            }
+            self.add_key(*key, Party::Replica(replica), &replica.to_string())?;
+        }
+        self.shards.push(id);
+        match self.regions.iter_mut().find(|(name, _)| *name == shard.region) {
+            Some((_, shards)) => shards.push(id),
+            None => self.regions.push((shard.region.clone(), vec![id])),
+        }
+        Ok(())
+    }
+
+    fn add_table(&mut self, terms: &TableTerms) -> Result<(), CharterError> {
+        let table =
+            Table::compile(terms).map_err(|why| CharterError::Table(terms.pattern.clone(), why))?;
+        if self.tables.iter().any(|other| other.name == table.name) {
+            return Err(CharterError::RepeatedName(table.name));
+        }
+        self.tables.push(table);
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! A charter as it is written down and signed, before anything has been checked.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::quorum::REPLICAS;
+use crate::{ConsortiumId, Digest, Epoch, Hasher, PublicKey, TableTerms, Timestamp};
+
+/// A charter as it is written down.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    pub consortium: ConsortiumId,
+    pub version: u32,
+    /// How many members must sign the next version.
+    pub threshold: u16,
+    /// Names of members whose keys no longer count. They stay listed, so that no one's number changes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expelled: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succeeds: Option<Succession>,
+    /// When epoch 1 begins.
+    pub founded: Timestamp,
+    pub timing: Timing,
+    pub tables: Vec<TableTerms>,
+    pub shards: Vec<ShardTerms>,
+    pub members: Vec<MemberTerms>,
+}
+
+/// Where any charter but the founding one stands in the chain.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Succession {
+    /// The [`digest`](Terms::digest) of the version before.
+    pub digest: Digest,
+    /// The first epoch that it governs.
+    pub from: Epoch,
+}
+
+impl Terms {
+    /// A first version that a majority of its members can change. It has no tables yet, the default
+    /// timing, and is founded at time zero.
+    pub fn founding(
+        consortium: ConsortiumId,
+        shards: Vec<ShardTerms>,
+        members: Vec<MemberTerms>,
+    ) -> Terms {
+        Terms {
+            consortium,
+            version: 1,
+            threshold: (members.len() / 2 + 1) as u16,
+            expelled: Vec::new(),
+            succeeds: None,
+            founded: Timestamp(0),
+            timing: Timing::default(),
+            tables: Vec::new(),
+            shards,
+            members,
+        }
+    }
+
+    pub fn digest(&self) -> Digest {
+        Hasher::new("charter").with(self).finish()
+    }
+
+    /// The first timestamp that these terms would govern.
+    pub fn begins(&self) -> Timestamp {
+        self.succeeds.map(|succession| self.end_of(succession.from - 1)).unwrap_or_default()
+    }
+
+    pub(super) fn end_of(&self, epoch: Epoch) -> Timestamp {
+        self.founded + Duration::from_millis(epoch.0.saturating_mul(self.timing.epoch_ms.into()))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MemberTerms {
+    pub name: String,
+    pub role: String,
+    pub key: PublicKey,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ShardTerms {
+    pub region: String,
+    pub replicas: [ReplicaTerms; REPLICAS],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaTerms {
+    /// The name of the member that runs it.
+    pub operator: String,
+    pub key: PublicKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Timing {
+    pub epoch_ms: u32,
+    /// How long after its end an epoch is closed.
+    pub close_after_ms: u32,
+    /// How long after its `ts` only the author can have a transaction aborted.
+    pub grace_ms: u32,
+    /// How far apart honest clocks may be.
+    pub skew_ms: u32,
+    /// For how many epochs a seal, and the headers under it, are kept.
+    pub retention_epochs: u32,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        Timing {
+            epoch_ms: 1_000,
+            close_after_ms: 2_000,
+            grace_ms: 200,
+            skew_ms: 250,
+            retention_epochs: 6 * 3_600,
+        }
+    }
+}
+
+impl Timing {
+    pub fn epoch(&self) -> Duration {
+        Duration::from_millis(self.epoch_ms.into())
+    }
+
+    pub fn close_after(&self) -> Duration {
+        Duration::from_millis(self.close_after_ms.into())
+    }
+
+    pub fn grace(&self) -> Duration {
+        Duration::from_millis(self.grace_ms.into())
+    }
+
+    pub fn skew(&self) -> Duration {
+        Duration::from_millis(self.skew_ms.into())
+    }
+
+    /// How far ahead of a replica's clock a `ts` may be: the skew, and as much again for aiming.
+    pub fn horizon(&self) -> Duration {
+        2 * self.skew()
+    }
+}
