@@ -211,3 +211,29 @@ Left as it is, and not scripted:
 - A party that knows many stamps, as a liar does, can bring spilled transactions back into memory faster than one batch in a tick moves them out.
 - Stuck transactions of a dead shard compete for finishers with all others, so many of them slow the finishing of the rest.
 - A listing of 4,096 headers does not fit in a message if each touches more than about 60 shards.
+
+## A seventh reading: the sixth's fixes, and what it left
+
+We found no way for those fixes to lose a transaction or to frame anyone. A party that has used up its places in batches is not refused: its signatures are verified singly.
+
+We then looked for anything else that a replica takes in and cannot later read or send. A part is logged, spilled or passed on only once it has passed rule 1, here or at its voters, and seals, positions
+and contradictions only once verified. That left headers, which grow with the shards: a listing failed beyond 60 shards, and by our count a slice of history beyond about 1,000. A charter now has at most 256, and
+listings shorten to suit. The limit on fields also no longer applies to a replica's own disk, so the next such mistake cannot pass for damage.
+
+| attack | why it worked | now |
+|---|---|---|
+| While seals are held up, any member asks about every spilled commit | Each came back with its part, for a question of 50 bytes, and a sweep comes once in an epoch: all 120 in the script | The asker pays for it as reading, and beyond 16 MiB the oldest go out again |
+| A liar hands over parts with many short keys | Its cap counted bytes on the wire, about a tenth of those in memory | It counts their weight |
+| 3,000 transactions wait for a dead shard, and another stalls | They took every finisher, and a save behind that stall took 1.5 s | They get half, and it takes under 0.2 s |
+| A member has empty parts aborted | Each counted for 44 bytes, and kept a whole transaction in memory | A part weighs at least 1 KiB |
+| A rejoining replica hears an old key's position, and its successor's hand-over | Together they made one source, so it could rejoin without a position of the successor's that it had once witnessed. We did not script the reversal that could follow | The position must be the successor's |
+| A liar is silent and another replica's reports are lost, in a successor's first epoch | The successor took that epoch to be behind its fence | It reports on it |
+
+Each has a test that failed before its fix. Two changes have none, since they alter only time: a slice no longer passes an epoch's aborted transactions from the start, and spilled
+ones lie apart from the commits, so that sealing and hand-overs never read them. That made an empty hand-over free to ask for, which an earlier script caught: it now costs as much as a full page.
+
+Left as it is, from reading alone:
+
+- An abort with no part, in an epoch that is not yet closed, is charged to no one. Only the rate at which a member can gather abort votes bounds the memory that those take until their seal.
+- A liar can sign its vote under a fresh root for each request that is verified and then leaves nothing, such as an abort within the grace. That buys about one verification a message.
+- A signature that is already in the tick's batch still uses up one of its sender's places. Beside a liar that garbles MACs, a very busy client may so lose the saving of batches.

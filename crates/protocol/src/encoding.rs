@@ -27,6 +27,12 @@ pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_reader(&mut Rationed { bytes, fields_left: limits::FRAME_FIELDS })?)
 }
 
+/// [`decode`] without the limit on fields, for what a replica has itself stored. Whatever got past the
+/// rules got past them at every replica, and must not pass for damage at them all.
+pub fn decode_stored<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    Ok(borsh::from_slice(bytes)?)
+}
+
 /// An empty field takes a few bytes on the wire and dozens in memory, so a bound on bytes is a poor
 /// bound on what decoding costs. Borsh reads once for each field, however the lists are nested.
 struct Rationed<'a> {

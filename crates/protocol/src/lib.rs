@@ -40,7 +40,7 @@ pub use charter::{
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
-pub use encoding::{DecodeError, WIRE_VERSION, decode, encode};
+pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_stored, encode};
 pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use hash::{Digest, Hasher};

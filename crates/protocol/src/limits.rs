@@ -38,6 +38,9 @@ pub const FRAME_BYTES: usize = PART_BYTES + (2 << 20);
 /// The most fields (numbers, hashes, texts and lengths of lists) in one message.
 pub const FRAME_FIELDS: usize = 1 << 19;
 
+/// The most shards. Headers and proofs grow with them, and messages hold hundreds of headers.
+pub const SHARDS: usize = 256;
+
 /// The longest that a committed charter may wait to take effect. No other can commit meanwhile, so
 /// a mistyped epoch must not be able to freeze the charter for good.
 pub const CHARTER_NOTICE_DAYS: u64 = 7;

@@ -1,5 +1,7 @@
 //! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
 
+use std::ops::Range;
+
 use ledgerline_protocol::{Decision, Epoch, Key, Seal, Stamp, Timestamp, Write};
 
 use crate::claims::Hold;
@@ -28,6 +30,8 @@ const SLICES_WHEN_LATE: usize = 64;
 pub(crate) struct Applying {
     seal: Seal,
     next_row: u32,
+    /// Where the next slice begins. What aborted stays to the end, and must not be passed every time.
+    rest: Range<Stamp>,
     next_slice_at: Timestamp,
 }
 
@@ -73,11 +77,9 @@ impl<S: Store> Replica<S> {
             self.begin_applying();
         }
         let Some(mut applying) = self.applying.take() else { return false };
-        let slice = self.next_slice(applying.epoch());
-        if slice.is_empty() {
-            self.events.note(Event::EpochApplied);
-            self.reach(applying.seal);
-        } else {
+        let slice = self.next_slice(applying.rest.clone());
+        if let Some(last) = slice.last() {
+            applying.rest.start = *last;
             if applying.next_row > 1 {
                 self.events.note(Event::FurtherSlice);
             }
@@ -89,6 +91,9 @@ impl<S: Store> Replica<S> {
                 applying.next_slice_at = applying.next_slice_at + pause;
             }
             self.applying = Some(applying);
+        } else {
+            self.events.note(Event::EpochApplied);
+            self.reach(applying.seal);
         }
         self.wake_by(self.now);
         true
@@ -114,12 +119,13 @@ impl<S: Store> Replica<S> {
         self.archive.remember(seal.clone(), ids);
         self.ledger.mark.frontier = epoch;
         self.ledger.write(vec![rows::put(rows::history(epoch, 0), &History::Seal(seal.clone()))]);
-        self.applying = Some(Applying { seal, next_row: 1, next_slice_at: self.now });
+        let rest = self.stamps(epoch, epoch);
+        self.applying = Some(Applying { seal, next_row: 1, rest, next_slice_at: self.now });
     }
 
-    fn next_slice(&self, epoch: Epoch) -> Vec<Stamp> {
+    fn next_slice(&self, rest: Range<Stamp>) -> Vec<Stamp> {
         let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
-        for (stamp, transaction) in self.transactions.range(self.stamps(epoch, epoch)) {
+        for (stamp, transaction) in self.transactions.range(rest) {
             let (Some(Decision::Commit), Some(part)) = (transaction.outcome, &transaction.part)
             else {
                 continue;

@@ -14,6 +14,9 @@ const UNDECIDED_BYTES: usize = 24 << 20;
 /// What each of a part's keys and ranges takes in memory, however short it is on the wire.
 const ITEM_BYTES: usize = 256;
 
+/// What a transaction takes in memory beyond its part.
+pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
+
 /// The room for all the parts in memory. No member may hold more of it than it leaves free.
 const HELD_BYTES: usize = 480 << 20;
 
@@ -153,9 +156,9 @@ fn accounts(header: &Header, here: ShardId) -> impl Iterator<Item = (MemberId, S
     shards.map(|shard| (header.author(), shard))
 }
 
-/// What a part counts for, in bytes.
+/// What a part counts for, in bytes. Even an empty one keeps a transaction in memory.
 pub(crate) fn weight(part: &Part) -> usize {
-    part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES
+    TRANSACTION_BYTES.max(part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES)
 }
 
 impl Budgets {
@@ -281,5 +284,25 @@ impl Budgets {
 
     pub fn forget_the_past(&mut self, now: Timestamp) {
         self.debts.retain(|_, debt| !debt.owed(now).is_zero());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_samples::{charter, payment};
+
+    use super::*;
+
+    #[test]
+    fn a_member_cannot_fill_memory_with_transactions_whose_parts_are_empty() {
+        let (header, (shard, part)) = (payment().header, payment().parts.remove(0));
+        let bytes = weight(&Part { items: Vec::new(), ..Part::clone(&part) });
+        let (mut budgets, mut held) = (Budgets::default(), 0);
+        while budgets.charge(charter(), &header, shard, bytes) {
+            budgets.hold(&header, bytes);
+            budgets.refund(&header, shard, bytes);
+            held += 1;
+        }
+        assert!(held * TRANSACTION_BYTES <= HELD_BYTES / 2, "{held}");
     }
 }

@@ -94,9 +94,11 @@ impl Finishing {
         self.tags.keys().find(|stamp| stamp.id == id).copied()
     }
 
-    fn is_full(&self) -> bool {
+    /// Any number may be waiting for a shard that has lost its quorum, so those get only half.
+    fn has_room_for(&mut self, header: &Header, now: Timestamp) -> bool {
         let load = self.pace.usual().div_duration_f64(UNLOADED_PACE).max(1.0);
-        self.tags.len() as f64 * load >= FINISHERS as f64
+        let taken = self.tags.len() as f64 * load / FINISHERS as f64;
+        taken < 0.5 || (taken < 1.0 && header.shards().all(|it| self.session.reachable(it, now)))
     }
 }
 
@@ -156,7 +158,7 @@ impl<S: Store> Replica<S> {
             it.hold == Hold::Prepared || (it.stance.is_some() && it.outcome.is_none())
         };
         let Some(known) = self.transactions.get(&stamp).filter(is_ours_to_finish) else { return };
-        if self.finishing.is_full() {
+        if !self.finishing.has_room_for(&known.header, self.now) {
             return self.alarms.set(stamp, Alarm::Finish, self.now + FINISHER_REST);
         }
         let (header, now) = (known.header.clone(), self.now);

@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::CONSULTED;
 use ledgerline_protocol::{
-    Decision, HandOver, Listed, Party, Peer, ReplicaId, Seat, Stamp, Timestamp, TransactionId,
+    Decision, HandOver, Listed, Party, Peer, Position, ReplicaId, Seat, Stamp, Timestamp,
+    TransactionId,
 };
 
-use crate::budgets::PASSING_WORK_BYTES;
+use crate::budgets::{PASSING_WORK_BYTES, weight};
 use crate::claims::Hold;
 use crate::pages::{PAGE_BYTES, PAGE_ROWS};
 use crate::peers::BySeat;
@@ -40,14 +41,14 @@ struct Source {
     ask_at: Timestamp,
     listed_all: bool,
     /// A peer hands over the others' positions, and has to tell us its own itself.
-    position_heard: bool,
-    /// What it was the first to list, and the size of each.
+    position: Option<Position>,
+    /// What it was the first to list, and the weight of each.
     undecided: Vec<(Stamp, usize)>,
 }
 
 impl Rejoining {
-    pub fn note_position_from(&mut self, peer: Seat) {
-        self.sources[peer].position_heard = true;
+    pub fn note_position_from(&mut self, peer: Seat, position: Position) {
+        self.sources[peer].position = Some(position);
     }
 }
 
@@ -89,7 +90,8 @@ impl<S: Store> Replica<S> {
         let start = self.stamps(sealed, sealed).end.max(after.map(successor).unwrap_or_default());
         let end = Stamp { ts: fence + Duration::from_micros(1), id: TransactionId::default() };
         let (listed, work_bytes, more) = self.list_held(start, end.max(start));
-        self.budgets.spend_work(party, self.now, work_bytes);
+        // Even an empty page takes a seek in the store and a sync of the log.
+        self.budgets.spend_work(party, self.now, work_bytes.max(PAGE_BYTES));
         let positions = self.standing().witnessed.present().cloned().collect();
         let charter = self.charter.version();
         let hand_over = HandOver { fence, after, charter, seal, listed, more, positions };
@@ -100,7 +102,7 @@ impl<S: Store> Replica<S> {
     fn list_held(&self, mut start: Stamp, end: Stamp) -> (Vec<Listed>, usize, bool) {
         let (mut page, mut bytes, mut passed) = (Vec::new(), 0, 0);
         while start < end {
-            let spilled = self.spilled_in(start..end);
+            let spilled = self.spilled_commits(start..end);
             let next = spilled.last().map_or(end, |last| successor(last.header.stamp()));
             passed += spilled.len();
             let in_memory = self.transactions.range(start..next).inspect(|_| passed += 1);
@@ -109,7 +111,7 @@ impl<S: Store> Replica<S> {
                 in_memory.take(PAGE_ROWS).chain(spilled.iter().filter_map(listed)).collect();
             held.sort_by_key(|listed| listed.header.stamp());
             for listed in held {
-                let size = listed.part.bytes() + OVERHEAD_BYTES;
+                let size = weight(&listed.part) + OVERHEAD_BYTES;
                 if !page.is_empty() && bytes + size > PAGE_BYTES {
                     return (page, bytes + passed * PASSING_WORK_BYTES, true);
                 }
@@ -125,7 +127,8 @@ impl<S: Store> Replica<S> {
         let (fence, sealed) = (self.standing().fence, self.standing().sealed);
         let Stage::Rejoining(rejoining) = &mut self.stage else { return };
         let sources = rejoining.sources.0.iter();
-        if sources.filter(|source| source.listed_all && source.position_heard).count() >= CONSULTED
+        if sources.filter(|source| source.listed_all && source.position.is_some()).count()
+            >= CONSULTED
         {
             self.events.note(Event::Rejoined);
             (self.stage, self.resume_at) = (Stage::Running, sealed);
@@ -177,6 +180,9 @@ impl<S: Store> Replica<S> {
         if let Stage::Rejoining(rejoining) = &mut self.stage {
             let source = &mut rejoining.sources[peer.seat];
             (source.after, source.listed_all, source.ask_at) = (last.or(after), !more, self.now);
+            // We may have witnessed this key before our loss, and its predecessor cannot speak for that.
+            let key_at = |time| self.charter.at(time).replica(peer).key;
+            source.position.take_if(|it| key_at(it.started) != key_at(self.now.max(self.clock)));
         }
     }
 
@@ -190,7 +196,7 @@ impl<S: Store> Replica<S> {
         if !plausible {
             return;
         }
-        let (bytes, transaction) = (part.bytes() + OVERHEAD_BYTES, self.find_or_add(&header));
+        let (bytes, transaction) = (weight(&part) + OVERHEAD_BYTES, self.find_or_add(&header));
         if transaction.lacks_committed_part() {
             return self.take_committed_part(&header, part);
         } else if transaction.outcome.is_some() {

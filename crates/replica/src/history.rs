@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Decision, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds,
-    Seat, ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode,
+    Seat, ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode_stored,
 };
 
 use crate::errands::Finding;
@@ -145,7 +145,7 @@ impl<S: Store> Replica<S> {
         self.send_on_errand(from.party(), self.ledger.applied(), move |snapshot| {
             let mut all = Vec::new();
             snapshot.scan(&rows::history(epoch, 1), &rows::history(epoch + 1, 0), &mut |_, row| {
-                if let Ok(History::Slice { headers, .. }) = decode(row) {
+                if let Ok(History::Slice { headers, .. }) = decode_stored(row) {
                     all.extend(headers);
                 }
                 ControlFlow::Continue(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Entry, Epoch, Key, KeyRange, Row, Stamp, Timestamp, Version, Write, decode, limits,
+    Entry, Epoch, Key, KeyRange, Row, Stamp, Timestamp, Version, Write, decode_stored, limits,
 };
 
 use crate::claims::Claims;
@@ -84,7 +84,7 @@ impl<S: Store> Ledger<S> {
     }
 
     pub fn parse<T: BorshDeserialize>(&self, row: &[u8]) -> Option<T> {
-        decode(row).inspect_err(|_| self.condemn("a row does not decode")).ok()
+        decode_stored(row).inspect_err(|_| self.condemn("a row does not decode")).ok()
     }
 
     pub fn get<T: BorshDeserialize>(&self, at: Option<Epoch>, key: &[u8]) -> Option<T> {

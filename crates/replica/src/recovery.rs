@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode};
+use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
 
 use crate::record::{Name, Record, Standing};
 use crate::replica::Stage;
@@ -36,7 +36,7 @@ impl<S: Store> Recovery<S> {
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {
         let replica = &mut self.0;
-        match decode(record) {
+        match decode_stored(record) {
             Err(_) => self.log_is_damaged(),
             Ok(Record::Transaction { name, part, fact }) => {
                 let header = match name {

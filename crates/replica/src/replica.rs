@@ -28,7 +28,7 @@ use crate::record::{Record, Standing};
 use crate::scrubbing::Scrubbing;
 use crate::sealing::Sealing;
 use crate::sore_keys::SoreKeys;
-use crate::spilling::SPILL_BEYOND_BYTES;
+use crate::spilling::{Restored, SPILL_BEYOND_BYTES};
 use crate::starting::Starting;
 use crate::transactions::Transactions;
 use crate::witnessing::Lease;
@@ -96,6 +96,7 @@ pub struct Replica<S> {
     /// How far a sweep has got, if one is under way.
     pub(crate) sweep_reached: Option<Stamp>,
     pub(crate) spill_beyond_bytes: usize,
+    pub(crate) restored: Restored,
     pub(crate) archive: Archive,
     pub(crate) catching_up: CatchingUp,
     pub(crate) errands: Errands,
@@ -152,6 +153,7 @@ impl<S: Store> Replica<S> {
             swept_through: Epoch(0),
             sweep_reached: None,
             spill_beyond_bytes: SPILL_BEYOND_BYTES,
+            restored: Restored::default(),
             archive: Archive::default(),
             catching_up: CatchingUp::new(seed),
             errands: Errands::default(),
@@ -287,12 +289,25 @@ impl<S: Store> Replica<S> {
             // A bad signature is free to make and dear to find out, and no honest party sends one.
             if !self.budgets.is_forging(from.party(), self.now) {
                 let failures = self.verifier.failures();
-                self.on_message(from, message);
+                if self.may_restore_for(&message) {
+                    self.meter_restoring(from, message);
+                } else {
+                    self.on_message(from, message);
+                }
                 let forgeries = self.verifier.failures() - failures;
                 self.budgets.charge_forgeries(from.party(), self.now, forgeries);
             }
         }
         self.inbox = inbox;
+    }
+
+    /// A question of a few bytes can bring back a part of megabytes.
+    fn meter_restoring(&mut self, from: Address, message: Message) {
+        if self.budgets.may_ask_for_work(from.party(), self.now) {
+            let before = self.restored.total_bytes;
+            self.on_message(from, message);
+            self.budgets.spend_work(from.party(), self.now, self.restored.total_bytes - before);
+        }
     }
 
     fn on_message(&mut self, from: Address, message: Message) {

@@ -19,7 +19,7 @@ pub(crate) const HISTORY: u8 = b'h';
 pub(crate) const MARK: u8 = b'm';
 /// A contradiction, by the replica that it convicts.
 pub(crate) const CONTRADICTIONS: u8 = b'c';
-/// A spilled transaction, by its stamp.
+/// A spilled transaction, by whether it has committed and then by its stamp.
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's write, by its key and then newest first.
 pub(crate) const SPILLED_WRITES: u8 = b'w';
@@ -92,8 +92,8 @@ fn sortable(stamp: Stamp) -> impl Iterator<Item = u8> {
     stamp.ts.0.to_be_bytes().into_iter().chain(stamp.id.0.0)
 }
 
-pub(crate) fn spilled(stamp: Stamp) -> Vec<u8> {
-    [SPILLED].into_iter().chain(sortable(stamp)).collect()
+pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
+    [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
 }
 
 pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, Key, Kind, Report, Seal, SealedIds, Verifier, decode,
+    Charter, Digest, Entry, Epoch, Key, Kind, Report, Seal, SealedIds, Verifier, decode_stored,
 };
 
 use crate::rows::{self, History, Mark, Stored};
@@ -124,7 +124,7 @@ impl<S: Store> SealedCopy<S> {
         let epoch = report.epoch;
         let (mut stamps, mut written) = (Vec::new(), BTreeSet::new());
         let (first, before) = (rows::history(epoch, 1), rows::history(epoch + 1, 0));
-        self.visit(&first, &before, |_, row| match decode(row) {
+        self.visit(&first, &before, |_, row| match decode_stored(row) {
             Ok(History::Slice { keys, headers }) => {
                 stamps.extend(headers.iter().map(|header| header.stamp()));
                 written.extend(keys);
@@ -202,7 +202,7 @@ impl<S: Store> SealedCopy<S> {
     ) -> Result<(), E> {
         self.visit(&rows::start(rows::DATA), &rows::end(rows::DATA), |row, value| {
             let (key, stored) =
-                rows::key_of(row).zip(decode(value).ok()).ok_or(Flaw::Undecodable)?;
+                rows::key_of(row).zip(decode_stored(value).ok()).ok_or(Flaw::Undecodable)?;
             visit(key, stored)
         })
     }
@@ -238,7 +238,7 @@ impl<S: Store> SealedCopy<S> {
 fn get<T: borsh::BorshDeserialize>(store: &impl Store, key: &[u8]) -> Result<Option<T>, Flaw> {
     let row = store.get(None, key);
     store.check()?;
-    row.map(|row| decode(&row).map_err(|_| Flaw::Undecodable)).transpose()
+    row.map(|row| decode_stored(&row).map_err(|_| Flaw::Undecodable)).transpose()
 }
 
 fn kind_of(charter: &Charter, key: &Key) -> Option<Kind> {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE};
 use ledgerline_protocol::{
     Decision, Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed,
-    Stamp, Statement, Timestamp, Verified,
+    Stamp, Statement, Timestamp, Verified, limits,
 };
 
 use crate::budgets::PASSING_WORK_BYTES;
@@ -27,7 +27,10 @@ pub(crate) const RUN_EPOCHS: u64 = 64;
 /// Seals further ahead of the store than this are not kept, except for the newest.
 pub(crate) const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
 
-const LISTING_HEADERS: usize = 4_096;
+/// The headers in a full listing. It must fit in a message even if each touches every shard.
+fn listing_length(shards: usize) -> usize {
+    4_096.min(limits::FRAME_FIELDS / 4 / shards)
+}
 
 /// Of the transactions that one listing offers, how many are fetched and how many finished. The
 /// peer may have made them up, and the next round takes the rest.
@@ -168,9 +171,9 @@ impl<S: Store> Replica<S> {
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
     fn run_from(&self, first: Report) -> Vec<Report> {
-        let Standing { closed, sealed, fence, .. } = *self.standing();
+        let Standing { closed, sealed, .. } = *self.standing();
         // From a gap behind our fence, a longer run would vouch by its chain for fenced epochs.
-        let is_fenced = self.charter.end_of(first.epoch - 1) <= fence;
+        let is_fenced = self.is_fenced(self.charter.end_of(first.epoch - 1));
         let last = if is_fenced { sealed } else { closed }.min(first.epoch + (RUN_EPOCHS - 1));
         if first.count > 0 || last <= first.epoch || !self.peers_keep_up() {
             return vec![first];
@@ -180,7 +183,7 @@ impl<S: Store> Replica<S> {
         let obstacles = [
             self.unsettled.range(later.clone()).next().copied(),
             in_memory.find(|(_, it)| it.outcome == Some(Decision::Commit)).map(|(stamp, _)| *stamp),
-            self.spilled_in(later).first().map(|it| it.header.stamp()),
+            self.spilled_commits(later).first().map(|it| it.header.stamp()),
         ];
         let end = obstacles.into_iter().flatten().min().map_or(last + 1, |it| self.epoch_of(it));
         empty_after(first).take_while(|report| report.epoch < end).collect()
@@ -216,7 +219,7 @@ impl<S: Store> Replica<S> {
         let settled = self.unsettled.first().is_none_or(|first| self.epoch_of(*first) > epoch);
         let is_ripe = epoch > self.standing().sealed
             && epoch <= self.standing().closed
-            && self.charter.end_of(epoch - 1) > self.standing().fence
+            && !self.is_fenced(self.charter.end_of(epoch - 1))
             && settled;
         matches!(self.stage, Stage::Running)
             && (is_ripe || self.is_in_a_gap(epoch))
@@ -306,9 +309,10 @@ impl<S: Store> Replica<S> {
         let mut passed = 0;
         let held = self.held_in(epoch, after).inspect(|_| passed += 1);
         let headers = held.filter(|it| it.is_committed()).map(|it| it.header.clone());
-        let committed: Vec<Header> = headers.take(LISTING_HEADERS).collect();
+        let length = listing_length(self.charter.shards().len());
+        let committed: Vec<Header> = headers.take(length).collect();
         self.budgets.spend_work(party, self.now, passed * PASSING_WORK_BYTES);
-        let more = committed.len() == LISTING_HEADERS;
+        let more = committed.len() == length;
         self.effects.tell(peer, Peer::Listing { epoch, committed, more });
     }
 
@@ -329,7 +333,7 @@ impl<S: Store> Replica<S> {
         let to_finish = if round.repeats > 1 { FINISHED_PER_LISTING } else { 0 };
         let after = committed.last().map(Header::stamp);
         // Or a liar could keep us asking for ever with a few bytes.
-        let more = more && committed.len() == LISTING_HEADERS;
+        let more = more && committed.len() == listing_length(self.charter.shards().len());
         let is_news =
             |header: &Header| self.epoch_of(header.stamp()) == epoch && self.wants_outcome(header);
         let news: Vec<Header> =
@@ -343,6 +347,26 @@ impl<S: Store> Replica<S> {
             if number < to_finish {
                 self.finish(header);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Message, ShardId, decode, encode};
+    use ledgerline_samples::{INSURER, TS, charter};
+
+    use super::*;
+
+    #[test]
+    fn a_full_listing_fits_in_a_message_however_many_shards_there_are() {
+        for shards in [1, 32, 64, limits::SHARDS] {
+            let parts = (0..).map(|it| (ShardId(it), Digest::default())).take(shards).collect();
+            let header = Header::new(charter().name_at(TS), INSURER, TS, parts, Digest::default());
+            let committed = vec![header; listing_length(shards)];
+            let listing = Peer::Listing { epoch: Epoch(1), committed, more: true };
+            let bytes = encode(&Message::from(listing));
+            assert!(bytes.len() <= limits::FRAME_BYTES && decode::<Message>(&bytes).is_ok());
         }
     }
 }

@@ -209,7 +209,10 @@ impl<S: Store> Replica<S> {
                 self.find_or_add(header).pending.waited_for_version = true;
                 self.waiters.insert((writer, stamp));
                 self.alarms.set(stamp, Alarm::Vote, self.now + VERSION_PATIENCE);
+                let before = self.restored.total_bytes;
                 self.fetch(writer);
+                let restored_bytes = self.restored.total_bytes - before;
+                self.budgets.charge_checking(header.author(), self.now, restored_bytes);
             }
         }
     }

@@ -142,7 +142,7 @@ impl<S: Store> Replica<S> {
                 self.effects.tell_after_sync(peer, Peer::Witnessed(position));
             }
             if let Stage::Rejoining(rejoining) = &mut self.stage {
-                rejoining.note_position_from(peer.seat);
+                rejoining.note_position_from(peer.seat, position);
             }
         }
     }

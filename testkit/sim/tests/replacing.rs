@@ -203,6 +203,48 @@ fn nor_does_its_hand_over_count() {
     assert_eq!(phase_on_a_retired_keys_word(word, lose_the_log), Phase::Rejoining);
 }
 
+/// A replica that has lost its disk may have been a witness of the successor's, which only the
+/// successor can make good.
+#[test]
+fn nor_does_its_position_stand_for_its_successors() {
+    let mut world = World::new(Setup::default());
+    let [liar, replaced, peer, ..] = cast(0);
+    let questions = world.drop_if(move |packet| {
+        packet.is_from(peer) && matches!(packet.peer(), Some(Peer::WantHandOver { .. }))
+    });
+    world.wipe(peer);
+    world.start(peer);
+    let begins = replace_beside_liars(&mut world);
+    world.start(liar);
+    run_to(&mut world, begins);
+    world.drop_if(move |packet| match packet.peer() {
+        Some(Peer::Position(_)) => packet.is_from(replaced) && packet.is_to(peer),
+        Some(Peer::HandOver(_)) => packet.is_from(liar) && packet.is_to(peer),
+        _ => false,
+    });
+    world.run_until(|world| world.is_seated(replaced));
+    world.run_until(|world| world.phase(replaced) == Some(Phase::Serving));
+
+    world.lift(questions);
+    world.run_for(ms(3_000));
+    assert_eq!(world.phase(peer), Some(Phase::Rejoining));
+    world.settle();
+}
+
+#[test]
+fn a_successor_reports_on_its_first_epoch() {
+    let mut world = World::new(Setup::default());
+    let [_, _, unheard, ..] = cast(0);
+    let begins = replace_beside_liars(&mut world);
+    world.drop_if(move |packet| {
+        (packet.is_from(unheard) || packet.is_to(unheard))
+            && matches!(packet.peer(), Some(Peer::Report(_)))
+    });
+    let first = world.charter().epoch_of(begins);
+    assert!(world.run_within(ms(20_000), |world| world.health(cast(0)[5]).applied >= first));
+    world.settle();
+}
+
 #[test]
 fn seals_that_are_held_up_keep_a_successor_out_for_only_five_minutes() {
     let mut world = World::new(Setup::default());

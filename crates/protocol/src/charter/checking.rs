@@ -4,13 +4,13 @@ use std::collections::HashSet;
 
 use super::{Charter, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
 use crate::table::Table;
-use crate::{MemberId, Party, PublicKey, ReplicaId, ShardId, TableTerms};
+use crate::{MemberId, Party, PublicKey, ReplicaId, ShardId, TableTerms, limits};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CharterError {
     #[error("the charter is not well-formed: {0}")]
     Syntax(String),
-    #[error("the charter must have 1 to 65535 {0}")]
+    #[error("the charter has no {0}, or too many")]
     Count(&'static str),
     #[error("\"{0}\" is not a name: use letters, digits, '-', '_' and '.'")]
     Name(String),
@@ -63,9 +63,12 @@ impl Charter {
     }
 
     pub(super) fn index(terms: Terms) -> Result<Charter, CharterError> {
-        let counts = [("members", terms.members.len()), ("shards", terms.shards.len())];
-        for (what, count) in counts.into_iter().chain([("tables", terms.tables.len() + 1)]) {
-            if !(1..=usize::from(u16::MAX)).contains(&count) {
+        for (what, count, most) in [
+            ("members", terms.members.len(), u16::MAX.into()),
+            ("shards", terms.shards.len(), limits::SHARDS),
+            ("tables", terms.tables.len() + 1, u16::MAX.into()),
+        ] {
+            if !(1..=most).contains(&count) {
                 return Err(CharterError::Count(what));
             }
         }

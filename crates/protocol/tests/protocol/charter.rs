@@ -39,6 +39,8 @@ fn members_and_shards_must_be_distinct_and_plainly_named() {
     use CharterError::*;
     check(|terms| terms.members.clear(), Count("members"));
     check(|terms| terms.shards.clear(), Count("shards"));
+    let too_many = ledgerline_protocol::limits::SHARDS + 1;
+    check(|terms| terms.shards = vec![terms.shards[0].clone(); too_many], Count("shards"));
     check(|terms| terms.members[0].name = "a/b".into(), Name("a/b".into()));
     check(|terms| terms.members[0].role.clear(), Name(String::new()));
     check(|terms| terms.shards[0].region = "far east".into(), Name("far east".into()));

@@ -26,6 +26,7 @@ fn the_published_limits_are_the_enforced_ones() {
         ("SCAN_BYTES", SCAN_BYTES),
         ("FRAME_BYTES", FRAME_BYTES),
         ("FRAME_FIELDS", FRAME_FIELDS),
+        ("SHARDS", SHARDS),
         ("CHARTER_NOTICE_DAYS", CHARTER_NOTICE_DAYS as usize),
     ];
     let published = DOCUMENT.lines().filter_map(|line| {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_protocol::{
-    Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write, decode, encode,
-    limits,
+    Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write, decode,
+    decode_stored, encode, limits,
 };
 use ledgerline_samples::{messages, payment, proofs};
 
@@ -54,6 +54,7 @@ fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
     let bytes = prepare(vec![Item { key: "".into(), read: None, write: None }; 200_000]);
     assert!(bytes.len() < limits::FRAME_BYTES);
     assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));
+    assert!(decode_stored::<Message>(&bytes).is_ok(), "what is on disk is not rationed");
 }
 
 #[test]

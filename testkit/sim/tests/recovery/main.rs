@@ -6,6 +6,7 @@
 mod empty_epochs;
 mod evidence;
 mod fallback;
+mod held_up;
 mod lost_disks;
 mod pages;
 mod rejoining;

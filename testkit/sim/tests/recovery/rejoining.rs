@@ -1,5 +1,7 @@
 //! Attacks on a replica that is rebuilding itself from its peers.
 
+use std::time::Duration;
+
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{Decision, Draft, Listed, Peer, Phase, Write};
 use ledgerline_replica::Event;
@@ -52,6 +54,39 @@ fn attack_37_a_writer_dated_next_year_is_not_taken_from_a_hand_over() {
 
     let header = save(&mut world, KEY, "saved");
     assert_eq!(world.vote(r, &header), Some(Decision::Commit));
+    world.settle();
+}
+
+/// A short key takes 20 bytes in a hand-over, and many times that in memory.
+#[test]
+fn a_liars_hand_over_is_limited_by_the_memory_that_it_takes() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [l, r, .., d] = cast();
+    world.corrupt(l);
+    let ts = hold_up_seals(&mut world).ts();
+    let writes = (0..1_000).map(|number| (format!("rec/r0/g/{number}").into(), Write::Delete));
+    let draft = Draft { writes: writes.collect(), ..Draft::default() };
+    let make_up = |later_us| {
+        let mut fake = world.build_at(OTHER, &draft, ts + Duration::from_micros(later_us));
+        Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false }
+    };
+    let fakes = Vec::from_iter((0..300).map(make_up));
+    rewrite_peer_from(&mut world, l, move |peer| {
+        if let Peer::HandOver(hand_over) = peer {
+            let rest = fakes.iter().filter(|fake| Some(fake.header.stamp()) > hand_over.after);
+            (hand_over.listed, hand_over.more) = (rest.take(20).cloned().collect(), true);
+        }
+    });
+    world.drop_if(move |packet| {
+        packet.is_from(d) && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    stop_finishers(&mut world);
+    world.wipe(r);
+    world.start(r);
+    world.run_until(|world| world.count(r, Event::HandedOver) > 1);
+    world.run_for(ms(1_000));
+    let undecided = world.health(r).undecided;
+    assert!((100..220).contains(&undecided), "{undecided}");
     world.settle();
 }
 
