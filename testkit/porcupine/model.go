@@ -2,7 +2,6 @@ package main
 
 import (
 	"hash/maphash"
-	"maps"
 	"strings"
 
 	"github.com/anishathalye/porcupine"
@@ -47,7 +46,7 @@ func model(loaded []string) porcupine.Model {
 		},
 		Equal: func(a, b any) bool {
 			left, right := a.(database), b.(database)
-			return left.closed == right.closed && maps.Equal(left.values, right.values)
+			return left.closed == right.closed && equal(left.values, right.values)
 		},
 		Hash: func(state any) (hash uint64) {
 			for key, value := range state.(database).values {
@@ -67,7 +66,7 @@ func (before database) step(transaction transaction) (bool, database) {
 			return false, before
 		}
 	}
-	after := database{values: maps.Clone(before.values), closed: transaction.final}
+	after := database{values: clone(before.values), closed: transaction.final}
 	var sum int64
 	for _, operation := range transaction.operations {
 		switch operation.name {
@@ -106,4 +105,26 @@ func (database database) add(key string, amount int64) {
 
 func isAccount(key string) bool {
 	return strings.HasPrefix(key, "acct/")
+}
+
+// The package maps has these two, but only from Go 1.21, and Debian 12 has 1.19.
+
+func clone(values map[string]int64) map[string]int64 {
+	copied := make(map[string]int64, len(values))
+	for key, value := range values {
+		copied[key] = value
+	}
+	return copied
+}
+
+func equal(left, right map[string]int64) bool {
+	if len(left) != len(right) {
+		return false
+	}
+	for key, value := range left {
+		if other, present := right[key]; !present || other != value {
+			return false
+		}
+	}
+	return true
 }

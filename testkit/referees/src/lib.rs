@@ -32,7 +32,7 @@ pub fn porcupine(trace: &Trace, history: &History) -> io::Result<Verdict> {
         .args(["run", "."])
         .args(paths)
         .output()
-        .map_err(|error| io::Error::other(format!("this check needs Go 1.21 or later: {error}")))?;
+        .map_err(|error| io::Error::other(format!("this check needs Go 1.19 or later: {error}")))?;
     match String::from_utf8_lossy(&output.stdout).trim() {
         "Ok" => Ok(Verdict::Valid),
         "Illegal" => Ok(Verdict::Invalid("no serial order fits".into())),
