@@ -1,6 +1,6 @@
 //! What verifying costs, in microseconds of this thread's CPU time. `journal/verifying.md` and
 //! `journal/curve.md` have the figures.
-//! Run it with `cargo run --release -p ledgerline-protocol --example verifying`.
+//! Run it with `cargo run --release --example verifying`.
 
 use std::hint::black_box;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! Measures what a connection and a message cost, with both ends on one thread.
 //!
-//! `cargo run --release -p ledgerline-transport --example cost`
+//! `cargo run --release --example cost`
 
 #[path = "../tests/common/mod.rs"]
 mod common;

@@ -1,7 +1,7 @@
 //! Measures what a message costs among so many connections that each has left the processor's
 //! caches by the time that it is used again, as in a loaded cluster. All are on one thread.
 //!
-//! `cargo run --release -p ledgerline-transport --example crowd`, with 17,000 open files allowed.
+//! `cargo run --release --example crowd`, with 17,000 open files allowed.
 
 use std::sync::Arc;
 use std::time::Duration;
