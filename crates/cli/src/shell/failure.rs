@@ -93,7 +93,8 @@ impl Failure {
             Error::Unknown { header, .. } => {
                 let header = Base64::of(header);
                 let advice = format!(
-                    "Repeat it only with the same --idempotency-key. Otherwise ask, later:\n  \
+                    "Replicas may be down: `ledgerline status` shows who is up.\n\
+                     Repeat it only with the same --idempotency-key. Otherwise ask, later:\n  \
                      ledgerline outcome {header}"
                 );
                 Failure { header: Some(header), ..advised(Exit::Unknown, &advice) }
