@@ -1,12 +1,14 @@
 //! Holding attempts back while the replicas are overloaded, and shedding those that wait too long.
 //!
 //! An attempt waits before it has read anything, so one that is shed has cost the replicas nothing.
+//! That goes by all commits together, which may be quick on the whole while one shard drowns. So each
+//! shard has a line too, which an attempt joins when it knows its shards and is about to be sent.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::Header;
+use ledgerline_protocol::ShardId;
 use tokio::sync::oneshot;
 
 use crate::Outage;
@@ -72,11 +74,11 @@ impl Admission {
         }
     }
 
-    /// Notes how long a transaction took from being sent to its outcome.
-    pub fn observe(&self, header: &Header, took: Duration) {
+    /// Notes how long a transaction waited for these shards.
+    pub fn observe(&self, shards: impl Iterator<Item = ShardId>, took: Duration) {
         let mut state = self.lock();
         let in_flight = state.in_flight.len();
-        state.window.observe(header.shards(), took, in_flight, Instant::now());
+        state.window.observe(shards, took, in_flight, Instant::now());
     }
 }
 
@@ -138,7 +140,6 @@ impl Drop for Pass<'_> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::ShardId;
     use oneshot::error::TryRecvError::{Closed, Empty};
 
     use super::*;

@@ -37,6 +37,7 @@ struct Shared {
     /// Started when it is first needed. `None` if that failed.
     express: OnceLock<Option<Handle>>,
     admission: Admission,
+    admission_by_shard: Vec<Admission>,
     queues: Queues,
     memory: Memory,
 }
@@ -54,6 +55,7 @@ impl Client {
         let Some(Party::Member(member)) = charter.holder(&key.public()) else {
             return Err(Error::Stranger);
         };
+        let admission_by_shard = charter.shards().map(|_| Admission::default()).collect();
         let chain = Arc::new(SharedChain::new(charter));
         let driver = Handle::spawn(&chain, key, Lane::Ordinary)?;
         let (key, express) = (key.clone(), OnceLock::new());
@@ -64,6 +66,7 @@ impl Client {
             driver,
             express,
             admission: Admission::default(),
+            admission_by_shard,
             queues: Queues::default(),
             memory: Memory::default(),
         })))
@@ -113,6 +116,10 @@ impl Client {
 
     pub(crate) fn admission(&self) -> &Admission {
         &self.0.admission
+    }
+
+    pub(crate) fn admission_to(&self, shard: ShardId) -> &Admission {
+        &self.0.admission_by_shard[usize::from(shard.0)]
     }
 
     pub(crate) fn queues(&self) -> &Queues {

@@ -39,7 +39,11 @@ impl Client {
         };
         let (done, submission) = self.driver_for(lane).await.run(start).await?;
         match done {
-            Ok(Done::Committed { proof: Some(proof), fast, held_up }) => {
+            Ok(Done::Committed { proof: Some(proof), fast, held_up, last_wait }) => {
+                // The express lane skips the queues.
+                if let (Some((shard, took)), Lane::Ordinary) = (last_wait, lane) {
+                    self.admission_to(shard).observe([shard].into_iter(), took);
+                }
                 let saved = Saved { value: (), proof, submission, attempts: 1, fast };
                 Ok((saved, (!held_up).then(|| sent_at.elapsed())))
             }

@@ -1,7 +1,9 @@
 //! How a task ends.
 
+use std::time::Duration;
+
 use ledgerline_protocol::{
-    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, Verified,
+    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, ShardId, Verified,
 };
 
 /// The result of one task of a [`Session`](crate::Session).
@@ -14,6 +16,8 @@ pub enum Done {
         fast: bool,
         /// It waited for another transaction or for an outage, so its time says nothing of the load.
         held_up: bool,
+        /// The shard that it waited for last, and for how long, if only that shard's load explains it.
+        last_wait: Option<(ShardId, Duration)>,
     },
     /// It certainly has no effect, and never will.
     Aborted {

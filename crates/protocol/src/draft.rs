@@ -1,6 +1,6 @@
 //! Turning what a transaction read and wrote into its header and parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,6 +29,13 @@ pub struct Submission {
 impl Draft {
     pub fn is_empty(&self) -> bool {
         self.reads.is_empty() && self.writes.is_empty() && self.scans.is_empty()
+    }
+
+    /// The shards that it would be sent to.
+    pub fn shards(&self, charter: &Charter) -> Result<BTreeSet<ShardId>, Violation> {
+        let keys = self.reads.keys().chain(self.writes.keys()).map(|key| charter.locate(key));
+        let ranges = self.scans.iter().map(|scan| charter.locate_range(&scan.range));
+        keys.chain(ranges).map(|location| Ok(location?.shard)).collect()
     }
 
     /// Splits the draft by shard, salting it from the secret and random `entropy`.

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 
 use self::retry::Deadlines;
-use crate::admission::Pass;
+use crate::admission::{Admission, Pass};
 use crate::driver::{Lane, now};
 use crate::footprint::Footprint;
 use crate::queues::Ticket;
@@ -92,7 +92,11 @@ impl<'a> Run<'a> {
     }
 
     pub async fn enter(&self) -> Result<Pass<'a>, Error> {
-        let entered = self.client.admission().enter(self.deadline.since(now())).await;
+        self.wait_for(self.client.admission()).await
+    }
+
+    async fn wait_for(&self, admission: &'a Admission) -> Result<Pass<'a>, Error> {
+        let entered = admission.enter(self.deadline.since(now())).await;
         // It was not shed, if conflicts had left it too little time to wait its turn.
         let conflicted = self.conflicts > 0 && now() >= self.deadline;
         entered.map_err(|outage| if conflicted { Error::Conflict } else { outage.into() })
@@ -144,6 +148,10 @@ impl<'a> Run<'a> {
     }
 
     async fn vote(&self, draft: Draft) -> Result<Saved<()>, Setback> {
+        let mut passes = Vec::new();
+        for shard in draft.shards(self.client.charter()).map_err(Error::from)? {
+            passes.push(self.wait_for(self.client.admission_to(shard)).await?);
+        }
         let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);
         let writes_nothing = draft.writes.is_empty();
         let build = move |session: &Session, now| {
@@ -160,7 +168,7 @@ impl<'a> Run<'a> {
         let result = self.client.send(lane, self.deadlines.outcome, build).await;
         // One that was overtaken is slow on purpose, and the express lane skips the queues.
         if let (Ok((saved, Some(took))), 0, Lane::Ordinary) = (&result, overtaken, lane) {
-            self.client.admission().observe(&saved.proof.header, *took);
+            self.client.admission().observe(saved.proof.header.shards(), *took);
         }
         match result {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Decision, Evidence, Header, Justification, Mac, Part, Party, Proof, Reason, Refusal, ReplicaId,
-    Reply, Request, Seat, ShardProof, Signed, Timestamp, Timing, Verified,
+    Reply, Request, Seat, ShardId, ShardProof, Signed, Timestamp, Timing, Verified,
 };
 
 use self::plan::{Basis, Plan};
@@ -88,11 +88,13 @@ pub(crate) struct Settle {
     retry_at: Timestamp,
     /// The decision that the votes seem to justify, and until when something better is waited for.
     patience: Option<(Decision, Timestamp)>,
-    /// What the log shard has been asked to ack.
+    /// What the log shard has been asked to ack, and when it first was.
     logged: Option<Basis>,
+    logged_at: Option<Timestamp>,
     /// The same in signatures, which are verified only if MACs have not done the job.
     justification: Option<Justification>,
     outcome: Option<(Decision, Evidence)>,
+    decided_at: Timestamp,
 }
 
 impl Settle {
@@ -124,8 +126,10 @@ impl Settle {
             retry_at: Timestamp::NEVER,
             patience: None,
             logged: None,
+            logged_at: None,
             justification: None,
             outcome: None,
+            decided_at: Timestamp::NEVER,
             header,
         }
     }
@@ -260,6 +264,7 @@ impl Settle {
     fn log(&mut self, basis: Basis, turn: &mut Turn) {
         self.relay_votes(basis, turn);
         self.logged = Some(basis);
+        self.logged_at.get_or_insert(turn.now);
         self.retries = 0;
         self.retry_later(turn);
     }
@@ -267,7 +272,7 @@ impl Settle {
     fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
         let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
         self.announce(ground, decision, &evidence, turn);
-        self.outcome = Some((decision, evidence));
+        (self.outcome, self.decided_at) = (Some((decision, evidence)), turn.now);
         if decision == Decision::Commit && self.goal != Goal::Outcome {
             self.retries = 0;
             self.ask_for_proof(turn);
@@ -331,11 +336,23 @@ impl Settle {
     fn committed(&self, proof: Option<Verified<Proof>>, turn: &Turn) -> Done {
         let fast = self.was_fast();
         let is_direct = fast || matches!(self.outcome, Some((_, Evidence::Slow { view: 0, .. })));
-        let held_it_up = |side: &Side| {
-            side.obstructed() >= VOUCH
-                || turn.roster.unreachable_at(side.testimony.shard) >= self.started
+        let is_out = |shard| turn.roster.unreachable_at(shard) >= self.started;
+        let met_outage = self.header.shards().any(is_out);
+        let was_blocked = self.sides.iter().any(|side| side.obstructed() >= VOUCH);
+        let held_up = !is_direct || met_outage || was_blocked;
+        // An ack waits for no other transaction, as a vote may.
+        let last_wait = match self.logged_at {
+            Some(at) if !met_outage => Some((self.header.log_shard(), self.decided_at.since(at))),
+            _ => self.last_vote().filter(|_| !held_up),
         };
-        Done::Committed { proof, fast, held_up: !is_direct || self.sides.iter().any(held_it_up) }
+        Done::Committed { proof, fast, held_up, last_wait }
+    }
+
+    /// The shard from which the last vote came, and how long that took.
+    fn last_vote(&self) -> Option<(ShardId, Duration)> {
+        let last = |side: &Side| side.seats.iter().filter_map(|heard| heard.voted_at).max();
+        let side = self.sides.iter().max_by_key(|side| last(side))?;
+        Some((side.testimony.shard, last(side)?.since(self.started?)))
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId, Subject,
-    Target, Timestamp,
+    Decision, Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId,
+    Subject, Target, Timestamp,
 };
 use ledgerline_samples::{TS, charter, replica};
 
@@ -107,6 +107,36 @@ fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word
         [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
         assert!(!reachable(script));
     }));
+}
+
+#[test]
+fn a_commit_names_the_shard_that_it_waited_for_last() {
+    let last_wait = |script: &mut Script| {
+        script.step();
+        let [Done::Committed { last_wait, .. }] = script.done[..] else { panic!("not saved") };
+        last_wait
+    };
+    for slow in 0..2 {
+        let mut script = Script::author();
+        script.commits(1 - slow, &ALL);
+        script.run(70);
+        script.commits(slow, &ALL);
+        assert_eq!(last_wait(&mut script), Some((ShardId(slow), ms(70))));
+    }
+
+    // Its votes waited for a rival, which tells nothing of the load, but its acks cannot have.
+    let mut script = Script::author();
+    let (id, by) = (script.header.id(), script.header.clone());
+    script.say(0, &ALL, |_| Reply::Blocked { id, by: by.clone() });
+    script.run(500);
+    (0..2).for_each(|shard| script.commits(shard, &ALL[..5]));
+    while script.logged().is_none() {
+        script.run(1);
+    }
+    script.run(40);
+    script.acks(&ALL[..5], 0, Decision::Commit);
+    let (shard, took) = last_wait(&mut script).unwrap();
+    assert!(shard == ShardId(script.log_shard()) && (ms(40)..=ms(41)).contains(&took), "{took:?}");
 }
 
 #[test]
