@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
 //! | `settle` | one transaction, from its header to its outcome and its proof |
-//! | `testimony` | what one shard has signed about it, verified only when it is needed |
+//! | `dossier` | what one shard has signed about it, verified only when it is needed |
 //! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
 //! | `lookup` | headers, seals and health |
@@ -17,13 +17,13 @@
 
 mod announcements;
 mod done;
+mod dossier;
 mod follower;
 mod lookup;
 mod read;
 mod roster;
 mod session;
 mod settle;
-mod testimony;
 mod turn;
 
 pub use done::{Done, ReadError};

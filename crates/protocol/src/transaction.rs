@@ -4,6 +4,7 @@ use std::fmt;
 use std::io::{self, Read};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -54,6 +55,20 @@ impl fmt::Display for TransactionId {
 pub struct Stamp {
     pub ts: Timestamp,
     pub id: TransactionId,
+}
+
+impl Stamp {
+    /// The first stamp after this one.
+    pub fn next(self) -> Stamp {
+        let mut id = self.id.0;
+        for byte in id.0.iter_mut().rev() {
+            *byte = byte.wrapping_add(1);
+            if *byte != 0 {
+                return Stamp { id: TransactionId(id), ..self };
+            }
+        }
+        Stamp { ts: self.ts + Duration::from_micros(1), id: TransactionId(id) }
+    }
 }
 
 /// The id is a hash already, and half of it is too much for anyone to make collide.

@@ -1,4 +1,7 @@
 //! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
+//!
+//! A tick does this at a pace, through `apply_for`. Replay has no one to keep waiting, and repeats
+//! `apply_next` until nothing is left.
 
 use std::ops::Range;
 
@@ -53,14 +56,14 @@ impl<S: Store> Replica<S> {
             {
                 return self.wake_by(applying.next_slice_at);
             }
-            if !self.apply_seals() {
+            if !self.apply_next() {
                 return;
             }
         }
     }
 
     /// Applies one slice, or a run of empty epochs, and says whether there was a seal to apply.
-    pub(crate) fn apply_seals(&mut self) -> bool {
+    pub(crate) fn apply_next(&mut self) -> bool {
         let mut steps = 0;
         while steps < RUN_EPOCHS && self.take_applying_step() {
             steps += 1;
@@ -107,7 +110,7 @@ impl<S: Store> Replica<S> {
         if copy_is_ahead || !self.sealing.seals.contains_key(&epoch) {
             return;
         }
-        let ids = self.tally();
+        let ids = self.committed_ids();
         let mut unsettled = self.unsettled.range(self.stamps(epoch, epoch));
         let lacks_a_part = unsettled.any(|stamp| self.transactions[stamp].lacks_committed_part());
         let seal = &self.sealing.seals[&epoch];
@@ -169,8 +172,8 @@ impl<S: Store> Replica<S> {
         rows::data(key, stored.as_ref())
     }
 
-    /// The store now holds exactly the state at `seal`. Whatever is left of its epochs has aborted,
-    /// or is in the store already.
+    /// The store now holds exactly the state at `seal`, whether we applied it or copied it from peers.
+    /// Whatever is left of its epochs has aborted, or is in the store already.
     pub(crate) fn reach(&mut self, seal: Seal) {
         let epoch = seal.report.epoch;
         self.drop_spilled_through(epoch);

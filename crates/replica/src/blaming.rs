@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
-use ledgerline_protocol::{Address, Header, Party, ReplicaId, Stamp, TransactionId};
+use ledgerline_protocol::{
+    Address, Header, Party, Refusal, ReplicaId, Reply, Stamp, Subject, TransactionId,
+};
 
 use crate::conduct::Offence;
 use crate::transaction::Pending;
@@ -29,6 +31,18 @@ pub(crate) enum Testimony {
     NoPart,
 }
 
+impl Testimony {
+    fn in_reply(reply: &Reply) -> Option<(TransactionId, Testimony)> {
+        match reply {
+            Reply::Blocked { id, .. } => Some((*id, Testimony::Blocked)),
+            Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
+                Some((*id, Testimony::NoPart))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Pending {
     /// The most replicas of any one shard that have given this testimony.
     fn witnesses(&self, testimony: Testimony) -> usize {
@@ -40,7 +54,8 @@ impl Pending {
 }
 
 impl<S: Store> Replica<S> {
-    pub(crate) fn hear_testimony(&mut self, from: ReplicaId, id: TransactionId, said: Testimony) {
+    pub(crate) fn hear_testimony(&mut self, from: ReplicaId, reply: &Reply) {
+        let Some((id, said)) = Testimony::in_reply(reply) else { return };
         if let Some(known) =
             self.finishing.stamp_of(id).and_then(|it| self.transactions.get_mut(&it))
             && known.header.touches(from.shard)

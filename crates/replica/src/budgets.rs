@@ -5,9 +5,6 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::{Charter, Header, MemberId, Part, Party, Peer, Seat, ShardId, Timestamp};
 
-/// What an undecided transaction costs beyond its part.
-const OVERHEAD_BYTES: usize = 2 << 10;
-
 /// One member's undecided bytes that involve any one other shard.
 const UNDECIDED_BYTES: usize = 24 << 20;
 
@@ -16,6 +13,9 @@ const ITEM_BYTES: usize = 256;
 
 /// What a transaction takes in memory beyond its part.
 pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
+
+/// What its author is charged for that while it is undecided.
+const UNDECIDED_TRANSACTION_BYTES: usize = 2 * TRANSACTION_BYTES;
 
 /// The room for all the parts in memory. No member may hold more of it than it leaves free.
 const HELD_BYTES: usize = 480 << 20;
@@ -178,7 +178,8 @@ impl Budgets {
             return false;
         }
         for account in accounts(header, here) {
-            *self.undecided_bytes.entry(account).or_default() += bytes + OVERHEAD_BYTES;
+            *self.undecided_bytes.entry(account).or_default() +=
+                bytes + UNDECIDED_TRANSACTION_BYTES;
         }
         true
     }
@@ -186,7 +187,7 @@ impl Budgets {
     pub fn refund(&mut self, header: &Header, here: ShardId, bytes: usize) {
         for account in accounts(header, here) {
             *self.undecided_bytes.get_mut(&account).expect("it was charged") -=
-                bytes + OVERHEAD_BYTES;
+                bytes + UNDECIDED_TRANSACTION_BYTES;
         }
     }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp, Write};
 use smallvec::SmallVec;
 
-use crate::key_map::{KeyMap, Place};
+use crate::key_map::{Handle, KeyMap};
 use crate::unsealed::Unsealed;
 
 /// How firmly a transaction claims its keys.
@@ -118,7 +118,7 @@ struct InUse {
 
 /// Where a part's keys are among the [`Claims`], in its order, while it has a hold on them.
 #[derive(Default)]
-pub(crate) struct Places(SmallVec<[Place; 4]>);
+pub(crate) struct Handles(SmallVec<[Handle; 4]>);
 
 /// A committed claim may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
@@ -136,15 +136,15 @@ impl Claims {
         &mut self,
         stamp: Stamp,
         part: &Part,
-        places: &mut Places,
+        handles: &mut Handles,
         before: Hold,
         after: Hold,
     ) {
         if before == Hold::None {
-            places.0.extend(part.items.iter().map(|item| self.keys.enter(&item.key)));
+            handles.0.extend(part.items.iter().map(|item| self.keys.enter(&item.key)));
         }
-        for (item, place) in part.items.iter().zip(&places.0) {
-            let InUse { claims, writes } = self.keys.at(place);
+        for (item, handle) in part.items.iter().zip(&handles.0) {
+            let InUse { claims, writes } = self.keys.at(handle);
             claims.change(stamp, item.access(), before, after);
             match (&item.write, before, after) {
                 (Some(_), Hold::Committed, _) => writes.remove(stamp),
@@ -153,7 +153,7 @@ impl Claims {
             }
         }
         if after == Hold::None {
-            places.0.drain(..).for_each(|place| self.keys.leave(place));
+            handles.0.drain(..).for_each(|handle| self.keys.leave(handle));
         }
         for scan in &part.scans {
             let claims = self.ranges.entry(scan.range.prefix.clone()).or_default();

@@ -7,12 +7,11 @@ use std::time::Duration;
 use ledgerline_commit::{Done, Goal, Session};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Address, Charter, Decision, Header, MemberId, Message, Refusal, ReplicaId, Reply, Stamp,
-    Subject, Tag, Timestamp, TransactionId,
+    Address, Charter, Decision, Header, MemberId, Message, ReplicaId, Reply, Stamp, Tag, Timestamp,
+    TransactionId,
 };
 
 use crate::alarms::Alarm;
-use crate::blaming::Testimony;
 use crate::claims::Hold;
 use crate::pace::Pace;
 use crate::transaction::Transaction;
@@ -79,6 +78,10 @@ impl Finishing {
     pub fn prove(&mut self, header: &Header, now: Timestamp) {
         let start = || self.session.finish(header.clone(), Goal::Proof, now + FINISHER_LIFE);
         self.proving.get_or_insert_with(start);
+    }
+
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
+        self.session.receive(from, reply);
     }
 
     pub fn next_wake(&self) -> Timestamp {
@@ -176,21 +179,6 @@ impl<S: Store> Replica<S> {
         });
     }
 
-    pub(crate) fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
-        match reply {
-            Reply::NewestSeal { seal: Some(seal), .. } => self.on_foreign_seal(*seal),
-            Reply::Blocked { id, .. } => {
-                self.hear_testimony(from, id, Testimony::Blocked);
-                self.finishing.session.receive(from, reply);
-            }
-            Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
-                self.hear_testimony(from, id, Testimony::NoPart);
-                self.finishing.session.receive(from, reply);
-            }
-            reply => self.finishing.session.receive(from, reply),
-        }
-    }
-
     pub(crate) fn step_finishers(&mut self) {
         let step = self.finishing.session.step(self.now, &mut self.verifier);
         for (to, request) in step.requests {
@@ -235,14 +223,6 @@ impl<S: Store> Replica<S> {
         {
             let took = self.now.since(prepared_at);
             self.finishing.pace.observe(known.header.author(), took, self.now);
-        }
-    }
-
-    /// Gives an author back what a transaction took of its budget.
-    pub(crate) fn discharge(&mut self, stamp: Stamp) {
-        let transaction = self.transactions.get_mut(&stamp).expect("only a known one is charged");
-        if std::mem::take(&mut transaction.pending.charged) {
-            self.budgets.refund(&transaction.header, self.me.shard, transaction.weight);
         }
     }
 }

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
     TransactionId,
 };
 
-use crate::budgets::{PASSING_WORK_BYTES, weight};
+use crate::budgets::{PASSING_WORK_BYTES, TRANSACTION_BYTES, weight};
 use crate::claims::Hold;
 use crate::pages::{PAGE_BYTES, PAGE_ROWS};
 use crate::peers::BySeat;
@@ -24,9 +24,8 @@ use crate::{Event, Replica, Store};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
-/// A peer is asked for no more while this much of what it alone listed is still undecided.
-const UNDECIDED_BYTES: usize = 48 << 20;
-const OVERHEAD_BYTES: usize = 1 << 10;
+/// A peer is asked for no more while this much of what it alone listed is still unsettled.
+const UNSETTLED_BYTES: usize = 48 << 20;
 
 #[derive(Default)]
 pub(crate) struct Rejoining {
@@ -43,7 +42,7 @@ struct Source {
     /// A peer hands over the others' positions, and has to tell us its own itself.
     position: Option<Position>,
     /// What it was the first to list, and the weight of each.
-    undecided: Vec<(Stamp, usize)>,
+    unsettled: Vec<(Stamp, usize)>,
 }
 
 impl Rejoining {
@@ -57,18 +56,6 @@ fn listed(transaction: &Transaction) -> Option<Listed> {
         Some(transaction.due_hold()).filter(|it| matches!(it, Hold::Prepared | Hold::Committed))?;
     let (header, part) = (transaction.header.clone(), transaction.part.clone()?);
     Some(Listed { header, part, committed: hold == Hold::Committed })
-}
-
-/// The first stamp after this one.
-pub(crate) fn successor(stamp: Stamp) -> Stamp {
-    let mut id = stamp.id.0;
-    for byte in id.0.iter_mut().rev() {
-        *byte = byte.wrapping_add(1);
-        if *byte != 0 {
-            return Stamp { id: TransactionId(id), ..stamp };
-        }
-    }
-    Stamp { ts: stamp.ts + Duration::from_micros(1), id: TransactionId(id) }
 }
 
 impl<S: Store> Replica<S> {
@@ -87,7 +74,7 @@ impl<S: Store> Replica<S> {
         if !able {
             return;
         }
-        let start = self.stamps(sealed, sealed).end.max(after.map(successor).unwrap_or_default());
+        let start = self.stamps(sealed, sealed).end.max(after.map(Stamp::next).unwrap_or_default());
         let end = Stamp { ts: fence + Duration::from_micros(1), id: TransactionId::default() };
         let (listed, work_bytes, more) = self.list_held(start, end.max(start));
         // Even an empty page takes a seek in the store and a sync of the log.
@@ -103,7 +90,7 @@ impl<S: Store> Replica<S> {
         let (mut page, mut bytes, mut passed) = (Vec::new(), 0, 0);
         while start < end {
             let spilled = self.spilled_commits(start..end);
-            let next = spilled.last().map_or(end, |last| successor(last.header.stamp()));
+            let next = spilled.last().map_or(end, |last| last.header.stamp().next());
             passed += spilled.len();
             let in_memory = self.transactions.range(start..next).inspect(|_| passed += 1);
             let in_memory = in_memory.filter_map(|(_, it)| listed(it));
@@ -111,7 +98,7 @@ impl<S: Store> Replica<S> {
                 in_memory.take(PAGE_ROWS).chain(spilled.iter().filter_map(listed)).collect();
             held.sort_by_key(|listed| listed.header.stamp());
             for listed in held {
-                let size = weight(&listed.part) + OVERHEAD_BYTES;
+                let size = weight(&listed.part) + TRANSACTION_BYTES;
                 if !page.is_empty() && bytes + size > PAGE_BYTES {
                     return (page, bytes + passed * PASSING_WORK_BYTES, true);
                 }
@@ -146,8 +133,8 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             source.ask_at = self.now + ASK_EVERY;
-            source.undecided.retain(|(stamp, _)| self.unsettled.contains(stamp));
-            if source.undecided.iter().map(|(_, bytes)| bytes).sum::<usize>() < UNDECIDED_BYTES {
+            source.unsettled.retain(|(stamp, _)| self.unsettled.contains(stamp));
+            if source.unsettled.iter().map(|(_, bytes)| bytes).sum::<usize>() < UNSETTLED_BYTES {
                 self.effects.tell(peer, Peer::WantHandOver { fence, after: source.after });
             }
         }
@@ -158,11 +145,11 @@ impl<S: Store> Replica<S> {
         let HandOver { fence, after, charter, seal, listed, more, positions } = hand_over;
         let Stage::Rejoining(rejoining) = &self.stage else { return };
         let source = &rejoining.sources[peer.seat];
-        let undecided_bytes: usize = source.undecided.iter().map(|(_, bytes)| bytes).sum();
+        let unsettled_bytes: usize = source.unsettled.iter().map(|(_, bytes)| bytes).sum();
         let expected = (fence, after) == (self.standing().fence, source.after)
             && charter <= self.charter.version()
             && !source.listed_all
-            && undecided_bytes < UNDECIDED_BYTES;
+            && unsettled_bytes < UNSETTLED_BYTES;
         if !expected || !seal.is_none_or(|seal| self.offer_seal(seal)) {
             return;
         }
@@ -196,7 +183,7 @@ impl<S: Store> Replica<S> {
         if !plausible {
             return;
         }
-        let (bytes, transaction) = (weight(&part) + OVERHEAD_BYTES, self.find_or_add(&header));
+        let (bytes, transaction) = (weight(&part) + TRANSACTION_BYTES, self.find_or_add(&header));
         if transaction.lacks_committed_part() {
             return self.take_committed_part(&header, part);
         } else if transaction.outcome.is_some() {
@@ -210,7 +197,7 @@ impl<S: Store> Replica<S> {
             self.watch(stamp);
         }
         let Stage::Rejoining(rejoining) = &mut self.stage else { return };
-        rejoining.sources[peer].undecided.extend(is_new.then_some((stamp, bytes)));
+        rejoining.sources[peer].unsettled.extend(is_new.then_some((stamp, bytes)));
         if committed && *rejoining.said_committed.entry(stamp).or_insert(peer) != peer {
             self.learn(&header, Decision::Commit);
         }

@@ -1,7 +1,7 @@
 //! The keys that transactions in memory are using.
 //!
 //! Finding a key costs several reads of memory that has left the cache, each waiting for the last.
-//! So a transaction finds its keys once, and from then on goes straight to their [`Place`]s. And the
+//! So a transaction finds its keys once, and from then on goes straight to their [`Handle`]s. And the
 //! keys are kept in order only while someone is scanning, since a tree costs a dozen such reads.
 
 use std::cell::{Cell, OnceCell};
@@ -15,7 +15,7 @@ use ledgerline_protocol::{Key, KeyRange};
 use slab::Slab;
 
 /// One user's hold on a key's value, from [`KeyMap::enter`] until [`KeyMap::leave`].
-pub(crate) struct Place(u32);
+pub(crate) struct Handle(u32);
 
 struct Slot<V> {
     key: Key,
@@ -56,7 +56,7 @@ impl<V: Default> KeyMap<V> {
     }
 
     /// Begins to use a key. Its first user finds the default value.
-    pub fn enter(&mut self, key: &Key) -> Place {
+    pub fn enter(&mut self, key: &Key) -> Handle {
         let hash = self.hash(key);
         let number = self.find(key, hash).unwrap_or_else(|| {
             let slot = Slot { key: key.clone(), users: 0, hash, value: V::default() };
@@ -66,15 +66,15 @@ impl<V: Default> KeyMap<V> {
             number
         });
         self.slots[number as usize].users += 1;
-        Place(number)
+        Handle(number)
     }
 
-    pub fn at(&mut self, place: &Place) -> &mut V {
-        &mut self.slots[place.0 as usize].value
+    pub fn at(&mut self, handle: &Handle) -> &mut V {
+        &mut self.slots[handle.0 as usize].value
     }
 
     /// A key and its value go with their last user.
-    pub fn leave(&mut self, Place(number): Place) {
+    pub fn leave(&mut self, Handle(number): Handle) {
         let users = &mut self.slots[number as usize].users;
         *users -= 1;
         if *users == 0 {
@@ -128,11 +128,11 @@ mod tests {
     fn keys_with_one_hash_are_kept_apart() {
         let mut map = KeyMap::<u32>::default();
         let key = |number| Key::from(format!("a/{number}"));
-        let places = Vec::from_iter((0..300_000).map(|number| (number, map.enter(&key(number)))));
-        places.iter().for_each(|(number, place)| *map.at(place) = *number);
-        for (number, place) in places {
+        let handles = Vec::from_iter((0..300_000).map(|number| (number, map.enter(&key(number)))));
+        handles.iter().for_each(|(number, handle)| *map.at(handle) = *number);
+        for (number, handle) in handles {
             assert_eq!(map.get(&key(number)), Some(&number));
-            map.leave(place);
+            map.leave(handle);
             assert_eq!(map.get(&key(number)), None);
         }
     }

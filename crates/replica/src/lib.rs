@@ -9,17 +9,29 @@
 //!
 //! A [`Recovery`] makes a replica from what is on its disk.
 
+// The tick: what comes in, and what goes out.
+mod effects;
+mod events;
+mod heartbeat;
+mod replica;
+mod requests;
+
 // The life of a transaction.
-mod conduct;
+mod contradictions;
 mod deciding;
 mod fallback;
 mod fetching;
 mod finishing;
 mod reading;
 mod reading_ahead;
-mod requests;
-mod retiring;
 mod voting;
+
+// What holds a hostile member back.
+mod blaming;
+mod budgets;
+mod conduct;
+mod pace;
+mod sore_keys;
 
 // The life of an epoch.
 mod applying;
@@ -30,41 +42,40 @@ mod spilling;
 
 // The life of a replica.
 mod amending;
-mod auditing;
-mod catching_up;
+mod fencing;
 mod hand_over;
-mod pages;
-mod paging;
 mod recovery;
-mod scrubbing;
-mod sealed_copy;
+mod retiring;
 mod starting;
 mod witnessing;
 
-// What they keep their state in.
+// Copying and comparing sealed data.
+mod auditing;
+mod catching_up;
+mod pages;
+mod paging;
+mod scrubbing;
+mod sealed_copy;
+mod stretches;
+
+// What is kept in memory.
 mod alarms;
-mod blaming;
-mod budgets;
 mod claims;
-mod disk;
-mod effects;
-mod errands;
-mod events;
-mod format;
 mod key_filter;
 mod key_map;
 mod ledger;
-mod pace;
 mod peers;
-mod record;
-mod replica;
 mod row_cache;
-mod rows;
-mod sore_keys;
-mod stretches;
 mod transaction;
 mod transactions;
 mod unsealed;
+
+// What is kept on disk.
+mod disk;
+mod errands;
+mod format;
+mod record;
+mod rows;
 
 pub use disk::{Change, Errand, Log, Snapshot, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};

@@ -59,7 +59,7 @@ impl<S: Store> Recovery<S> {
                 let Standing { closed, sealed, .. } = *replica.standing();
                 let (closed, sealed) = (closed.max(logged.closed), sealed.max(logged.sealed));
                 *replica.standing_mut() = Standing { closed, sealed, ..*logged };
-                while replica.apply_seals() || replica.spill() {}
+                while replica.apply_next() || replica.spill() {}
             }
         }
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Charter, Epoch, Health, MacKeys, Message, Peer, Phase, ReplicaId, Stamp, Timestamp,
-    Verifier,
+    Address, Charter, Epoch, Health, MacKeys, Message, Peer, Phase, ReplicaId, Reply, Stamp,
+    Timestamp, Verifier,
 };
 
 use crate::alarms::{Alarm, Alarms};
@@ -70,6 +70,7 @@ pub struct Replica<S> {
     pub(crate) waived_before: Timestamp,
     pub(crate) peers: Peers,
     pub(crate) lease: Lease,
+    pub(crate) next_beat: Timestamp,
 
     pub(crate) ledger: Ledger<S>,
     pub(crate) transactions: Transactions,
@@ -134,6 +135,7 @@ impl<S: Store> Replica<S> {
             waived_before: Timestamp::default(),
             peers: Peers::default(),
             lease: Lease::default(),
+            next_beat: Timestamp::default(),
             ledger: Ledger::open(store, seed),
             transactions: Transactions::default(),
             unsettled: BTreeSet::new(),
@@ -318,6 +320,16 @@ impl<S: Store> Replica<S> {
                 self.meter_peer(peer, *message);
             }
             _ => {}
+        }
+    }
+
+    fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
+        match reply {
+            Reply::NewestSeal { seal: Some(seal), .. } => self.on_foreign_seal(*seal),
+            reply => {
+                self.hear_testimony(from, &reply);
+                self.finishing.receive(from, reply);
+            }
         }
     }
 

@@ -42,7 +42,7 @@ pub(crate) struct Sealing {
     /// Seals of epochs that are not applied yet.
     pub seals: BTreeMap<Epoch, Seal>,
     /// The ids that we know to have committed in the next epoch to apply.
-    tally: Option<(Epoch, Arc<SealedIds>)>,
+    committed_ids: Option<(Epoch, Arc<SealedIds>)>,
     /// Each replica's latest reports, our own included.
     reports: BySeat<VecDeque<(Report, Verified<Signed>)>>,
     /// The epoch that each last reported on, even if it was sealed by then, as the fifth's often is.
@@ -64,7 +64,7 @@ struct Round {
 impl Sealing {
     /// Another transaction has committed in `epoch`.
     pub fn recount(&mut self, epoch: Epoch) {
-        self.tally.take_if(|(counted, _)| *counted == epoch);
+        self.committed_ids.take_if(|(counted, _)| *counted == epoch);
     }
 
     /// These were verified under what has turned out not to be their charter.
@@ -109,16 +109,17 @@ impl<S: Store> Replica<S> {
     }
 
     /// The ids that we know to have committed in the epoch after the applied one.
-    pub(crate) fn tally(&mut self) -> Arc<SealedIds> {
+    pub(crate) fn committed_ids(&mut self) -> Arc<SealedIds> {
         let epoch = self.ledger.applied() + 1;
-        if let Some((_, ids)) = self.sealing.tally.as_ref().filter(|(counted, _)| *counted == epoch)
+        if let Some((_, ids)) =
+            self.sealing.committed_ids.as_ref().filter(|(counted, _)| *counted == epoch)
         {
             return ids.clone();
         }
         self.restore_commits(epoch);
         let committed = self.held_in(epoch, None).filter(|it| it.is_committed());
         let ids = Arc::new(SealedIds::new(committed.map(|it| it.header.id())));
-        self.sealing.tally = Some((epoch, ids.clone()));
+        self.sealing.committed_ids = Some((epoch, ids.clone()));
         ids
     }
 
@@ -136,7 +137,7 @@ impl<S: Store> Replica<S> {
         if !self.may_report(epoch) {
             return;
         }
-        let report = self.tally().report(self.me.shard, epoch, self.applied_digest());
+        let report = self.committed_ids().report(self.me.shard, epoch, self.applied_digest());
         let repeat_at = self.now + REPORT_PATIENCE;
         match &mut self.sealing.round {
             Some(round) if round.report == report && self.now < round.repeat_at => {

@@ -11,7 +11,6 @@ use ledgerline_protocol::{Decision, Epoch, Message, Peer, Request, Stamp};
 
 use crate::budgets::TRANSACTION_BYTES;
 use crate::claims::Hold;
-use crate::hand_over::successor;
 use crate::transaction::Transaction;
 use crate::{Change, Event, Replica, Store, budgets, rows};
 
@@ -186,7 +185,7 @@ impl<S: Store> Replica<S> {
         loop {
             let commits = self.spilled_commits(rest.clone());
             let Some(last) = commits.last() else { return };
-            rest.start = successor(last.header.stamp());
+            rest.start = last.header.stamp().next();
             take(self, commits);
         }
     }

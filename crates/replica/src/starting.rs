@@ -44,36 +44,23 @@ impl<S: Store> Replica<S> {
             nonce,
             clock: self.now,
             position: self.standing().witnessed[peer.seat].clone(),
-            stale: self.is_known_stale() || self.is_retired(),
+            stale: self.is_stale() || self.is_retired(),
             charter: self.charter.version(),
             seal: self.newest_seal().cloned(),
         };
         self.effects.tell(peer, Peer::Welcome(welcome));
     }
 
-    /// Whether we may have lost votes about `time`. A fence at the start of our tenure is only for
-    /// our predecessor's, and that moment is the first that is ours.
-    pub(crate) fn is_fenced(&self, time: Timestamp) -> bool {
-        let fence = self.standing().fence;
-        time < fence || (time == fence && fence != self.amending.seated_at())
-    }
-
-    /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.
-    pub(crate) fn is_silenced(&self, time: Timestamp) -> bool {
-        // A waiver is for a loss that was known when it was given, and a later one voids it.
-        let is_waived = self.standing().fence < self.waived_before
-            && time < self.charter.end_of(self.standing().closed);
-        self.is_fenced(time) && !is_waived
-    }
-
-    fn is_known_stale(&self) -> bool {
+    /// Whether we need a hand-over before we may serve.
+    fn is_stale(&self) -> bool {
         // A key that is new to its seat takes over another's votes, as if it had lost them itself.
         self.standing().stale
             || self.standing().fence < self.amending.seated_at()
-            || self.is_found_stale()
+            || self.has_found_a_loss()
     }
 
-    fn is_found_stale(&self) -> bool {
+    /// Whether this very start has shown that the disk lost something.
+    fn has_found_a_loss(&self) -> bool {
         let found = |it: &Starting| it.log_is_damaged || it.proven > self.standing().position;
         matches!(&self.stage, Stage::Starting(starting) if found(starting))
     }
@@ -82,7 +69,7 @@ impl<S: Store> Replica<S> {
     fn may_have_forgotten(&self) -> bool {
         let seated_at = self.amending.seated_at();
         let is_newcomer = seated_at > Timestamp::default() && self.standing().fence <= seated_at;
-        self.is_found_stale() || (self.standing().stale && !is_newcomer)
+        self.has_found_a_loss() || (self.standing().stale && !is_newcomer)
     }
 
     pub(crate) fn on_welcome(&mut self, peer: ReplicaId, welcome: Welcome) {
@@ -102,7 +89,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(crate) fn start_up(&mut self) {
-        let (stale, forgot) = (self.is_known_stale(), self.may_have_forgotten());
+        let (stale, forgot) = (self.is_stale(), self.may_have_forgotten());
         let Stage::Starting(starting) = &mut self.stage else { return };
         // A stale peer's clock is as good as any, but it cannot clear our disk.
         let counts = |answer: &Answer| forgot || !answer.stale;
@@ -138,7 +125,7 @@ impl<S: Store> Replica<S> {
         }
         self.forget_retired_positions();
         self.resume_at = self.standing().sealed;
-        self.lease.next_beat = self.now;
+        self.next_beat = self.now;
         self.wake_by(self.now);
     }
 

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use smallvec::SmallVec;
 
 use crate::blaming::Testimony;
-use crate::claims::{Hold, Places};
+use crate::claims::{Handles, Hold};
 use crate::peers::BySeat;
 use crate::record::{Fact, Name, Record};
 use crate::{Replica, Store, budgets};
@@ -84,7 +84,7 @@ pub(crate) struct Transaction {
     #[borsh(skip)]
     pub hold: Hold,
     #[borsh(skip)]
-    pub places: Places,
+    pub handles: Handles,
     #[borsh(skip)]
     pub pending: Pending,
 }
@@ -135,7 +135,7 @@ impl Transaction {
             announced: false,
             known_to: BySeat::default(),
             hold: Hold::None,
-            places: Places::default(),
+            handles: Handles::default(),
             pending: Pending::default(),
         }
     }
@@ -249,7 +249,7 @@ impl<S: Store> Replica<S> {
         let transaction = self.transactions.get_mut(&stamp).expect("only a known one has a hold");
         let before = std::mem::replace(&mut transaction.hold, hold);
         let Some(part) = transaction.part.as_ref().filter(|_| before != hold) else { return };
-        self.ledger.claims.change(stamp, part, &mut transaction.places, before, hold);
+        self.ledger.claims.change(stamp, part, &mut transaction.handles, before, hold);
         self.amending.note_hold(stamp, part, hold);
         if matches!(hold, Hold::None | Hold::Committed) {
             self.wake_waiters(stamp);
@@ -260,7 +260,7 @@ impl<S: Store> Replica<S> {
     /// Takes a transaction, and all that hangs on it, out of memory.
     pub(crate) fn evict(&mut self, stamp: Stamp) -> Box<Transaction> {
         self.stop_chasing(stamp);
-        self.discharge(stamp);
+        self.refund(stamp);
         self.set_hold(stamp, Hold::None);
         self.unsettled.remove(&stamp);
         self.fallbacks.remove(&stamp);
@@ -269,5 +269,13 @@ impl<S: Store> Replica<S> {
             self.budgets.release(&transaction.header, transaction.weight);
         }
         transaction
+    }
+
+    /// Gives an author back what a transaction took of its budget.
+    pub(crate) fn refund(&mut self, stamp: Stamp) {
+        let transaction = self.transactions.get_mut(&stamp).expect("only a known one is charged");
+        if std::mem::take(&mut transaction.pending.charged) {
+            self.budgets.refund(&transaction.header, self.me.shard, transaction.weight);
+        }
     }
 }

@@ -1,12 +1,10 @@
-//! The heartbeat, and the witnesses without whom a replica may not sign. Section 7 of the protocol.
+//! Positions, and the witnesses without whom a replica may not sign. Section 7 of the protocol.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::WITNESSES;
-use ledgerline_protocol::{
-    Beacon, Peer, Phase, Position, ReplicaId, Seat, Signed, Statement, Timestamp,
-};
+use ledgerline_protocol::{Peer, Phase, Position, ReplicaId, Seat, Signed, Statement, Timestamp};
 
 use crate::peers::{BySeat, reached_by};
 use crate::replica::Stage;
@@ -20,11 +18,10 @@ pub(crate) const LEASE: Duration = Duration::from_secs(1);
 /// in parts and outcomes, since having to fetch or copy them all would only add to its load.
 const BRIEF_LAPSE: Duration = Duration::from_secs(2);
 
-const BEATS_PER_LEASE: u32 = 5;
+pub(crate) const BEATS_PER_LEASE: u32 = 5;
 
 #[derive(Default)]
 pub(crate) struct Lease {
-    pub next_beat: Timestamp,
     /// Our latest positions, and when each was taken.
     sent: VecDeque<(Position, Timestamp)>,
     /// When the newest position that each peer has witnessed was taken.
@@ -62,72 +59,12 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// The rule that every statement passes on its way out, whatever produced it.
-    pub(crate) fn may_sign(&self, statement: &Statement) -> bool {
-        let earliest_time = statement.time(&self.charter);
-        match statement {
-            Statement::Position(_) => return true,
-            _ if !self.amending.speaks_for(earliest_time) => return false,
-            // It repeats what a seal says, whatever we may have forgotten.
-            Statement::Report(report) if self.is_proved_by_a_seal(*report) => {
-                return self.lease.holds(self.now);
-            }
-            _ => {}
-        }
-        matches!(self.stage, Stage::Running)
-            && self.lease.holds(self.now)
-            && !self.is_silenced(earliest_time)
-            && earliest_time <= self.clock.max(self.charter.end_of(self.standing().closed))
-    }
-
-    pub(crate) fn beat(&mut self) {
-        if self.now >= self.lease.next_beat {
-            self.lease.next_beat = self.now + LEASE / BEATS_PER_LEASE;
-            self.send_beacons();
-            self.tell_charter_version();
-            if !matches!(self.stage, Stage::Starting(_)) {
-                self.publish_position();
-                self.prune_history();
-                self.ledger.age_snapshots(self.now);
-                self.budgets.forget_the_past(self.now);
-                self.conduct.forget_the_past(self.now);
-                self.sore_keys.forget_the_past(self.now);
-            }
-        }
-        self.wake_by(self.lease.next_beat);
-    }
-
-    fn send_beacons(&mut self) {
-        let beacon = Beacon {
-            clock: self.now,
-            sealed: self.newest_seal().map(|seal| seal.report.epoch).unwrap_or_default(),
-            applied: self.ledger.applied(),
-            oldest: self.ledger.mark.oldest,
-        };
-        for peer in self.me.peers() {
-            self.effects.tell(peer, Peer::Beacon(beacon));
-        }
-    }
-
     pub(crate) fn publish_position(&mut self) {
         self.standing_mut().position.sequence += 1;
         let position = self.standing().position;
         self.lease.sent.truncate(BEATS_PER_LEASE as usize);
         self.lease.sent.push_front((position, self.now));
         self.effects.tell_signed(self.me.peers(), Statement::Position(position), Peer::Position);
-    }
-
-    /// Notes where a peer is, and passes on the seals that it lacks.
-    pub(crate) fn on_beacon(&mut self, peer: ReplicaId, beacon: Beacon) {
-        self.peers.beacons[peer.seat] = Some(beacon);
-        self.peers.hear_clock(peer.seat, beacon.clock, self.now);
-        self.read_clock();
-        let newest = self.newest_seal().filter(|seal| seal.report.epoch > beacon.sealed).cloned();
-        let next = beacon.applied + 1;
-        let is_stuck = next < self.standing().sealed && next <= self.ledger.applied();
-        for seal in is_stuck.then(|| self.sealed_with(next)).flatten().into_iter().chain(newest) {
-            self.effects.tell(peer, Peer::Seal(seal));
-        }
     }
 
     pub(crate) fn on_position(&mut self, peer: ReplicaId, signed: Signed) {

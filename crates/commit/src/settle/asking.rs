@@ -23,7 +23,7 @@ impl Settle {
     pub(super) fn start(&mut self, turn: &mut Turn) {
         self.started = Some(turn.now.max(self.header.ts()));
         for side in &mut self.sides {
-            let shard = side.testimony.shard;
+            let shard = side.dossier.shard;
             if let Some(seat) = side.part.as_ref().and_then(|_| turn.roster.pass_over(shard)) {
                 side.seats[seat.index()].passed_over = true;
             }
@@ -86,8 +86,8 @@ impl Settle {
 
     /// The others have not been enough, or not soon enough.
     fn ask_those_passed_over(&mut self, turn: &mut Turn) {
-        for Side { testimony, part, seats } in &mut self.sides {
-            for (replica, heard) in testimony.shard.replicas().zip(seats) {
+        for Side { dossier, part, seats } in &mut self.sides {
+            for (replica, heard) in dossier.shard.replicas().zip(seats) {
                 if let (true, Some(part)) = (std::mem::take(&mut heard.passed_over), part.clone()) {
                     turn.send(replica, Request::Prepare { header: self.header.clone(), part });
                 }
@@ -97,12 +97,12 @@ impl Settle {
 
     fn ask_for_votes(&self, side: &Side, turn: &mut Turn) {
         let thorough = self.retries >= THOROUGH_RETRY;
-        if !thorough && side.testimony.count(COMMIT_VOTE) >= OVERLAP {
+        if !thorough && side.dossier.count(COMMIT_VOTE) >= OVERLAP {
             return;
         }
         for replica in side.asked() {
             let heard = &side.seats[replica.seat.index()];
-            let lacks_vote = side.testimony.lacks_vote(replica.seat);
+            let lacks_vote = side.dossier.lacks_vote(replica.seat);
             let may_lack_part = lacks_vote && heard.voted_at.is_none() && !heard.blocked;
             let part = side.part.clone().filter(|part| match heard.refusal {
                 _ if !may_lack_part => false,
@@ -127,10 +127,10 @@ impl Settle {
     /// Asking a replica that has acked is the hint that starts the fallback.
     fn ask_for_acks(&self, turn: &mut Turn) {
         let Some(justification) = &self.justification else { return };
-        let testimony = &self.sides[self.log_side].testimony;
-        let split = testimony.acks().any(|ack| (ack.1, ack.2) != (0, justification.decision()));
-        for replica in testimony.shard.replicas() {
-            let acked = testimony.acks().any(|(seat, ..)| seat == replica.seat);
+        let dossier = &self.sides[self.log_side].dossier;
+        let split = dossier.acks().any(|ack| (ack.1, ack.2) != (0, justification.decision()));
+        for replica in dossier.shard.replicas() {
+            let acked = dossier.acks().any(|(seat, ..)| seat == replica.seat);
             if !acked {
                 turn.roster.missed(replica, turn.now);
             }
@@ -150,6 +150,6 @@ impl Settle {
 
     fn unproven(&self) -> impl Iterator<Item = ReplicaId> {
         let sides = self.sides.iter().filter(|side| !self.can_prove(side));
-        sides.flat_map(|side| side.testimony.shard.replicas())
+        sides.flat_map(|side| side.dossier.shard.replicas())
     }
 }

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 
 use self::plan::{Basis, Plan};
 use crate::Done;
-use crate::testimony::{Testimony, Word};
+use crate::dossier::{Dossier, Word};
 use crate::turn::{Turn, vouched};
 
 const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
@@ -33,7 +33,7 @@ pub enum Goal {
 
 /// One touched shard.
 struct Side {
-    testimony: Testimony,
+    dossier: Dossier,
     /// Only the author has it.
     part: Option<Arc<Part>>,
     seats: [Heard; REPLICAS],
@@ -42,7 +42,7 @@ struct Side {
 impl Side {
     /// Its replicas, less any that is passed over.
     fn asked(&self) -> impl Iterator<Item = ReplicaId> {
-        self.testimony
+        self.dossier
             .shard
             .replicas()
             .filter(|replica| !self.seats[replica.seat.index()].passed_over)
@@ -109,7 +109,7 @@ impl Settle {
         let is_author = !parts.is_empty();
         let mut parts = parts.into_iter();
         let side = |shard| Side {
-            testimony: Testimony::new(shard, header.stamp()),
+            dossier: Dossier::new(shard, header.stamp()),
             part: parts.next(),
             seats: Default::default(),
         };
@@ -149,9 +149,7 @@ impl Settle {
                 self.hear(place, from, signed, reason, macs, turn)
             }
             Reply::Garbled { .. } => heard.unconvinced = place == self.log_side,
-            Reply::Sealed { receipt, .. } => {
-                side.testimony.offer(from.seat, receipt, turn.verifier)
-            }
+            Reply::Sealed { receipt, .. } => side.dossier.offer(from.seat, receipt, turn.verifier),
             Reply::Blocked { .. } => heard.blocked = true,
             Reply::Refused { refusal, .. } if heard.voted_at.is_none() => {
                 heard.refusal = Some(refusal);
@@ -180,7 +178,7 @@ impl Settle {
         let suspect =
             turn.verifier.distrusts(Party::Replica(from)) || turn.roster.garbles(from, turn.now);
         let side = &mut self.sides[place];
-        if let Some(contradiction) = side.testimony.add(word, signed.signature, macs, suspect)
+        if let Some(contradiction) = side.dossier.add(word, signed.signature, macs, suspect)
             && turn.roster.may_accuse(from, turn.now)
             && contradiction.verify(turn.verifier).is_ok()
         {
@@ -216,12 +214,12 @@ impl Settle {
         }
         if self.is_of_known_charter(turn) {
             for side in &mut self.sides {
-                side.testimony.check_receipts(&self.header, turn.verifier);
+                side.dossier.check_receipts(&self.header, turn.verifier);
             }
         }
         let retry = turn.now >= self.retry_at;
         if retry {
-            self.sides.iter_mut().for_each(|side| side.testimony.forgive());
+            self.sides.iter_mut().for_each(|side| side.dossier.forgive());
         }
         self.fall_back_on_signatures(retry, turn);
         // Each pass either discards a seat's signatures or moves on for good, so this ends.
@@ -282,14 +280,14 @@ impl Settle {
 
     /// Whether `side` has what the goal needs from it.
     fn can_prove(&self, side: &Side) -> bool {
-        side.testimony.receipt().is_some()
+        side.dossier.receipt().is_some()
             || self.is_proven_by_acks(side)
-            || (self.goal == Goal::Proof && side.testimony.count(COMMIT_VOTE) >= OVERLAP)
+            || (self.goal == Goal::Proof && side.dossier.count(COMMIT_VOTE) >= OVERLAP)
     }
 
     fn is_proven_by_acks(&self, side: &Side) -> bool {
         self.goal == Goal::Proof
-            && side.testimony.shard == self.header.log_shard()
+            && side.dossier.shard == self.header.log_shard()
             && matches!(self.outcome, Some((_, Evidence::Slow { .. })))
     }
 
@@ -302,13 +300,11 @@ impl Settle {
         }
         let mut shards = Vec::new();
         let acked = self.is_proven_by_acks(&self.sides[self.log_side]).then_some(self.log_side);
-        for (place, Side { testimony, .. }) in self.sides.iter_mut().enumerate() {
-            shards.push(match testimony.receipt() {
+        for (place, Side { dossier, .. }) in self.sides.iter_mut().enumerate() {
+            shards.push(match dossier.receipt() {
                 _ if acked == Some(place) => ShardProof::Acked,
                 Some((_, receipt)) => ShardProof::Receipt(Box::new(receipt.clone())),
-                None => {
-                    ShardProof::Votes(testimony.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?)
-                }
+                None => ShardProof::Votes(dossier.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?),
             });
         }
         let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
@@ -352,7 +348,7 @@ impl Settle {
     fn last_vote(&self) -> Option<(ShardId, Duration)> {
         let last = |side: &Side| side.seats.iter().filter_map(|heard| heard.voted_at).max();
         let side = self.sides.iter().max_by_key(|side| last(side))?;
-        Some((side.testimony.shard, last(side)?.since(self.started?)))
+        Some((side.dossier.shard, last(side)?.since(self.started?)))
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.
@@ -367,7 +363,7 @@ impl Settle {
                     continue;
                 }
                 let (replica, is_good) =
-                    (side.testimony.shard.replica(seat), side.testimony.says(seat, COMMIT_VOTE));
+                    (side.dossier.shard.replica(seat), side.dossier.says(seat, COMMIT_VOTE));
                 turn.roster.voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
                 turn.roster.served(replica, is_good, turn.now);
             }

@@ -4,8 +4,8 @@ use ledgerline_protocol::quorum::{FAST, JUSTIFYING, OVERLAP, RESPONSIVE, VOUCH, 
 use ledgerline_protocol::{Decision, Evidence, Justification, Seat, Verifier, View};
 
 use super::{ABORT_VOTE, COMMIT_VOTE, Goal, Settle, Side};
+use crate::dossier::Word;
 use crate::roster::Roster;
-use crate::testimony::Word;
 use crate::turn::Turn;
 
 const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
@@ -47,12 +47,12 @@ impl Side {
     fn hopes_for(&self, word: Word, roster: &Roster) -> usize {
         let is_due = |seat: &Seat| {
             let heard = &self.seats[seat.index()];
-            self.testimony.lacks_vote(*seat)
+            self.dossier.lacks_vote(*seat)
                 && !heard.passed_over
                 && heard.refusal.is_none()
-                && roster.is_prompt(self.testimony.shard.replica(*seat))
+                && roster.is_prompt(self.dossier.shard.replica(*seat))
         };
-        self.testimony.count(word) + Seat::all().filter(is_due).count()
+        self.dossier.count(word) + Seat::all().filter(is_due).count()
     }
 }
 
@@ -71,12 +71,11 @@ impl Settle {
     }
 
     fn ground(&self) -> Option<Ground> {
-        for (side, Side { testimony, .. }) in self.sides.iter().enumerate() {
-            if testimony.receipt().is_some() {
+        for (side, Side { dossier, .. }) in self.sides.iter().enumerate() {
+            if dossier.receipt().is_some() {
                 return Some(Ground::Sealed { side });
             }
-            let is_vouched =
-                |decision: &Decision| testimony.count(Word::Outcome(*decision)) >= VOUCH;
+            let is_vouched = |decision: &Decision| dossier.count(Word::Outcome(*decision)) >= VOUCH;
             if let Some(decision) = DECISIONS.into_iter().find(is_vouched) {
                 return Some(Ground::Vouched { side, decision });
             }
@@ -84,7 +83,7 @@ impl Settle {
         if let Some(basis) = DECISIONS.into_iter().find_map(|decision| self.basis(decision, FAST)) {
             return Some(Ground::Fast(basis));
         }
-        let log = &self.sides[self.log_side].testimony;
+        let log = &self.sides[self.log_side].dossier;
         log.acks()
             .find(|(_, view, decision)| log.count(Word::Ack(*view, *decision)) >= RESPONSIVE)
             .map(|(_, view, decision)| Ground::Slow { view, decision })
@@ -102,7 +101,7 @@ impl Settle {
         let vote = Word::Vote(basis.decision());
         self.voters(basis)
             .iter()
-            .all(|side| side.testimony.count(vote) >= quorum.of(basis.decision()))
+            .all(|side| side.dossier.count(vote) >= quorum.of(basis.decision()))
     }
 
     /// The decision to show the log shard now, if any. It is chosen once, since showing both would
@@ -131,7 +130,7 @@ impl Settle {
 
     /// Whether someone has already got further with abort than commit can now catch up with.
     fn acks_favour_abort(&self) -> bool {
-        let acks = self.sides[self.log_side].testimony.acks();
+        let acks = self.sides[self.log_side].dossier.acks();
         acks.filter(|(_, _, decision)| *decision == Decision::Abort).count() >= VOUCH
     }
 
@@ -155,8 +154,8 @@ impl Settle {
     /// transaction takes one batch.
     pub(super) fn expect_for(&self, plan: Plan, turn: &mut Turn) {
         let mut expect = |side: &Side, word, size| {
-            if side.testimony.receipt().is_none() {
-                side.testimony.expect(word, size, turn.verifier);
+            if side.dossier.receipt().is_none() {
+                side.dossier.expect(word, size, turn.verifier);
             }
         };
         match plan {
@@ -203,7 +202,7 @@ impl Settle {
         verifier: &mut Verifier,
     ) -> Option<Justification> {
         let mut certify = |side: &mut Side| {
-            side.testimony.certify(
+            side.dossier.certify(
                 Word::Vote(basis.decision()),
                 quorum.of(basis.decision()),
                 verifier,
@@ -215,7 +214,7 @@ impl Settle {
             }
             Basis::Abort { side } => {
                 let side = &mut self.sides[side];
-                Justification::Abort { shard: side.testimony.shard, votes: certify(side)? }
+                Justification::Abort { shard: side.dossier.shard, votes: certify(side)? }
             }
         })
     }
@@ -230,17 +229,17 @@ impl Settle {
                 (basis.decision(), Evidence::Fast(self.justify(basis, FAST, verifier)?))
             }
             Ground::Slow { view, decision } => {
-                let testimony = &mut self.sides[self.log_side].testimony;
-                let acks = testimony.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
+                let dossier = &mut self.sides[self.log_side].dossier;
+                let acks = dossier.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
                 (decision, Evidence::Slow { view, decision, acks })
             }
             Ground::Vouched { side, decision } => {
-                let testimony = &mut self.sides[side].testimony;
-                let outcomes = testimony.certify(Word::Outcome(decision), VOUCH, verifier)?;
-                (decision, Evidence::Vouched { shard: testimony.shard, decision, outcomes })
+                let dossier = &mut self.sides[side].dossier;
+                let outcomes = dossier.certify(Word::Outcome(decision), VOUCH, verifier)?;
+                (decision, Evidence::Vouched { shard: dossier.shard, decision, outcomes })
             }
             Ground::Sealed { side } => {
-                let (decision, receipt) = self.sides[side].testimony.receipt()?;
+                let (decision, receipt) = self.sides[side].dossier.receipt()?;
                 (decision, Evidence::Sealed(Box::new(receipt.clone())))
             }
         })

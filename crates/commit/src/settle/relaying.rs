@@ -5,7 +5,7 @@ use ledgerline_protocol::{Decision, Evidence, Relayed, Request};
 
 use super::plan::{Basis, Ground};
 use super::{Heard, Settle, Side};
-use crate::testimony::Word;
+use crate::dossier::Word;
 use crate::turn::Turn;
 
 impl Heard {
@@ -18,7 +18,7 @@ impl Settle {
     /// What `sides` have said of `word`, for the recipient at this place among our replicas.
     fn relayed(&self, sides: &[Side], word: Word, recipient: usize) -> Relayed {
         let mut macs = Vec::with_capacity(sides.len() * REPLICAS);
-        macs.extend(sides.iter().flat_map(|side| side.testimony.macs(word, recipient)));
+        macs.extend(sides.iter().flat_map(|side| side.dossier.macs(word, recipient)));
         macs.sort_unstable_by_key(|(signer, _)| *signer);
         Relayed { statement: word.statement(self.header.stamp()), macs }
     }
@@ -45,7 +45,7 @@ impl Settle {
         while self.justification.is_none() && self.has_votes(basis, JUSTIFYING) {
             let decision = basis.decision();
             for side in self.voters(basis) {
-                side.testimony.expect(Word::Vote(decision), JUSTIFYING.of(decision), turn.verifier);
+                side.dossier.expect(Word::Vote(decision), JUSTIFYING.of(decision), turn.verifier);
             }
             turn.verifier.verify_expected();
             self.justification = self.justify(basis, JUSTIFYING, turn.verifier);

@@ -1,6 +1,6 @@
 //! What one shard has signed about one transaction.
 //!
-//! A signature is kept unverified until a certificate needs it, and [`Testimony::certify`] is its only
+//! A signature is kept unverified until a certificate needs it, and [`Dossier::certify`] is its only
 //! way out. Each replica has room for one vote, one ack, one outcome and one receipt.
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -53,7 +53,7 @@ struct Claim {
     suspect: bool,
 }
 
-pub(crate) struct Testimony {
+pub(crate) struct Dossier {
     pub shard: ShardId,
     stamp: Stamp,
     claims: Vec<Claim>,
@@ -65,11 +65,11 @@ pub(crate) struct Testimony {
     receipt: Option<(Decision, Box<Receipt>)>,
 }
 
-impl Testimony {
-    pub fn new(shard: ShardId, stamp: Stamp) -> Testimony {
+impl Dossier {
+    pub fn new(shard: ShardId, stamp: Stamp) -> Dossier {
         let claims = Vec::with_capacity(REPLICAS);
         let (spoiled, counts_suspects, offered, receipt) = Default::default();
-        Testimony { shard, stamp, claims, spoiled, counts_suspects, offered, receipt }
+        Dossier { shard, stamp, claims, spoiled, counts_suspects, offered, receipt }
     }
 
     fn sender(&self, seat: Seat) -> Party {
