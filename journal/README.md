@@ -33,6 +33,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Verifying from tables, with arithmetic of our own](curve.md)
 - [A hundred processes on one machine](sharing-one-machine.md)
 - [Passing over a replica that keeps lapsing](passing-over.md)
+- [When a client should hold back](admission.md)
+- [The hottest record is the fleet's ceiling](hottest-record.md)
 
 ## Liars, overload and faults
 

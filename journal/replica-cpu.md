@@ -81,3 +81,23 @@ second each of those had 80.3 samples in `step` and the others 81.7. The warming
 Kept, each for 5 to 25 µs a transaction in the profile, and none shown by itself in a total: no alarm for a transaction until it is 200 ms old; no list for a key with one unsealed write; digests compared inline; a
 tick's messages handed on whole and not copied; sorted batches inserted into RocksDB with a hint; mimalloc for RocksDB too; and freed memory kept for 20 s, since it went back to the kernel just before the next epoch
 needed it (1,629 → 1,606 µs in one pair).
+
+## A third attempt: fewer misses, not overlapped ones
+
+On this machine a read that depends on the last takes 145 ns, against 11 when several overlap, and the first touch of a megabyte takes 2 ms. A key was looked up about ten times in its life, in three tables. So:
+
+- **One table, entered once.** Claims and unsealed writes share a slot, and a transaction keeps handles to its slots.
+- **The row cache is a ring of bytes**, so no part's allocations outlive its epoch, nothing is rehashed, and a version is read without copying the value.
+- **RocksDB is built for SSE 4.2**, after all. Its checksum had grown to 13 µs a transaction in longer runs.
+
+We expected 11% of the whole. Old and new replicas were mixed in each run, at 16,000 or 18,000 a second under attack, and both had the checksum. Samples for each replica, in four runs:
+
+| | old | new |
+|---|---|---|
+| changing holds on keys | 54, 43, 44, 43 | 29, 23, 25, 24 |
+| all of `Replica::step` | 331, 293, 293, 283 | 307, 268, 275, 261 |
+| **all** | **890, 769, 788, 788** | **860, 740, 764, 760** |
+
+That is 3 to 4% of a replica, and 2% of the whole. Kept, since it is also less code in the ledger. A ring of 16 MB in place of 32 saved as much in page faults as it lost in RocksDB.
+
+**Profile-guided optimization** took a further 4% (760 → 727 in one such run). It needs a profile of 2.8 MB in the repository, which goes stale with every change and every compiler. Not kept.

@@ -66,9 +66,27 @@ Removing any one line would not reach 30,000 a second.
 | Hot records | [Built](remembering-records.md): a client's own updates queue. Speculative reads were refused. |
 | Couriers, our own idea | [Built and removed](couriers.md). |
 
+## The writes, counted
+
+For each transaction at 20,000 a second under attack, a write that carries several kinds being counted under the first:
+
+| from clients | | from replicas | |
+|---|---|---|---|
+| prepares | 8.4 | votes and acks | 10.1 |
+| requests for acks | 3.5 | answers to reads, and others | 1.0 |
+| outcomes | 3.3 | to peers | 0.3 |
+| reads, and others | 1.2 | | |
+
+A replica writes to a connection once a tick, and clients write hardly more often than that. So the connections are simply sparse, and no longer wait would merge much. A third of all ticks are
+express ones, for the 1% of transactions that queue at a hot record.
+
 ## What we would try next
 
+[One table for each key](replica-cpu.md#a-third-attempt-fewer-misses-not-overlapped-ones) has since been built, and gave 2% where we expected several times that. The estimates below deserve the same doubt. Even all of them together fall short of 30,000 a second.
+
 1. **Fewer socket writes.** [Datagrams](cold-connections.md) would save about 240 µs, but they give up TLS, and we would have to write our own retransmission and congestion control.
-2. **Fewer messages.** The logging shard's replicas could exchange votes among themselves (we estimate 4%), and `Log` and `Decide` could leave out a header that the replica has (1.5%).
-3. **One table for each key** in the replica, in place of several lookups, since the cost is cache misses. Shaving single allocations [gave nothing](replica-cpu.md).
-4. **Writing each value once**, as soon as the processor allows more than about 20,000 a second. The disk is next.
+2. **Lighter parts that only read**, which are a third of all. Such a part could leave just a mark on its keys, and never learn its outcome or be sealed (we estimate 8%). The argument for seals would have to be made again.
+3. **Fewer messages.** The logging shard's replicas could exchange votes among themselves (4%), and `Log` and `Decide` could leave out a header that the replica has (1.5%).
+4. **Writing each value once.** The disk is next: with 96 synced writers it took 930 MB/s, and 30,000 a second would need 700.
+
+Beyond about 20,000 a second [the hottest record](hottest-record.md) is a limit of its own.
