@@ -237,3 +237,21 @@ Left as it is, from reading alone:
 - An abort with no part, in an epoch that is not yet closed, is charged to no one. Only the rate at which a member can gather abort votes bounds the memory that those take until their seal.
 - A liar can sign its vote under a fresh root for each request that is verified and then leaves nothing, such as an abort within the grace. That buys about one verification a message.
 - A signature that is already in the tick's batch still uses up one of its sender's places. Beside a liar that garbles MACs, a very busy client may so lose the saving of batches.
+
+## An eighth reading: restoring, the row cache, and each shard's limit on attempts
+
+We found no caller that holds one transaction while it looks for another that could spill it, no stale row or version in the ring, and no place that outlives its key. The client's lines cannot deadlock:
+they are joined in the order of the shards, and a pass lapses after a second. What went wrong was how a shard's load is judged. Each of these has a test that failed before its fix.
+
+| attack or mishap | why it worked | now |
+|---|---|---|
+| A liar in a healthy shard votes just after a slow or distant shard has | The last vote of all named the shard to hold back from | A shard is timed by its fourth vote |
+| A shard's limit has narrowed, and its transactions all touch a more distant one too | Only the last shard was timed, so nothing widened it again | The fast path times every shard |
+| A decision takes a later view | The view's timeout counted as the log shard's queueing | It is not counted |
+
+Since a hand-over costs at least a page, the script with 2,000 aborted transactions no longer showed that it pays for those that it passes. One with 9,000 does.
+
+Left as it is, from reading alone:
+
+- An attempt keeps its room in one shard's line, and in the line for all, while it waits in another's. If those are narrow too, it can keep others waiting for up to a second.
+- A position is checked against its sender's present key only when a page of a hand-over comes, so an old key's position that was delivered after its successor's last page would still count.

@@ -39,9 +39,9 @@ impl Client {
         };
         let (done, submission) = self.driver_for(lane).await.run(start).await?;
         match done {
-            Ok(Done::Committed { proof: Some(proof), fast, held_up, last_wait }) => {
+            Ok(Done::Committed { proof: Some(proof), fast, held_up, waits }) => {
                 // The express lane skips the queues.
-                if let (Some((shard, took)), Lane::Ordinary) = (last_wait, lane) {
+                for (shard, took) in waits.into_iter().filter(|_| matches!(lane, Lane::Ordinary)) {
                     self.admission_to(shard).observe([shard].into_iter(), took);
                 }
                 let saved = Saved { value: (), proof, submission, attempts: 1, fast };

@@ -16,8 +16,8 @@ pub enum Done {
         fast: bool,
         /// It waited for another transaction or for an outage, so its time says nothing of the load.
         held_up: bool,
-        /// The shard that it waited for last, and for how long, if only that shard's load explains it.
-        last_wait: Option<(ShardId, Duration)>,
+        /// How long it waited for each shard, where only that shard's load explains it.
+        waits: Vec<(ShardId, Duration)>,
     },
     /// It certainly has no effect, and never will.
     Aborted {

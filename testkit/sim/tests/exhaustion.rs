@@ -216,6 +216,33 @@ fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
     world.settle();
 }
 
+/// So many that passing them costs more than the least that a hand-over does.
+#[test]
+fn a_liar_pays_for_the_aborted_transactions_that_a_hand_over_passes() {
+    let mut world = World::new(Setup::default());
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    world.corrupt(liar);
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    let (ts, draft) = (world.now(), writing([key(0)], &Write::Delete));
+    world.run_for(ms(4_000));
+    for _ in 0..9 {
+        for _ in 0..1_000 {
+            let header = world.build_at(HOSTILE, &draft, ts).header;
+            world.send(liar, victim, Request::Inquire { header });
+        }
+        world.run_for(ms(5));
+    }
+    let held = world.health(victim).transactions;
+    assert!(held >= 9_000, "only {held} are in memory");
+    let seen = world.inbox(liar).len();
+    (0..100).for_each(|_| world.send(liar, victim, Peer::WantHandOver { fence: ts, after: None }));
+    world.run_for(ms(20));
+    let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
+    let answers = peers.filter(|it| matches!(it, Peer::HandOver(_))).count();
+    assert!((1..20).contains(&answers), "{answers}");
+    world.settle();
+}
+
 #[test]
 fn forged_evidence_buys_only_so_many_verifications() {
     let mut world = World::new(Setup::default());

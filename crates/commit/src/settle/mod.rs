@@ -337,18 +337,22 @@ impl Settle {
         let was_blocked = self.sides.iter().any(|side| side.obstructed() >= VOUCH);
         let held_up = !is_direct || met_outage || was_blocked;
         // An ack waits for no other transaction, as a vote may.
-        let last_wait = match self.logged_at {
-            Some(at) if !met_outage => Some((self.header.log_shard(), self.decided_at.since(at))),
-            _ => self.last_vote().filter(|_| !held_up),
+        let waits = match self.logged_at {
+            Some(at) if is_direct && !met_outage => {
+                vec![(self.header.log_shard(), self.decided_at.since(at))]
+            }
+            _ if held_up => Vec::new(),
+            _ => self.sides.iter().filter_map(|side| self.wait_for_votes(side)).collect(),
         };
-        Done::Committed { proof, fast, held_up, last_wait }
+        Done::Committed { proof, fast, held_up, waits }
     }
 
-    /// The shard from which the last vote came, and how long that took.
-    fn last_vote(&self) -> Option<(ShardId, Duration)> {
-        let last = |side: &Side| side.seats.iter().filter_map(|heard| heard.voted_at).max();
-        let side = self.sides.iter().max_by_key(|side| last(side))?;
-        Some((side.dossier.shard, last(side)?.since(self.started?)))
+    /// The last two votes do not count: one may be a liar's, and one held up by its accomplice.
+    fn wait_for_votes(&self, side: &Side) -> Option<(ShardId, Duration)> {
+        let mut times = side.seats.map(|heard| heard.voted_at.unwrap_or(Timestamp::NEVER));
+        times.sort_unstable();
+        let enough_at = Some(times[OVERLAP - 1]).filter(|at| *at != Timestamp::NEVER)?;
+        Some((side.dossier.shard, enough_at.since(self.started?)))
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.

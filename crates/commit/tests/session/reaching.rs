@@ -1,5 +1,7 @@
 //! Telling whether a shard has its quorum, and aiming a timestamp.
 
+use std::time::Duration;
+
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Decision, Epoch, FeedQuery, Health, Phase, Place, Query, Refusal, Reply, Request, ShardId,
@@ -109,19 +111,21 @@ fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word
     }));
 }
 
+fn waits(script: &mut Script) -> Vec<(ShardId, Duration)> {
+    script.step();
+    let [Done::Committed { waits, .. }] = &script.done[..] else { panic!("not saved") };
+    waits.clone()
+}
+
 #[test]
-fn a_commit_names_the_shard_that_it_waited_for_last() {
-    let last_wait = |script: &mut Script| {
-        script.step();
-        let [Done::Committed { last_wait, .. }] = script.done[..] else { panic!("not saved") };
-        last_wait
-    };
+fn a_commit_says_how_long_it_waited_for_each_shard() {
     for slow in 0..2 {
         let mut script = Script::author();
         script.commits(1 - slow, &ALL);
         script.run(70);
         script.commits(slow, &ALL);
-        assert_eq!(last_wait(&mut script), Some((ShardId(slow), ms(70))));
+        let took = |shard| (ShardId(shard), ms(if shard == slow { 70 } else { 0 }));
+        assert_eq!(waits(&mut script), [0, 1].map(took));
     }
 
     // Its votes waited for a rival, which tells nothing of the load, but its acks cannot have.
@@ -135,8 +139,28 @@ fn a_commit_names_the_shard_that_it_waited_for_last() {
     }
     script.run(40);
     script.acks(&ALL[..5], 0, Decision::Commit);
-    let (shard, took) = last_wait(&mut script).unwrap();
+    let [(shard, took)] = waits(&mut script)[..] else { panic!("not only the acks") };
     assert!(shard == ShardId(script.log_shard()) && (ms(40)..=ms(41)).contains(&took), "{took:?}");
+}
+
+#[test]
+fn a_liar_cannot_make_its_shard_seem_slow() {
+    let mut script = Script::author();
+    script.commits(0, &ALL[..5]);
+    script.run(300);
+    script.commits(1, &ALL);
+    script.run(1);
+    script.commits(0, &[5]);
+    assert_eq!(waits(&mut script), [(ShardId(0), ms(0)), (ShardId(1), ms(300))]);
+}
+
+#[test]
+fn a_later_view_is_not_taken_for_load() {
+    let mut script = Script::author();
+    (0..2).for_each(|shard| script.commits(shard, &ALL[..5]));
+    script.run(500);
+    script.acks(&ALL[..5], 1, Decision::Commit);
+    assert_eq!(waits(&mut script), []);
 }
 
 #[test]
