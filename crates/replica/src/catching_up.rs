@@ -271,7 +271,10 @@ impl<S: Store> Replica<S> {
     /// each failure moves on to another.
     fn choose_snapshot(&self, failures: u32) -> Option<Epoch> {
         let least = self.ledger.mark.frontier.max(self.ledger.applied() + 1);
-        let reached = (VOUCH..REPLICAS).filter_map(|count| self.peers.applied_by(count));
+        // A copy cannot be abandoned, and one of two sources may be a liar that will not finish it.
+        // In a gap there is another way on, and it may be that no honest replica but one is past it.
+        let sources = if self.is_in_a_gap(self.ledger.applied() + 1) { VOUCH + 1 } else { VOUCH };
+        let reached = (sources..REPLICAS).filter_map(|count| self.peers.applied_by(count));
         let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
         usable.get((1 + failures as usize) % usable.len().max(1)).copied()
     }

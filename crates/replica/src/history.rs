@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Address, Decision, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds,
     Seat, ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode_stored,
@@ -163,7 +164,10 @@ impl<S: Store> Replica<S> {
             return;
         }
         let retention = u64::from(self.charter.timing().retention_epochs);
-        let (oldest, expired) = (self.ledger.mark.oldest, self.ledger.applied() - retention);
+        // Peers that lack a seal which we have pruned must copy, and that takes 2 honest sources.
+        let shared = self.peers.applied_by(OVERLAP - 1).unwrap_or_default();
+        let expired = shared.min(self.ledger.applied() - retention);
+        let oldest = self.ledger.mark.oldest;
         if self.archive.awaited < oldest.max(Epoch(1)) {
             let is_due = expired >= oldest + retention / PRUNING_STEPS && expired > Epoch(0);
             if !is_due || self.now < self.archive.next_step_at {

@@ -202,7 +202,7 @@ impl<S: Store> Replica<S> {
 
     /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
     /// may be that no one has the seals in between, which still have to be made.
-    fn is_in_a_gap(&self, epoch: Epoch) -> bool {
+    pub(crate) fn is_in_a_gap(&self, epoch: Epoch) -> bool {
         let if_empty = || SealedIds::new([]).report(self.me.shard, epoch, self.applied_digest());
         epoch < self.standing().sealed
             && !self.sealing.seals.contains_key(&epoch)

@@ -189,3 +189,43 @@ fn a_replica_that_missed_a_run_copies_it_rather_than_take_a_seal_at_a_time() {
     assert!(world.run_within(ms(5_000), |world| world.health(deaf).applied >= last));
     world.settle();
 }
+
+/// Only A and the liar hear of a run's seals. The other four then restart, and the liar has no pages
+/// for them. `hearing` says whether they hear each other's reports again.
+fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: bool) {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = retention_epochs;
+    let mut world = World::new(setup);
+    let [l, a, others @ ..] = cast();
+    let to_others = move |packet: &Packet| others.iter().any(|it| packet.is_to(*it));
+    let [reports, seals] = [
+        world.drop_if(move |it| to_others(it) && matches!(it.peer(), Some(Peer::Report(_)))),
+        world.drop_if(move |it| to_others(it) && matches!(it.peer(), Some(Peer::Seal(_)))),
+    ];
+    world.drop_if(move |it| it.is_from(l) && matches!(it.peer(), Some(Peer::Page { .. })));
+    black_out(&mut world, 20);
+    world.run_for(ms(10_000));
+    let reached = world.health(a).applied;
+    assert!(reached >= Epoch(16) && others.iter().all(|it| world.health(*it).applied == Epoch(0)));
+
+    others.iter().for_each(|replica| world.crash(*replica));
+    others.iter().for_each(|replica| world.start(*replica));
+    world.run_for(ms(1_000));
+    world.lift(seals);
+    if hearing {
+        world.lift(reports);
+    }
+    let is_through = |world: &World| others.iter().all(|it| world.health(*it).applied >= reached);
+    assert!(world.run_within(ms(20_000), is_through));
+    world.settle();
+}
+
+#[test]
+fn a_liar_cannot_lure_four_replicas_into_a_copy_that_only_it_could_vouch_for() {
+    four_follow_one_honest_replica_through_a_run(1_000, true);
+}
+
+#[test]
+fn seals_that_only_a_liar_shares_are_kept_until_the_others_have_them() {
+    four_follow_one_honest_replica_through_a_run(2, false);
+}
