@@ -97,6 +97,10 @@ impl<S: Store> Replica<S> {
         } else {
             self.events.note(Event::EpochApplied);
             self.reach(applying.seal);
+            // Peers answer each beacon with the next seal, and a gap may be dozens long.
+            if self.is_in_a_gap(self.ledger.applied() + 1) {
+                self.send_beacons();
+            }
         }
         self.wake_by(self.now);
         true

@@ -24,7 +24,7 @@ impl<S: Store> Replica<S> {
         self.wake_by(self.next_beat);
     }
 
-    fn send_beacons(&mut self) {
+    pub(crate) fn send_beacons(&mut self) {
         let beacon = Beacon {
             clock: self.now,
             sealed: self.newest_seal().map(|seal| seal.report.epoch).unwrap_or_default(),

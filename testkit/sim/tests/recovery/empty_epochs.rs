@@ -221,6 +221,29 @@ fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: 
 }
 
 #[test]
+fn three_replicas_in_a_gap_follow_two_that_are_past_it_without_waiting_for_beacons() {
+    let mut world = World::new(Setup::default());
+    let [l, a, _, behind @ ..] = cast();
+    let deaf = world.drop_if(move |packet| {
+        behind.iter().any(|it| packet.is_to(*it))
+            && matches!(packet.peer(), Some(Peer::Report(_) | Peer::Seal(_)))
+    });
+    world.drop_if(move |packet| {
+        packet.is_from(l) && !matches!(packet.peer(), Some(Peer::Report(_)))
+    });
+    black_out(&mut world, 60);
+    world.run_for(ms(1_000));
+    let reached = world.health(a).applied;
+    assert!(reached >= Epoch(50) && behind.iter().all(|it| world.health(*it).applied == Epoch(0)));
+
+    world.take_over(l);
+    world.lift(deaf);
+    let is_through = |world: &World| behind.iter().all(|it| world.health(*it).applied >= reached);
+    assert!(world.run_within(ms(1_000), is_through));
+    world.settle();
+}
+
+#[test]
 fn a_liar_cannot_lure_four_replicas_into_a_copy_that_only_it_could_vouch_for() {
     four_follow_one_honest_replica_through_a_run(1_000, true);
 }
