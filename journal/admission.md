@@ -31,8 +31,8 @@ and beside a liar every ack needs it. Our reading is that the commits of the oth
 | Refuse to send while an older commit to that shard is overdue | No state, but a pause of half a second would shed what waiting would have saved. Not built. |
 | **A window for each shard as well** (bb985b0) | Chosen. It is the same code, entered just before sending, when the shards are known. |
 
-A commit is held against only the shard that it waited for last, and only for that wait. On the slow path that is the log shard's acks, which no rival transaction can delay. Blaming every shard that it touched
-would have closed the healthy ones too.
+A shard is judged only by its own answers, or a slow one would close the healthy ones too. On the slow path those are the log shard's acks, which no rival transaction can delay. On the fast path we first blamed the shard that
+voted last, but [a review](protocol-review.md) showed that a liar could make that its own. Now each is timed by its fourth vote.
 
 In three alternating pairs the unknown outcomes fell from 46,416, 27,499 and 910 to 31, 566 and 8. On 16 shards at 60,000 a second, with packets being lost, one pair went from 25,229 to 6,707. **So an overload can still leave outcomes unknown.**
 A window learns only from commits that come back, and each client always has room for four.

@@ -7,7 +7,8 @@ lost 0.104%, where 0.1% is allowed. Nothing was shed, and nothing ended as unkno
 A bare datagram took 4 to 14 ms there and back at the median, and 11 to 27 at p90. A commit waits for the slowest of five, twice.
 
 **The arithmetic.** Patients follow Zipf 0.7, which is what gives 1% of them 24% of the claims. So the first has 0.5%, and 0.175% of all transactions update that patient's deductible. We did not trace the losses to
-that key, but it is the only explanation that we have, and it fits: at 45 ms for two round trips it serves 22 a second, and 14,000 a second bring it 25.
+that key, but it is the only explanation that we have, and it fits: at 45 ms for two round trips it serves 22 a second, and 14,000 a second bring it 25. As a control, 3 shards with round trips of 40 ms were offered
+10,000 a second. With a million patients 620 ended as conflicts, in a run that also shed 2,836 during a slow spell. With twenty million, none did in five runs.
 
 | a request and its synced answer | updates a second, on the slow path | the rate at which the first patient's queue grows for good |
 |---|---|---|

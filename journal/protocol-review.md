@@ -255,3 +255,17 @@ Left as it is, from reading alone:
 
 - An attempt keeps its room in one shard's line, and in the line for all, while it waits in another's. If those are narrow too, it can keep others waiting for up to a second.
 - A position is checked against its sender's present key only when a page of a hand-over comes, so an old key's position that was delivered after its successor's last page would still count.
+
+## A copy that only the liar could finish
+
+Seed 4060842, the first failure in 61,000, left four honest replicas catching up for good. A run of empty epochs had been sealed at one honest replica and the liar alone. The other four restarted, saw two peers ahead, and
+began to copy. A copy cannot be abandoned, and the liar sent no pages.
+
+**A wrong guess.** That seed kept history for 2 epochs, so we blamed pruning, and our first script passed without the fix. Making it fail showed that a store with no data is lured at any retention. Both are mended: history is kept until 3 peers have
+applied it, and a replica in a gap copies only if 3 peers are past it (7be7844). A reading of that fix found that three replicas would then follow two at one seal for each beacon, or 13 s for a run. So a replica in a gap now sends a beacon after each seal.
+
+**Left open**, from that reading, and not made to fail:
+
+- A beacon's `applied` is not yet durable, and both rules trust it. If two honest replicas each lose power just after claiming an epoch, the liar can still lure four into a copy. It needs stores that hold no data yet, or a retention
+  of under 64 epochs. Counting only what is durable should close it.
+- With two honest replicas away, a liar that signs reports and claims to have applied nothing keeps history from being pruned until one is back.
