@@ -73,3 +73,6 @@ that.
 
 **Tests go blunt as the code moves.** A full run of the 176 planted bugs at bec7771 caught 174. One test's transaction was by then refused for the charter that its header named, before it reached the rule under test. The other
 ran up its debt only in its last round, and tried nothing afterwards. Both had gone on passing. Each was given more to do, and now fails with its bug.
+
+At 206373e it happened again: 179 of 181 were caught. `an_outage_does_not_use_up_the_retention_period` no longer notices history being pruned too fast, and `a_copied_seal_is_kept_only_with_good_signatures` no longer notices
+the check taken out. The rules for pruning and for copying had just changed. Neither test has been sharpened yet, so `make planted` fails.
