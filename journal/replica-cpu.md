@@ -63,7 +63,7 @@ The replicas' CPU for each transaction, against the default build of the same so
 Tests share the shipped profile, so every test program would pay for LTO, to gain nothing that we could see. Incremental
 builds leave even accessors such as `Header::stamp` as calls.
 
-We did not build for SSE 4.2. RocksDB's software checksum was 0.2% to 0.3% of the samples with documents of 1 KB, which is
+We did not then build for SSE 4.2, though [later we did](#a-third-attempt-fewer-misses-not-overlapped-ones). RocksDB's software checksum was 0.2% to 0.3% of the samples with documents of 1 KB, which is
 the most that it could save there, and the binary would stop running on every x86-64. With documents of 10 KB it matters
 more (see [store-costs.md](store-costs.md)).
 

@@ -77,8 +77,8 @@ RocksDB's options, with `crates/storage/examples/ticks.rs` (`ticks 1000 480000`;
 Over 1.2 million parts the last wrote 1.8 GB instead of 2.6, for 17.1 µs a part instead of 19.6. With mimalloc as RocksDB's
 allocator a shorter run took 8.7 to 10.0 µs a part, against 10.0 to 12.9, but 25 to 40 MB more; we left it.
 
-RocksDB is built without SSE 4.2, so it checksums blobs in software: 17% of that program's samples with documents of 10 KB, and
-0.3% of a replica's with 1 KB. Building it for a newer processor would remove that, and has not been tried.
+RocksDB was then built without SSE 4.2, so it checksummed blobs in software: 17% of that program's samples with documents of 10 KB, and
+0.3% of a replica's with 1 KB. Building it for a newer processor removes that, and [has since been done](replica-cpu.md#a-third-attempt-fewer-misses-not-overlapped-ones).
 
 The longest write of a slice was usually under 150 ms, and at worst 2 s, at the lowest priority and with four copies writing as fast as
 they could. We did not separate RocksDB's waits from the scheduler's. It still blocks the tick once three memtables are full.
