@@ -28,9 +28,9 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// How long freed memory is kept. By default it goes back to the kernel after a second, which is
-/// just before the next epoch needs it again, and then has to be cleared a huge page at a time.
-const FREED_MEMORY_KEPT_MS: std::ffi::c_long = 20_000;
+/// Freed memory is kept for good. By default it goes back to the kernel after a second, and the next
+/// epoch or the next burst has to wait while it is cleared again, a huge page at a time.
+const NEVER_PURGE: std::ffi::c_long = -1;
 
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let release = env!("CARGO_PKG_VERSION");
@@ -98,7 +98,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, FREED_MEMORY_KEPT_MS);
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER_PURGE);
     let matches = help::grouped(Arguments::command()).get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let log_format = arguments.log_format;

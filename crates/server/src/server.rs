@@ -11,6 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
 use crate::disk::{Disk, longest_chain};
+use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
 use crate::network::{Messages, Network};
 use crate::read_log::ReadLog;
@@ -42,6 +43,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
     disk.keep_charter(&config.charter)?;
+    warm_heap_aside(&config.charter);
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
         ReadLog::start(path, config.charter.clone(), lost_reads.clone())

@@ -35,6 +35,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// More would only queue at the replicas, which bound their handshakes.
 const MEMBERS_DIALLING: usize = 4;
 
+/// About what is kept of a transaction for the audit. Finding room for that is no part of its cost.
+const BYTES_FOR_AN_ARRIVAL: usize = 2 << 10;
+
 /// Carries out the orders on standard input, for the job at `files` and the cluster in `cluster`.
 /// The process ends when its input does, so it cannot outlive the benchmark.
 pub fn generate(cluster: &Path, files: &Path) -> Result<()> {
@@ -101,7 +104,10 @@ impl Generator {
     async fn obey(self: &Rc<Self>, order: Order) -> Result<()> {
         match order {
             Order::Connect => self.connect().await,
-            Order::Load => self.load().await,
+            Order::Load => {
+                ledgerline_server::warm_heap(self.job.arrivals.len() * BYTES_FOR_AN_ARRIVAL);
+                self.load().await
+            }
             Order::Run(clock) => self.offer(clock).await,
             Order::Cheat => self.cheat().await,
             Order::ReadBack { epoch } => {

@@ -1,0 +1,51 @@
+//! Touching memory before it is needed.
+//!
+//! The first touch of a page can take milliseconds in a virtual machine. A replica that met its
+//! first burst with an untouched heap would pay that inside its ticks, at the worst time.
+
+use std::hint::black_box;
+use std::time::Duration;
+use std::{fs, thread};
+
+use ledgerline_protocol::Charter;
+
+/// About what a busy replica's caches, memtables and unsealed parts take together.
+const BUSY_BYTES: usize = 144 << 20;
+
+/// A consortium of a few members is a trial or a test, and would only waste that much.
+const BYTES_FOR_A_MEMBER: usize = 512 << 10;
+
+/// A replica that has just started is first dialled by everyone, and has to catch up.
+const AFTER_START: Duration = Duration::from_secs(2);
+
+const LOWEST_PRIORITY: i32 = 19;
+
+/// Much more than this in one piece would bypass the allocator, and be unmapped when it is freed.
+const PIECE_BYTES: usize = 4 << 20;
+
+/// Touches memory until the process has grown by so many bytes, and frees it. That helps only if the
+/// allocator keeps what is freed.
+pub fn warm_heap(bytes: usize) {
+    let (before, mut pieces) = (resident_bytes(), Vec::new());
+    while pieces.len() < bytes / PIECE_BYTES && resident_bytes() < before + bytes {
+        pieces.push(black_box(vec![1_u8; PIECE_BYTES]));
+    }
+}
+
+fn resident_bytes() -> usize {
+    let sizes = fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = sizes.split(' ').nth(1).and_then(|pages| pages.parse().ok());
+    pages.unwrap_or(0) * rustix::param::page_size()
+}
+
+/// Warms a replica's heap with processor time that no one else wants. To fail costs only speed.
+pub(crate) fn warm_heap_aside(charter: &Charter) {
+    let bytes = BUSY_BYTES.min(charter.terms().members.len() * BYTES_FOR_A_MEMBER);
+    let _ = thread::Builder::new().name("warming".into()).spawn(move || {
+        thread::sleep(AFTER_START);
+        // On Linux a priority is a thread's own.
+        if rustix::process::setpriority_process(None, LOWEST_PRIORITY).is_ok() {
+            warm_heap(bytes);
+        }
+    });
+}
