@@ -39,10 +39,19 @@ struct Source {
     after: Option<Stamp>,
     ask_at: Timestamp,
     listed_all: bool,
+    /// When the key that sent its last page took the seat.
+    seated_at: Timestamp,
     /// A peer hands over the others' positions, and has to tell us its own itself.
     position: Option<Position>,
     /// What it was the first to list, and the weight of each.
     unsettled: Vec<(Stamp, usize)>,
+}
+
+impl Source {
+    /// We may have witnessed its key before our loss, and a predecessor cannot speak for that.
+    fn is_complete(&self) -> bool {
+        self.listed_all && self.position.is_some_and(|it| it.started >= self.seated_at)
+    }
 }
 
 impl Rejoining {
@@ -113,10 +122,7 @@ impl<S: Store> Replica<S> {
     pub(crate) fn rejoin(&mut self) {
         let (fence, sealed) = (self.standing().fence, self.standing().sealed);
         let Stage::Rejoining(rejoining) = &mut self.stage else { return };
-        let sources = rejoining.sources.0.iter();
-        if sources.filter(|source| source.listed_all && source.position.is_some()).count()
-            >= CONSULTED
-        {
+        if rejoining.sources.0.iter().filter(|source| source.is_complete()).count() >= CONSULTED {
             self.events.note(Event::Rejoined);
             (self.stage, self.resume_at) = (Stage::Running, sealed);
             self.standing_mut().stale = false;
@@ -167,9 +173,8 @@ impl<S: Store> Replica<S> {
         if let Stage::Rejoining(rejoining) = &mut self.stage {
             let source = &mut rejoining.sources[peer.seat];
             (source.after, source.listed_all, source.ask_at) = (last.or(after), !more, self.now);
-            // We may have witnessed this key before our loss, and its predecessor cannot speak for that.
-            let key_at = |time| self.charter.at(time).replica(peer).key;
-            source.position.take_if(|it| key_at(it.started) != key_at(self.now.max(self.clock)));
+            let key = self.charter.at(self.now.max(self.clock)).replica(peer).key;
+            source.seated_at = self.charter.admitted(&key).expect("the key is from this chain");
         }
     }
 

@@ -2,8 +2,8 @@
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request, Subject,
-    Submission, Target, Timestamp, Write,
+    Draft, Header, MemberId, Peer, Phase, Query, Refusal, ReplicaId, Reply, Request, Statement,
+    Subject, Submission, Target, Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, World, ms, raw, replica};
@@ -228,6 +228,43 @@ fn nor_does_its_position_stand_for_its_successors() {
     world.lift(questions);
     world.run_for(ms(3_000));
     assert_eq!(world.phase(peer), Some(Phase::Rejoining));
+    world.settle();
+}
+
+#[test]
+fn not_even_if_it_arrives_after_the_successors_hand_over() {
+    let mut world = World::new(Setup::default());
+    let [liar, replaced, peer, ..] = cast(0);
+    let questions = world.drop_if(move |packet| {
+        packet.is_from(peer) && matches!(packet.peer(), Some(Peer::WantHandOver { .. }))
+    });
+    world.wipe(peer);
+    world.start(peer);
+    let begins = replace_beside_liars(&mut world);
+    world.start(liar);
+    run_to(&mut world, begins);
+    let [old, new] = [true, false].map(|is_old| {
+        world.hold_if(move |packet| {
+            let Some(Statement::Position(position)) = packet.statement() else { return false };
+            packet.is_from(replaced) && packet.is_to(peer) && (position.started < begins) == is_old
+        })
+    });
+    world.drop_if(move |packet| {
+        packet.is_from(liar)
+            && packet.is_to(peer)
+            && matches!(packet.peer(), Some(Peer::HandOver(_)))
+    });
+    world.run_until(|world| world.is_seated(replaced));
+    world.run_until(|world| world.phase(replaced) == Some(Phase::Serving));
+    world.lift(questions);
+    world.run_for(ms(3_000));
+
+    assert!(!world.held(old).is_empty());
+    world.lift(old);
+    world.run_for(ms(3_000));
+    assert_eq!(world.phase(peer), Some(Phase::Rejoining));
+    world.lift(new);
+    assert!(world.run_within(ms(20), |world| world.count(peer, Event::Rejoined) > 0));
     world.settle();
 }
 
