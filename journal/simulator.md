@@ -75,4 +75,5 @@ that.
 ran up its debt only in its last round, and tried nothing afterwards. Both had gone on passing. Each was given more to do, and now fails with its bug.
 
 At 206373e it happened again: 179 of 181 were caught. `an_outage_does_not_use_up_the_retention_period` no longer notices history being pruned too fast, and `a_copied_seal_is_kept_only_with_good_signatures` no longer notices
-the check taken out. The rules for pruning and for copying had just changed. Neither test has been sharpened yet, so `make planted` fails.
+the check taken out. The rules for pruning and for copying had just changed. The first watched only one step of pruning, which now stops at what the peers' beacons have claimed; it now also watches three. The second had relied on the liar
+being asked first for history, and an empty page of data now took that turn. It now lets no seal through by another way until the liar has forged some, and asserts that it has.

@@ -147,20 +147,24 @@ fn a_replica_that_fills_a_gap_does_not_run_on_across_its_fence() {
 
 #[test]
 fn an_outage_does_not_use_up_the_retention_period() {
-    let mut setup = Setup::default();
-    setup.timing.retention_epochs = 160;
-    let mut world = World::new(setup);
-    world.run_for(ms(100_000));
-    let header = save(&mut world, KEY, "saved");
-    let [.., late] = cast();
-    world.crash(late);
-    black_out(&mut world, 1_000);
-    world.run_for(ms(10_000));
+    // Pruning takes a step every 10 s, and its first comes before most of the outage is sealed.
+    for (afterwards, steps) in [(ms(10_000), 1), (ms(35_000), 3)] {
+        let mut setup = Setup::default();
+        setup.timing.retention_epochs = 160;
+        let mut world = World::new(setup);
+        world.run_for(ms(100_000));
+        let header = save(&mut world, KEY, "saved");
+        let [prompt @ .., late] = cast();
+        world.crash(late);
+        black_out(&mut world, 1_000);
+        world.run_for(afterwards);
+        assert!(prompt.iter().all(|it| world.count(*it, Event::HistoryPruned) >= steps));
 
-    assert_saved(&world.finish(OTHER, &header, Goal::Receipts));
-    start_and_await(&mut world, late);
-    assert_eq!(world.count(late, Event::FullCopy), 0);
-    world.settle();
+        assert_saved(&world.finish(OTHER, &header, Goal::Receipts));
+        start_and_await(&mut world, late);
+        assert_eq!(world.count(late, Event::FullCopy), 0);
+        world.settle();
+    }
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! Honest replicas must cut their pages alike, or a scrub would take the difference for damage.
 //! And pages that are copied side by side must add up to the whole.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::{
@@ -147,18 +149,31 @@ fn a_copied_seal_is_kept_only_with_good_signatures() {
     let mut world = World::new(Setup::default());
     let [l, r, ..] = cast();
     world.corrupt(l);
-    rewrite_peer_from(&mut world, l, |peer| {
+    let was_forged = Rc::new(Cell::new(false));
+    let forging = was_forged.clone();
+    rewrite_peer_from(&mut world, l, move |peer| {
         let Peer::Page { page: Some(page), .. } = peer else { return };
         // In an idle shard every row of history is a seal.
         for seal in page.rows.iter_mut().filter_map(|(_, value)| value.as_mut()) {
             let mut decoded: (u8, Seal) = decode(seal).expect("it is a seal's row");
             decoded.1.signatures.0[0].batch.ed25519[0] ^= 1;
             *seal = encode(&decoded);
+            forging.set(true);
         }
+    });
+    // Whoever is asked first, no seal comes by any other way until the liar has had its turn.
+    let has_forged = was_forged.clone();
+    world.drop_if(move |packet| {
+        let holds_seals = match packet.peer() {
+            Some(Peer::Page { page, .. }) => page.is_some() && !packet.is_from(l),
+            peer => matches!(peer, Some(Peer::Seal(_))),
+        };
+        holds_seals && packet.is_to(r) && !has_forged.get()
     });
     world.crash(r);
     world.run_for(ms(7_000));
     start_and_await(&mut world, r);
+    assert!(was_forged.get() && world.count(r, Event::CaughtUp) > 0);
 
     let (at, selection) = (world.health(r).applied, Selection::History { epoch: Epoch(1), row: 0 });
     world.send(l, r, Peer::WantPage { tag: 0, query: PageQuery { at, selection }, full: true });
