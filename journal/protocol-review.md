@@ -254,7 +254,9 @@ Since a hand-over costs at least a page, the script with 2,000 aborted transacti
 Left as it is, from reading alone:
 
 - An attempt keeps its room in one shard's line, and in the line for all, while it waits in another's. If those are narrow too, it can keep others waiting for up to a second.
-- A position is checked against its sender's present key only when a page of a hand-over comes, so an old key's position that was delivered after its successor's last page would still count.
+
+This reading also found that a position was checked against its sender's present key only when a page of a hand-over came. A script then delivered an old key's position after its successor's last page, and
+the replica rejoined on it. A source now remembers when the key that sent its last page took the seat, and positions are held against that when sources are counted.
 
 ## A copy that only the liar could finish
 
@@ -264,8 +266,13 @@ began to copy. A copy cannot be abandoned, and the liar sent no pages.
 **A wrong guess.** That seed kept history for 2 epochs, so we blamed pruning, and our first script passed without the fix. Making it fail showed that a store with no data is lured at any retention. Both are mended: history is kept until 3 peers have
 applied it, and a replica in a gap copies only if 3 peers are past it (7be7844). A reading of that fix found that three replicas would then follow two at one seal for each beacon, or 13 s for a run. So a replica in a gap now sends a beacon after each seal.
 
-**Left open**, from that reading, and not made to fail:
+**What a beacon claims.** That reading also saw that a beacon's `applied` was not durable: it left before the tick's sync. Two scripts cut the power in that sync (`recovery/beacons.rs`), and each stopped the shard for good. One took two cuts in
+an empty shard, as the reading had foreseen. The other took only one, in a shard with data and two replicas that had yet to get it. A third showed a copy being claimed before the store had flushed it.
 
-- A beacon's `applied` is not yet durable, and both rules trust it. If two honest replicas each lose power just after claiming an epoch, the liar can still lure four into a copy. It needs stores that hold no data yet, or a retention
-  of under 64 epochs. Counting only what is durable should close it.
-- With two honest replicas away, a liar that signs reports and claims to have applied nothing keeps history from being pruned until one is back.
+Beacons now wait for the sync, which the position in the same tick needs anyway, and claim a copy once it is flushed. Their clock readings are older by that sync. We did not count only what the store has flushed, since it does so about every 10 s,
+and a replica that had missed an epoch would wait that long.
+
+We had hoped that this would replace the rule of 3 peers in a gap. It does not: there the one honest claim is durable already, and that seed's script still fails without the rule. Nor can 3 be asked for everywhere. Two lost disks can leave
+a seal with just two holders, and then no one could copy it.
+
+**Left open**, from reading alone: with two honest replicas away, a liar that signs reports and claims to have applied nothing keeps history from being pruned until one is back.

@@ -106,7 +106,7 @@ pub struct Beacon {
     pub clock: Timestamp,
     /// The newest epoch that the sender knows to be sealed.
     pub sealed: Epoch,
-    /// The newest sealed epoch that is in its store.
+    /// The newest sealed epoch that is in its store, and would be again after a power cut.
     pub applied: Epoch,
     /// The oldest epoch that it keeps the history of.
     pub oldest: Epoch,

@@ -24,15 +24,21 @@ impl<S: Store> Replica<S> {
         self.wake_by(self.next_beat);
     }
 
+    /// Peers begin copies, and prune, on the strength of a beacon, and can take back neither. So it
+    /// waits for the sync, and claims only what the log and the store could then rebuild.
     pub(crate) fn send_beacons(&mut self) {
+        let applied = match self.catch_up_is_durable() {
+            true => self.ledger.applied(),
+            false => self.ledger.store.durable().unwrap_or_default(),
+        };
         let beacon = Beacon {
             clock: self.now,
             sealed: self.newest_seal().map(|seal| seal.report.epoch).unwrap_or_default(),
-            applied: self.ledger.applied(),
+            applied,
             oldest: self.ledger.mark.oldest,
         };
         for peer in self.me.peers() {
-            self.effects.tell(peer, Peer::Beacon(beacon));
+            self.effects.tell_after_sync(peer, Peer::Beacon(beacon));
         }
     }
 

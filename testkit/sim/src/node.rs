@@ -68,6 +68,8 @@ pub struct Node {
     pub process: Option<Process>,
     pub liar: Option<Liar>,
     pub waived_before: Timestamp,
+    /// Every sync takes some time, so that a script can act in the middle of one.
+    pub syncs_slowly: bool,
     /// When it next has something to do, by the true time.
     pub wake: Timestamp,
     /// They outlive its processes, because each pair's key costs a scalar multiplication.
@@ -90,6 +92,7 @@ impl Node {
             process: None,
             liar: None,
             waived_before: Timestamp::default(),
+            syncs_slowly: false,
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
@@ -147,6 +150,12 @@ impl Node {
         self.process.as_ref().is_some_and(|process| process.syncing.is_some())
     }
 
+    /// Whether it is in a sync that has something to write.
+    pub fn awaits_disk(&self) -> bool {
+        let syncing = self.process.as_ref().and_then(|process| process.syncing.as_ref());
+        syncing.is_some_and(Effects::will_sync)
+    }
+
     pub fn deliver(&mut self, from: Address, message: Message, now: Timestamp) {
         let Some(process) = &mut self.process else { return };
         if process.inbox.len() < INBOX_MESSAGES {
@@ -182,7 +191,8 @@ impl Node {
         }
         let immediate = effects.take_immediate();
         process.syncing = Some(effects);
-        self.wake = now + if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };
+        let sync = if dice.chance(0.5) { dice.up_to(hardware.sync) } else { ms(0) };
+        self.wake = now + if self.syncs_slowly { sync.max(TICK) } else { sync };
         Ok(immediate)
     }
 

@@ -73,6 +73,14 @@ impl World {
         self.hint(replica, false);
     }
 
+    /// Runs until it has sent all that need not wait for its next sync, and cuts its power then.
+    pub fn crash_in_next_sync(&mut self, replica: ReplicaId) {
+        self.node_mut(replica).syncs_slowly = true;
+        self.run_until(|world| world.node(replica).awaits_disk());
+        self.node_mut(replica).syncs_slowly = false;
+        self.crash(replica);
+    }
+
     pub fn restart(&mut self, replica: ReplicaId) {
         self.crash(replica);
         self.start(replica);

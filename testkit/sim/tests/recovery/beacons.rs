@@ -1,0 +1,105 @@
+//! A copy cannot be abandoned. So what a beacon says has been applied must outlast a power cut, or
+//! peers could begin a copy that no one but the liar can finish.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use ledgerline_protocol::{Epoch, Peer, ReplicaId, Seal, Statement};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Hardware, Packet, Setup, World, ms};
+
+use crate::script::*;
+
+fn is_to_any(packet: &Packet, replicas: &[ReplicaId]) -> bool {
+    replicas.iter().any(|replica| packet.is_to(*replica))
+}
+
+/// Runs until the liar has applied one more epoch, and returns its seal.
+fn next_seal(world: &mut World) -> Seal {
+    let [l, ..] = cast();
+    let epoch = world.health(l).applied + 1;
+    world.run_until(|world| world.health(l).applied == epoch);
+    let report = world.seal(SHARD, epoch).expect("it is applied");
+    Seal { report, signatures: world.certificate(SHARD, Statement::Report(report)) }
+}
+
+/// The `lured` have never heard of a seal. The liar keeps the next one to itself, but for showing it
+/// to each of the `claimants` just before its power is cut. Then it falls silent for good.
+fn lure(world: &mut World, claimants: &[ReplicaId], lured: &[ReplicaId]) {
+    let [l, ..] = cast();
+    let older = next_seal(world);
+    world.run_for(ms(20));
+    world.drop_if(move |packet| {
+        !packet.is_to(l) && matches!(packet.peer(), Some(Peer::Report(_) | Peer::Seal(_)))
+    });
+    let secret = next_seal(world);
+    for &claimant in claimants {
+        // To witness one it would sync its log.
+        drop_peer_to(world, claimant, |peer| matches!(peer, Peer::Position(_)));
+        world.run_for(ms(5));
+        world.send(l, claimant, Peer::Seal(secret.clone()));
+        world.run_until(|world| world.health(claimant).applied == secret.report.epoch);
+        world.crash_in_next_sync(claimant);
+    }
+    world.run_for(ms(200));
+    world.take_over(l);
+    lured.iter().for_each(|replica| world.send(l, *replica, Peer::Seal(older.clone())));
+    world.run_for(ms(1_000));
+    assert!(lured.iter().all(|replica| world.count(*replica, Event::FullCopy) == 1));
+    world.settle();
+}
+
+#[test]
+fn two_power_cuts_do_not_lure_replicas_in_a_gap_into_a_copy_that_no_one_can_serve() {
+    let mut world = World::new(Setup::default());
+    let [l, a, b, lured @ ..] = cast();
+    world.corrupt(l);
+    world.drop_if(move |packet| {
+        is_to_any(packet, &lured) && matches!(packet.peer(), Some(Peer::Report(_) | Peer::Seal(_)))
+    });
+    world.run_for(ms(10_000));
+    lure(&mut world, &[a, b], &lured);
+}
+
+#[test]
+fn nor_does_one_lure_two_replicas_that_have_yet_to_get_the_shards_data() {
+    let mut world = World::new(Setup::default());
+    let [l, a, b, c, lured @ ..] = cast();
+    world.corrupt(l);
+    world.drop_if(move |packet| match packet.peer() {
+        Some(Peer::Report(_) | Peer::Seal(_)) => is_to_any(packet, &lured),
+        Some(Peer::Beacon(_)) => {
+            is_to_any(packet, &lured) && [b, c].iter().any(|it| packet.is_from(*it))
+        }
+        _ => false,
+    });
+    save(&mut world, KEY, "saved");
+    world.run_for(ms(10_000));
+    lure(&mut world, &[a], &lured);
+}
+
+/// The log does not hold what was copied, so a sync is not enough for it.
+#[test]
+fn what_was_copied_is_not_claimed_until_the_store_has_made_it_durable() {
+    let hardware = Hardware { flush: ms(1_000), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let [r, ..] = cast();
+    world.crash(r);
+    let header = save(&mut world, KEY, "missed");
+    let missed = world.charter().epoch_of(header.ts());
+    world.run_for(ms(10_000));
+    let claimed = Rc::new(Cell::new(Epoch(0)));
+    let noted = claimed.clone();
+    world.drop_if(move |packet| {
+        if let (true, Some(Peer::Beacon(beacon))) = (packet.is_from(r), packet.peer()) {
+            noted.set(beacon.applied);
+        }
+        false
+    });
+    world.start(r);
+    world.run_until(|_| claimed.get() >= missed);
+
+    world.restart(r);
+    assert!(world.health(r).applied >= claimed.get());
+    world.settle();
+}
