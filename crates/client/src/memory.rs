@@ -103,6 +103,11 @@ impl Memory {
         self.lock().get(key).map(|remembered| remembered.stamp)
     }
 
+    /// Whether someone else has been seen to change `key`.
+    pub fn is_shared(&self, key: &Key) -> bool {
+        self.lock().get(key).is_some_and(|remembered| remembered.is_shared)
+    }
+
     /// Whether a newer version of `key` is known than the one in `entry`.
     pub fn outdates(&self, key: &Key, entry: &Entry) -> bool {
         let Entry::Record { stamp, .. } = entry else { return false };
@@ -166,6 +171,7 @@ mod tests {
         assert_eq!([&a, &b, &other].map(|key| memory.recall(key)), [None, None, Some(record(1))]);
         (0..STALE_COST).for_each(|_| memory.confirm(&b, &record(1)));
         assert_eq!([&a, &b].map(|key| memory.recall(key)), [None, Some(record(1))]);
+        assert!(memory.is_shared(&a) && !memory.is_shared(&b));
     }
 
     #[test]

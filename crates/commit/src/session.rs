@@ -339,6 +339,15 @@ impl Session {
         now + lead.min(self.charter.timing().horizon() / 4)
     }
 
+    /// The timestamp for a transaction that began to read at `read_at`, and is to come before the
+    /// writes that its reads did not meet. It passes such a write if that is still waiting for other
+    /// readers, where with a later timestamp it would queue behind it only to be found stale.
+    ///
+    /// Half of the grace is left, for its parts to arrive before anyone else may abort it.
+    pub fn aim_back(&self, now: Timestamp, read_at: Timestamp) -> Timestamp {
+        self.aim(now, 0) - now.since(read_at).min(self.charter.timing().grace() / 2)
+    }
+
     /// When to call [`step`](Self::step) even if nothing arrives. It may be in the past.
     pub fn next_wake(&self) -> Timestamp {
         let is_idle = self.inbox.is_empty() && self.stirred.is_empty() && self.rejected.is_empty();

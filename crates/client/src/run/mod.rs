@@ -147,6 +147,15 @@ impl<'a> Run<'a> {
         if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
     }
 
+    /// Whether it only reads a record that others change. An early timestamp is more easily
+    /// overtaken and has less of the grace left, so it is not tried again at once if it has failed.
+    fn should_precede_writers(&self, draft: &Draft) -> bool {
+        let mut only_read = draft.reads.keys().filter(|key| !draft.writes.contains_key(*key));
+        (self.overtaken == 0 || self.stale > 0)
+            && !self.met_outage
+            && only_read.any(|key| self.client.memory().is_shared(key))
+    }
+
     async fn vote(&self, draft: Draft) -> Result<Saved<()>, Setback> {
         let mut passes = Vec::new();
         for shard in draft.shards(self.client.charter()).map_err(Error::from)? {
@@ -154,8 +163,13 @@ impl<'a> Run<'a> {
         }
         let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);
         let writes_nothing = draft.writes.is_empty();
+        let read_at = self.should_precede_writers(&draft).then_some(self.began);
         let build = move |session: &Session, now| {
-            let submission = client.build(&draft, session.aim(now, overtaken))?;
+            let aim = match read_at {
+                Some(read_at) => session.aim_back(now, read_at),
+                None => session.aim(now, overtaken),
+            };
+            let submission = client.build(&draft, aim)?;
             if checks {
                 submission.check(client.charter())?;
             } else if submission.parts.iter().any(|(_, part)| part.bytes() > SENDABLE_BYTES) {

@@ -86,6 +86,13 @@ fn the_lead_starts_at_nothing_and_grows_but_stays_within_the_horizon() {
 }
 
 #[test]
+fn a_timestamp_goes_back_to_the_reads_but_leaves_half_of_the_grace() {
+    let (session, grace) = (Script::idle().session, charter().timing().grace());
+    let aims = [TS + grace, TS - grace / 4, TS - grace].map(|at| session.aim_back(TS, at));
+    assert_eq!(aims, [TS, TS - grace / 4, TS - grace / 2]);
+}
+
+#[test]
 fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word() {
     let is_held_up = |meanwhile: &dyn Fn(&mut Script)| {
         let mut script = Script::author();
