@@ -91,6 +91,7 @@ impl Handle {
             } else {
                 LONGEST_ROUND
             }),
+            lane,
             waiters: HashMap::default(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
@@ -173,6 +174,7 @@ struct Driver {
     session: Session,
     verifier: Verifier,
     cadence: Cadence,
+    lane: Lane,
     waiters: HashMap<Tag, Waiter>,
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
@@ -276,8 +278,13 @@ impl Driver {
         let now = now();
         commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
-        let patience =
-            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
+        let patience = match self.lane {
+            Lane::Ordinary => {
+                Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND)
+            }
+            // The next update is about to follow, and a replica takes both in one tick.
+            Lane::Express => Some(SHORTEST_REST),
+        };
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {

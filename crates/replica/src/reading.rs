@@ -6,7 +6,7 @@ use std::time::Duration;
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
     Access, Address, Answer, Key, MemberId, Phase, Query, Refusal, Reply, Stamp, Subject, Tag,
-    Target, Violation,
+    Target, Timestamp, Violation,
 };
 
 use crate::alarms::Alarm;
@@ -28,6 +28,16 @@ struct Read {
     full: bool,
 }
 
+struct Parked {
+    read: Read,
+    member: MemberId,
+    key: Key,
+    /// When it is answered at the latest.
+    until: Timestamp,
+    /// The key's last committed write when it began to wait for this writer.
+    follows: Option<Stamp>,
+}
+
 /// A read that was answered.
 #[derive(Clone, Debug)]
 pub struct Disclosure {
@@ -42,8 +52,8 @@ pub struct Disclosure {
 /// Reads of a value that is about to change. Answering at once would only earn their readers an abort.
 #[derive(Default)]
 pub(crate) struct ParkedReads {
-    by_writer: BTreeMap<Stamp, Vec<Read>>,
-    released: Vec<Read>,
+    by_writer: BTreeMap<Stamp, Vec<Parked>>,
+    released: Vec<Parked>,
     count: usize,
 }
 
@@ -96,22 +106,27 @@ impl<S: Store> Replica<S> {
             && self.parked.count < PARKED_READS
             && self.phase() == Phase::Serving
         {
-            if let Some(holder) = self.ledger.claims.prepared(key, Access::Write) {
-                self.hasten(holder, Some(member));
-            }
-            self.park(read, writer);
+            self.events.note(Event::ReadParked);
+            self.effects.reply(from, Reply::Parked { tag });
+            let (key, until, follows) = (key.clone(), self.now + PARKED_FOR, self.last_write(key));
+            self.park(Parked { read, member, key, until, follows }, writer);
             return Ok(());
         }
         self.answer(&read)
     }
 
-    fn park(&mut self, read: Read, writer: Stamp) {
-        self.events.note(Event::ReadParked);
-        self.effects.reply(read.from, Reply::Parked { tag: read.tag });
+    fn last_write(&self, key: &Key) -> Option<Stamp> {
+        self.ledger.claims.writes(key).next().map(|(stamp, _)| *stamp)
+    }
+
+    fn park(&mut self, parked: Parked, writer: Stamp) {
+        if let Some(holder) = self.ledger.claims.prepared(&parked.key, Access::Write) {
+            self.hasten(holder, Some(parked.member));
+        }
+        let patience = (self.finishing.usual() * PARK_PACES).max(PARK_LEAST);
+        self.alarms.set(writer, Alarm::Reads, parked.until.min(self.now + patience));
         self.parked.count += 1;
-        self.parked.by_writer.entry(writer).or_default().push(read);
-        let patience = (self.finishing.usual() * PARK_PACES).clamp(PARK_LEAST, PARKED_FOR);
-        self.alarms.set(writer, Alarm::Reads, self.now + patience);
+        self.parked.by_writer.entry(writer).or_default().push(parked);
     }
 
     pub(crate) fn release_reads(&mut self, writer: Stamp) {
@@ -123,13 +138,27 @@ impl<S: Store> Replica<S> {
 
     /// Runs last in the tick, when the writers that the reads waited for are fully applied.
     pub(crate) fn answer_released_reads(&mut self) {
-        for read in std::mem::take(&mut self.parked.released) {
+        for parked in std::mem::take(&mut self.parked.released) {
             self.parked.count -= 1;
-            if let Err(refusal) = self.answer(&read) {
-                self.effects
-                    .reply(read.from, Reply::Refused { subject: Subject::Tag(read.tag), refusal });
+            let Read { from, tag, .. } = parked.read;
+            if let Some(writer) = self.next_in_run(&parked) {
+                self.budgets.spend_work(from.party(), self.now, ANSWER_WORK_BYTES);
+                self.park(Parked { follows: self.last_write(&parked.key), ..parked }, writer);
+            } else if let Err(refusal) = self.answer(&parked.read) {
+                self.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
             }
         }
+    }
+
+    /// Another writer to wait for. A client sends its next update with the outcome of its last, and
+    /// answers in between would only bring losers to hold it up. A write must have committed
+    /// meanwhile, or a row of aborts could keep readers from a value that is not going to change.
+    fn next_in_run(&self, Parked { read, key, until, follows, .. }: &Parked) -> Option<Stamp> {
+        self.ledger.claims.last_writer(key).filter(|_| {
+            self.last_write(key) > *follows
+                && self.now < *until
+                && self.budgets.may_ask_for_work(read.from.party(), self.now)
+        })
     }
 
     fn answer(&mut self, read: &Read) -> Result<(), Refusal> {
