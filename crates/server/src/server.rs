@@ -23,8 +23,11 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How far apart ticks get when the machine is short of processors.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
 
-/// Polls are timed in whole milliseconds.
+/// Rounds that are further apart than this show that the machine is short of processors.
 const SHORTEST_REST: Duration = Duration::from_millis(2);
+
+/// A poll's timeout is rounded up to a millisecond. Less this, it ends as often early as late.
+const POLL_ROUNDING: Duration = Duration::from_micros(500);
 
 /// The most extra ticks in a round. Anyone can claim to be express, so this is what that can cost.
 const EXPRESS_TICKS: usize = 6;
@@ -166,11 +169,12 @@ impl Server {
 
         let mut express_ticks = 0;
         while let Some(rest) = next_round.checked_duration_since(Instant::now())
+            && rest > POLL_ROUNDING
             && restart.is_none()
         {
-            if express_ticks == EXPRESS_TICKS || rest < SHORTEST_REST {
+            if express_ticks == EXPRESS_TICKS {
                 std::thread::sleep(rest);
-            } else if network.wait_express(rest - SHORTEST_REST / 2)? {
+            } else if network.wait_express(rest - POLL_ROUNDING)? {
                 express_ticks += 1;
                 restart = self.tick(network, life, Writing::Once)?;
             }
