@@ -118,7 +118,7 @@ impl Ticket<'_> {
         luck.longest_rest = match luck.lost_with.replace(read) {
             Some(last) if last != read => {
                 luck.is_contested = true;
-                (luck.longest_rest.max(race_took) * REST_GROWTH).min(REST_LAST)
+                (luck.longest_rest * REST_GROWTH).max(race_took).min(REST_LAST)
             }
             _ => REST_FIRST,
         };
@@ -171,8 +171,8 @@ mod tests {
         assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
         assert!(ticket.is_beaten() && !ticket.is_awaited());
         assert_eq!(
-            [2, 3, 4].map(|version| longest_rest(&mut ticket, version)),
-            [400, 1_600, 2_000]
+            [2, 3, 4, 5].map(|version| longest_rest(&mut ticket, version)),
+            [100, 400, 1_600, 2_000]
         );
 
         ticket.won();
