@@ -1,7 +1,9 @@
 //! The anomalies of weaker databases, each forced to the point where it would happen.
 
+use std::time::SystemTime;
+
 use futures::future::join_all;
-use ledgerline_client::{Entry, KeyRange};
+use ledgerline_client::{Entry, KeyRange, Timestamp};
 use tokio::sync::Barrier;
 
 use super::*;
@@ -63,6 +65,31 @@ async fn one_clients_updates_of_a_hot_record_take_turns() {
     let attempts: u32 = saved.into_iter().map(|saved| saved.unwrap().attempts).sum();
     assert!(attempts < 3 * 200, "{attempts}");
     assert_eq!(read(&client, "rec/r0/g/count").await.as_deref(), Some("200"));
+}
+
+#[tokio::test]
+async fn only_a_reader_of_a_record_that_others_change_is_stamped_early() {
+    const KEY: &str = "rec/r0/g/terms";
+    let cluster = start(1);
+    let (client, other) = (cluster.client(0).await, cluster.client(1).await);
+    let is_early = async |updates: bool| {
+        let work = |transaction: Transaction| async move {
+            transaction.get(KEY).await?;
+            if updates {
+                transaction.put(KEY, "updated");
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            Ok(Timestamp::from(SystemTime::now()))
+        };
+        let saved = run(&client, work).await.unwrap();
+        saved.proof.header.ts() < saved.value
+    };
+    put(&client, KEY, "ours").await;
+    assert!(!is_early(false).await);
+
+    put(&other, KEY, "theirs").await;
+    until("a reader is stamped early", async || is_early(false).await.then_some(())).await;
+    assert!(!is_early(true).await);
 }
 
 #[tokio::test]

@@ -1,10 +1,12 @@
 //! Keys that many want at once, and not all of them honestly.
 
 use ledgerline_adversary::Misbehaviour;
-use ledgerline_commit::{Breadth, Done, Goal};
-use ledgerline_protocol::{Answer, Decision, Entry, MemberId, Query, Reason, Request, Target};
+use ledgerline_commit::{Breadth, Done, Goal, PARKED_FOR};
+use ledgerline_protocol::{
+    Answer, Decision, MemberId, Query, Reason, Request, Submission, Target, Version,
+};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Rule, World, ms, raw};
+use ledgerline_sim::{Rule, Ticket, World, ms, raw};
 
 use crate::script::*;
 
@@ -127,23 +129,102 @@ fn no_one_but_its_author_can_withdraw_a_waiting_transaction() {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
-#[test]
-fn a_read_waits_for_a_write_that_is_itself_waiting_for_a_reader() {
-    let (mut world, _) = one_shard();
+/// Leaves a reader of [`X`] prepared and undecided, and says which version it read.
+fn hold_as_a_reader(world: &mut World) -> (Submission, Version) {
     world.run(HONEST, draft([], [(X, put("old"))]));
     let version = world.get(RIVAL, X).version();
     let reader = world.build(RIVAL, &draft([(X, version)], []));
     world.prepare(&reader, seats(0));
+    (reader, version)
+}
+
+/// Has [`X`] written, and leaves the write prepared or waiting.
+fn line_up(world: &mut World, author: MemberId) -> Submission {
+    let writer = world.put(author, X, "new");
+    world.prepare(&writer, seats(0));
+    writer
+}
+
+fn start_reading(world: &mut World) -> Ticket {
+    let query = Query { target: Target::Key(X.into()), at: None };
+    let ticket = world.start_read(MemberId(2), query, Breadth::Narrow);
+    world.run_for(ms(5));
+    ticket
+}
+
+#[track_caller]
+fn version_read(world: &mut World, ticket: Ticket) -> Version {
+    match world.wait(ticket) {
+        Done::Read(Ok(Answer::Entry(entry))) => entry.version(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_read_waits_for_a_write_that_is_itself_waiting_for_a_reader() {
+    let (mut world, _) = one_shard();
+    let (reader, _) = hold_as_a_reader(&mut world);
     let writer = world.put(HONEST, X, "new");
     world.start_commit(&writer);
     world.run_for(ms(5));
 
-    let query = Query { target: Target::Key(X.into()), at: None };
-    let ticket = world.start_read(MemberId(2), query, Breadth::Narrow);
-    world.run_for(ms(5));
+    let ticket = start_reading(&mut world);
     world.commit(&reader);
-    let Done::Read(Ok(Answer::Entry(Entry::Record { stamp, .. }))) = world.wait(ticket) else {
-        panic!("the read failed")
-    };
-    assert_eq!(stamp, writer.header.stamp());
+    assert_eq!(version_read(&mut world, ticket), written_by(&writer));
+}
+
+#[test]
+fn a_reader_passes_a_waiting_write_only_with_the_timestamp_of_its_read() {
+    let (mut world, _) = one_shard();
+    let held = hold_finishers(&mut world);
+    let (first, version) = hold_as_a_reader(&mut world);
+    let (read_at, reads) = (world.now(), draft([(X, version)], []));
+    let writer = line_up(&mut world, HONEST);
+
+    let late = world.build(MemberId(2), &reads);
+    let late = world.start_commit(&late);
+    let early = world.build_at(MemberId(3), &reads, read_at);
+    world.save(&early);
+    assert_eq!(world.votes(&writer.header), [None; 6]);
+
+    world.save(&first);
+    world.save(&writer);
+    assert!(matches!(world.wait(late), Done::Aborted { reason: Some(Reason::StaleRead), .. }));
+    world.lift(held);
+    world.settle();
+}
+
+#[test]
+fn a_read_waits_out_a_run_of_updates_but_not_for_ever() {
+    for (updates, is_waited_out) in [(3, true), (100, false)] {
+        let (mut world, _) = one_shard();
+        hold_finishers(&mut world);
+        let mut last = line_up(&mut world, HONEST);
+        let (asked_at, ticket) = (world.now(), start_reading(&mut world));
+        for _ in 0..updates {
+            let next = line_up(&mut world, HONEST);
+            world.save(&std::mem::replace(&mut last, next));
+            assert!(world.done(ticket).is_some() || world.now() < asked_at + PARKED_FOR + ms(50));
+        }
+        world.save(&last);
+        assert_eq!(version_read(&mut world, ticket) == written_by(&last), is_waited_out);
+    }
+}
+
+#[test]
+fn a_row_of_writes_that_abort_holds_a_read_only_until_the_first_has() {
+    let (mut world, all) = one_shard();
+    hold_finishers(&mut world);
+    let (_, version) = hold_as_a_reader(&mut world);
+    let first = line_up(&mut world, ATTACKER);
+    let ticket = start_reading(&mut world);
+    line_up(&mut world, ATTACKER);
+    assert!(world.done(ticket).is_none());
+
+    for replica in all {
+        world.send(raw(ATTACKER), replica, Request::Withdraw { header: first.header.clone() });
+    }
+    world.run_for(ms(10));
+    assert!(world.done(ticket).is_some());
+    assert_eq!(version_read(&mut world, ticket), version);
 }
