@@ -232,9 +232,12 @@ listings shorten to suit. The limit on fields also no longer applies to a replic
 Each has a test that failed before its fix. Two changes have none, since they alter only time: a slice no longer passes an epoch's aborted transactions from the start, and spilled
 ones lie apart from the commits, so that sealing and hand-overs never read them. That made an empty hand-over free to ask for, which an earlier script caught: it now costs as much as a full page.
 
+This reading also found that an abort with no part, in an epoch that is not yet closed, was charged to no one. In a later script, one member had another shard vote down 100,000 transactions in 2.3 simulated seconds, and
+showed the votes to a replica that had never heard of them. It kept them all, which counts as about 100 MB, and each further member or shard could add as much. Asking for an ack did the same. Both now draw on the
+allowance for unknown headers, and the same script leaves 1,456. An honest author that runs out of it at a replica which it has passed over sends that replica the part at its next try, and is then heard.
+
 Left as it is, from reading alone:
 
-- An abort with no part, in an epoch that is not yet closed, is charged to no one. Only the rate at which a member can gather abort votes bounds the memory that those take until their seal.
 - A liar can sign its vote under a fresh root for each request that is verified and then leaves nothing, such as an abort within the grace. That buys about one verification a message.
 - A signature that is already in the tick's batch still uses up one of its sender's places. Beside a liar that garbles MACs, a very busy client may so lose the saving of batches.
 

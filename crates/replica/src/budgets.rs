@@ -50,8 +50,8 @@ const PEER_SIGNATURES_BURST: Duration = Duration::from_secs(1);
 const BATCHED_PER_S: u64 = 2_000;
 const BATCHED_BURST: Duration = Duration::from_secs(1);
 
-/// Unknown headers that a party may have us vote on in a second, and at once. Replicas get more,
-/// because they finish transactions for everyone.
+/// Unknown headers whose abort a party may have us vote, ack or learn in a second, and at once. Replicas
+/// get more, because they finish transactions for everyone.
 const MEMBER_UNKNOWNS_PER_S: u64 = 200;
 const REPLICA_UNKNOWNS_PER_S: u64 = 2_000;
 const UNKNOWNS_BURST: Duration = Duration::from_secs(5);

@@ -29,6 +29,7 @@ impl<S: Store> Replica<S> {
         }
         let stamp = header.stamp();
         let known = self.find(stamp);
+        let is_unknown = known.is_none();
         let outcome = known.as_ref().and_then(|known| known.outcome_statement());
         let stance = known.and_then(|known| known.stance);
         self.send_statement(from, header, outcome);
@@ -61,6 +62,12 @@ impl<S: Store> Replica<S> {
         if justified.decision() == Decision::Abort && !from_author && !self.is_past_grace(header) {
             self.events.note(Event::AbortWithinGrace);
             return Err(Refusal::WithinGrace);
+        }
+        if is_unknown
+            && justified.decision() == Decision::Abort
+            && !self.budgets.charge_unknown(from.party(), self.now)
+        {
+            return Err(Refusal::Throttled);
         }
         let pending = &mut self.find_or_add(header).pending;
         if pending.justified.is_none() {
@@ -147,11 +154,12 @@ impl<S: Store> Replica<S> {
     }
 
     fn hear_outcome(&mut self, from: Address, header: &Header, outcome: Final) {
-        // Another shard's seal shows any number of made-up transactions aborted, for nothing. One that
-        // can no longer be prepared here is not worth remembering.
+        // Another shard shows any number of made-up transactions aborted, at no cost here. One that
+        // can no longer be prepared here is not worth remembering, and any other is paid for.
         if outcome.decision() == Decision::Abort
-            && self.epoch_of(header.stamp()) <= self.standing().closed
             && self.find(header.stamp()).is_none()
+            && (self.epoch_of(header.stamp()) <= self.standing().closed
+                || !self.budgets.charge_unknown(from.party(), self.now))
         {
             return;
         }

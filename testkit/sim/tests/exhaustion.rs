@@ -1,5 +1,6 @@
 //! One member tries to use up a replica's memory or time with requests that cost it little.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_commit::Done;
@@ -161,6 +162,54 @@ fn members_that_each_take_half_of_what_is_free_leave_room_for_the_rest() {
     assert!(items < 100_000, "they have filled the room");
     save(&mut world, HONEST, &writing([key(0)], &Write::Put(vec![0; 100_000].into())));
     world.settle();
+}
+
+/// Has the second shard vote down transactions that the first has never heard of, but is to log.
+fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justification)> {
+    let denied = writing([key(0), "once/r1/g/x".into()], &Write::Delete);
+    let submissions = std::iter::repeat_with(|| world.build(HOSTILE, &denied));
+    let logged_here = submissions.filter(|it| it.header.log_shard() == ShardId(0));
+    let mut headers = Vec::new();
+    for Submission { header, mut parts } in Vec::from_iter(logged_here.take(count)) {
+        let request = Request::Prepare { header: header.clone(), part: parts.remove(1).1 };
+        ShardId(1).replicas().for_each(|voter| world.send(raw(HOSTILE), voter, request.clone()));
+        headers.push(header);
+    }
+    let seen = world.inbox(raw(HOSTILE)).len();
+    world.run_for(ms(20));
+    let mut votes = BTreeMap::<_, Vec<_>>::new();
+    for packet in &world.inbox(raw(HOSTILE))[seen..] {
+        if let Some(Reply::Signed { signed, .. }) = packet.reply()
+            && let Statement::Vote { stamp, decision: Decision::Abort } = signed.statement
+        {
+            votes.entry(stamp).or_default().push(signed.signature.clone());
+        }
+    }
+    let justify = |header: Header| {
+        let votes = Certificate::from_iter(votes[&header.stamp()].iter().cloned());
+        (header, Justification::Abort { shard: ShardId(1), votes })
+    };
+    headers.into_iter().map(justify).collect()
+}
+
+#[test]
+fn a_member_pays_for_the_aborts_that_it_brings_from_another_shard() {
+    let to_ack = |header, justification| Request::Log { header, justification };
+    let to_learn = |header, votes| Request::Decide { header, evidence: Evidence::Fast(votes) };
+    for request in [to_ack, to_learn] {
+        let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+        let victim = replica(0, 0);
+        for _ in 0..5 {
+            for (header, votes) in aborted_elsewhere(&mut world, 1_000) {
+                world.send(raw(HOSTILE), victim, request(header, votes));
+            }
+        }
+        world.run_for(ms(20));
+        let held = world.health(victim).transactions;
+        assert!((1_000..1_100).contains(&held), "{held} are in memory");
+        save(&mut world, HONEST, &writing([key(0)], &Write::Delete));
+        world.settle();
+    }
 }
 
 #[test]
