@@ -190,10 +190,6 @@ impl<S: Store> Ledger<S> {
         keys.zip(found).map(keep).collect()
     }
 
-    fn fetch(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
-        self.get(at, &rows::keyed(rows::DATA, key.as_str()))
-    }
-
     /// What a key holds in a snapshot, or now.
     pub fn entry(&self, at: Option<Epoch>, key: &Key) -> Entry {
         self.look_at(at, key).map_or(Entry::Absent, Entry::from)
@@ -218,8 +214,10 @@ impl<S: Store> Ledger<S> {
     }
 
     fn look_at(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
-        let (stored, writes) =
-            if at.is_some() { (self.fetch(at, key), 0) } else { self.newest(key) };
+        let (stored, writes) = match at {
+            Some(_) => (self.get(at, &rows::keyed(rows::DATA, key.as_str())), 0),
+            None => self.newest(key),
+        };
         let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
         stored
