@@ -6,8 +6,9 @@ use std::sync::Arc;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
     Certificate, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item, Justification, Key,
-    KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal, Reply, Request, Scan,
-    SealedIds, ShardId, Signed, Statement, Submission, Target, Value, Version, Write, limits,
+    KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal, ReplicaId, Reply, Request,
+    Scan, SealedIds, ShardId, Signed, Statement, Submission, Target, Timestamp, Value, Version,
+    Write, limits,
 };
 use ledgerline_sim::{Setup, World, ms, raw, replica};
 
@@ -237,29 +238,50 @@ fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications()
     world.settle();
 }
 
-#[test]
-fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
+/// While seals are held up, the liar has the victim abort so many made-up transactions of one moment.
+fn with_made_up_aborts(victim: ReplicaId, liar: ReplicaId, count: usize) -> (World, Timestamp) {
     let mut world = World::new(Setup::default());
-    let (victim, liar) = (replica(0, 0), replica(0, 1));
     world.corrupt(liar);
     world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
     let (ts, draft) = (world.now(), writing([key(0)], &Write::Delete));
     world.run_for(ms(4_000));
-    for _ in 0..2_000 {
+    for number in 1..=count {
         let header = world.build_at(HOSTILE, &draft, ts).header;
         world.send(liar, victim, Request::Inquire { header });
+        if number % 1_000 == 0 {
+            world.run_for(ms(5));
+        }
     }
+    let held = world.health(victim).transactions;
+    assert!(held >= count as u64, "only {held} are in memory");
+    (world, ts)
+}
+
+/// Asks the same so many times at once, and counts the listings and hand-overs that come back.
+fn answers(
+    world: &mut World,
+    victim: ReplicaId,
+    liar: ReplicaId,
+    question: &Peer,
+    times: usize,
+) -> usize {
+    let seen = world.inbox(liar).len();
+    (0..times).for_each(|_| world.send(liar, victim, question.clone()));
+    world.run_for(ms(20));
+    let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
+    peers.filter(|it| matches!(it, Peer::Listing { .. } | Peer::HandOver(_))).count()
+}
+
+#[test]
+fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
+    let (victim, liar) = (replica(0, 0), replica(0, 1));
+    let (mut world, ts) = with_made_up_aborts(victim, liar, 2_000);
     let epoch = world.charter().epoch_of(ts);
     for question in
         [Peer::List { epoch, after: None }, Peer::WantHandOver { fence: ts, after: None }]
     {
         world.run_for(ms(1_000));
-        let seen = world.inbox(liar).len();
-        (0..1_000).for_each(|_| world.send(liar, victim, question.clone()));
-        world.run_for(ms(20));
-        let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
-        let answers =
-            peers.filter(|it| matches!(it, Peer::Listing { .. } | Peer::HandOver(_))).count();
+        let answers = answers(&mut world, victim, liar, &question, 1_000);
         assert!((1..100).contains(&answers), "{answers} answers to {question:?}");
     }
     world.settle();
@@ -268,26 +290,10 @@ fn a_liar_pays_for_the_aborted_transactions_that_its_questions_pass() {
 /// So many that passing them costs more than the least that a hand-over does.
 #[test]
 fn a_liar_pays_for_the_aborted_transactions_that_a_hand_over_passes() {
-    let mut world = World::new(Setup::default());
     let (victim, liar) = (replica(0, 0), replica(0, 1));
-    world.corrupt(liar);
-    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
-    let (ts, draft) = (world.now(), writing([key(0)], &Write::Delete));
-    world.run_for(ms(4_000));
-    for _ in 0..9 {
-        for _ in 0..1_000 {
-            let header = world.build_at(HOSTILE, &draft, ts).header;
-            world.send(liar, victim, Request::Inquire { header });
-        }
-        world.run_for(ms(5));
-    }
-    let held = world.health(victim).transactions;
-    assert!(held >= 9_000, "only {held} are in memory");
-    let seen = world.inbox(liar).len();
-    (0..100).for_each(|_| world.send(liar, victim, Peer::WantHandOver { fence: ts, after: None }));
-    world.run_for(ms(20));
-    let peers = world.inbox(liar)[seen..].iter().filter_map(|packet| packet.peer());
-    let answers = peers.filter(|it| matches!(it, Peer::HandOver(_))).count();
+    let (mut world, ts) = with_made_up_aborts(victim, liar, 9_000);
+    let question = Peer::WantHandOver { fence: ts, after: None };
+    let answers = answers(&mut world, victim, liar, &question, 100);
     assert!((1..20).contains(&answers), "{answers}");
     world.settle();
 }

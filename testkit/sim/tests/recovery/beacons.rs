@@ -6,13 +6,9 @@ use std::rc::Rc;
 
 use ledgerline_protocol::{Epoch, Peer, ReplicaId, Seal, Statement};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Packet, Setup, World, ms};
+use ledgerline_sim::{Hardware, Setup, World, ms};
 
 use crate::script::*;
-
-fn is_to_any(packet: &Packet, replicas: &[ReplicaId]) -> bool {
-    replicas.iter().any(|replica| packet.is_to(*replica))
-}
 
 /// Runs until the liar has applied one more epoch, and returns its seal.
 fn next_seal(world: &mut World) -> Seal {
@@ -54,9 +50,7 @@ fn two_power_cuts_do_not_lure_replicas_in_a_gap_into_a_copy_that_no_one_can_serv
     let mut world = World::new(Setup::default());
     let [l, a, b, lured @ ..] = cast();
     world.corrupt(l);
-    world.drop_if(move |packet| {
-        is_to_any(packet, &lured) && matches!(packet.peer(), Some(Peer::Report(_) | Peer::Seal(_)))
-    });
+    keep_seals_from(&mut world, &lured);
     world.run_for(ms(10_000));
     lure(&mut world, &[a, b], &lured);
 }
@@ -66,12 +60,11 @@ fn nor_does_one_lure_two_replicas_that_have_yet_to_get_the_shards_data() {
     let mut world = World::new(Setup::default());
     let [l, a, b, c, lured @ ..] = cast();
     world.corrupt(l);
-    world.drop_if(move |packet| match packet.peer() {
-        Some(Peer::Report(_) | Peer::Seal(_)) => is_to_any(packet, &lured),
-        Some(Peer::Beacon(_)) => {
-            is_to_any(packet, &lured) && [b, c].iter().any(|it| packet.is_from(*it))
-        }
-        _ => false,
+    keep_seals_from(&mut world, &lured);
+    world.drop_if(move |packet| {
+        (packet.is_from(b) || packet.is_from(c))
+            && lured.iter().any(|it| packet.is_to(*it))
+            && matches!(packet.peer(), Some(Peer::Beacon(_)))
     });
     save(&mut world, KEY, "saved");
     world.run_for(ms(10_000));

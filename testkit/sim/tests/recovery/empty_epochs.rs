@@ -2,9 +2,9 @@
 
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{Draft, Epoch, Peer, Phase, Statement, Write};
+use ledgerline_protocol::{Draft, Epoch, Peer, Phase, ReplicaId, Statement, Write};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Packet, Setup, World, ms};
+use ledgerline_sim::{Packet, Rule, Setup, World, ms};
 
 use crate::script::*;
 
@@ -17,11 +17,20 @@ fn black_out(world: &mut World, epochs: u64) -> Epoch {
     world.charter().epoch_of(world.now()) - 1
 }
 
+fn have_applied(world: &World, replicas: &[ReplicaId], epoch: Epoch) -> bool {
+    replicas.iter().all(|replica| world.health(*replica).applied >= epoch)
+}
+
 fn reported(packet: &Packet) -> Option<Epoch> {
     match packet.statement()? {
         Statement::Report(report) => Some(report.epoch),
         _ => None,
     }
+}
+
+/// Loses every report but those on `kept`, so that a run is sealed only in its middle.
+fn drop_reports_but_on(world: &mut World, kept: Epoch) -> Rule {
+    world.drop_if(move |packet| reported(packet).is_some_and(|epoch| epoch != kept))
 }
 
 #[test]
@@ -33,8 +42,7 @@ fn an_outage_is_sealed_many_epochs_to_a_round_and_each_gives_receipts() {
     let last = black_out(&mut world, 2_000);
 
     // A round takes a millisecond of virtual time, so one for each epoch would take 2,000.
-    let is_through = |world: &World| cast().iter().all(|it| world.health(*it).applied >= last - 3);
-    assert!(world.run_within(ms(500), is_through));
+    assert!(world.run_within(ms(500), |world| have_applied(world, &cast(), last - 3)));
     let done = world.finish(OTHER, &during.header, Goal::Receipts);
     assert!(matches!(done, Done::Aborted { .. }), "{done:?}");
     assert_saved(&world.finish(OTHER, &before, Goal::Receipts));
@@ -85,12 +93,7 @@ fn a_seal_from_the_middle_of_a_run_leaves_no_gap_before_it() {
     world.take_over(l);
     world.run_until_sealed(world.now());
     let kept = world.health(honest[0]).applied + 20;
-    let others = world.drop_if(move |packet| match packet.peer() {
-        Some(Peer::Report(signed)) => {
-            !matches!(signed.statement, Statement::Report(report) if report.epoch == kept)
-        }
-        _ => false,
-    });
+    let others = drop_reports_but_on(&mut world, kept);
     black_out(&mut world, 40);
     world.run_for(ms(2_000));
     assert!(world.seal(SHARD, kept).is_some());
@@ -111,9 +114,7 @@ fn a_gap_is_filled_by_replicas_whose_fences_are_in_it() {
     world.take_over(l);
     world.run_until_sealed(world.now());
     let kept = world.health(first).applied + 20;
-    let others = world.drop_if(move |packet| {
-        matches!(packet.statement(), Some(Statement::Report(report)) if report.epoch != kept)
-    });
+    let others = drop_reports_but_on(&mut world, kept);
     world.wipe(first);
     start_and_await(&mut world, first);
     world.run_until(|world| world.seal(SHARD, kept).is_some());
@@ -194,6 +195,13 @@ fn a_replica_that_missed_a_run_copies_it_rather_than_take_a_seal_at_a_time() {
     world.settle();
 }
 
+/// The epoch that `ahead` has applied, while those `behind` have applied none.
+#[track_caller]
+fn lead(world: &World, ahead: ReplicaId, behind: &[ReplicaId]) -> Epoch {
+    assert!(behind.iter().all(|it| world.health(*it).applied == Epoch(0)));
+    world.health(ahead).applied
+}
+
 /// Only A and the liar hear of a run's seals. The other four then restart, and the liar has no pages
 /// for them. `hearing` says whether they hear each other's reports again.
 fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: bool) {
@@ -201,16 +209,12 @@ fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: 
     setup.timing.retention_epochs = retention_epochs;
     let mut world = World::new(setup);
     let [l, a, others @ ..] = cast();
-    let to_others = move |packet: &Packet| others.iter().any(|it| packet.is_to(*it));
-    let [reports, seals] = [
-        world.drop_if(move |it| to_others(it) && matches!(it.peer(), Some(Peer::Report(_)))),
-        world.drop_if(move |it| to_others(it) && matches!(it.peer(), Some(Peer::Seal(_)))),
-    ];
+    let [reports, seals] = keep_seals_from(&mut world, &others);
     world.drop_if(move |it| it.is_from(l) && matches!(it.peer(), Some(Peer::Page { .. })));
     black_out(&mut world, 20);
     world.run_for(ms(10_000));
-    let reached = world.health(a).applied;
-    assert!(reached >= Epoch(16) && others.iter().all(|it| world.health(*it).applied == Epoch(0)));
+    let reached = lead(&world, a, &others);
+    assert!(reached >= Epoch(16));
 
     others.iter().for_each(|replica| world.crash(*replica));
     others.iter().for_each(|replica| world.start(*replica));
@@ -219,8 +223,7 @@ fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: 
     if hearing {
         world.lift(reports);
     }
-    let is_through = |world: &World| others.iter().all(|it| world.health(*it).applied >= reached);
-    assert!(world.run_within(ms(20_000), is_through));
+    assert!(world.run_within(ms(20_000), |world| have_applied(world, &others, reached)));
     world.settle();
 }
 
@@ -228,22 +231,18 @@ fn four_follow_one_honest_replica_through_a_run(retention_epochs: u32, hearing: 
 fn three_replicas_in_a_gap_follow_two_that_are_past_it_without_waiting_for_beacons() {
     let mut world = World::new(Setup::default());
     let [l, a, _, behind @ ..] = cast();
-    let deaf = world.drop_if(move |packet| {
-        behind.iter().any(|it| packet.is_to(*it))
-            && matches!(packet.peer(), Some(Peer::Report(_) | Peer::Seal(_)))
-    });
+    let deaf = keep_seals_from(&mut world, &behind);
     world.drop_if(move |packet| {
         packet.is_from(l) && !matches!(packet.peer(), Some(Peer::Report(_)))
     });
     black_out(&mut world, 60);
     world.run_for(ms(1_000));
-    let reached = world.health(a).applied;
-    assert!(reached >= Epoch(50) && behind.iter().all(|it| world.health(*it).applied == Epoch(0)));
+    let reached = lead(&world, a, &behind);
+    assert!(reached >= Epoch(50));
 
     world.take_over(l);
-    world.lift(deaf);
-    let is_through = |world: &World| behind.iter().all(|it| world.health(*it).applied >= reached);
-    assert!(world.run_within(ms(1_000), is_through));
+    deaf.into_iter().for_each(|rule| world.lift(rule));
+    assert!(world.run_within(ms(1_000), |world| have_applied(world, &behind, reached)));
     world.settle();
 }
 

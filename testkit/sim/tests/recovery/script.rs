@@ -28,6 +28,18 @@ pub fn stop_seals(world: &mut World) -> Rule {
     drop_peer(world, |peer| matches!(peer, Peer::Report(_)))
 }
 
+/// Loses the reports that are sent to `replicas`, and the seals.
+pub fn keep_seals_from(world: &mut World, replicas: &[ReplicaId]) -> [Rule; 2] {
+    let kinds: [fn(&Peer) -> bool; 2] =
+        [|peer| matches!(peer, Peer::Report(_)), |peer| matches!(peer, Peer::Seal(_))];
+    kinds.map(|matches| {
+        let replicas = replicas.to_vec();
+        world.drop_if(move |packet| {
+            replicas.iter().any(|it| packet.is_to(*it)) && packet.peer().is_some_and(matches)
+        })
+    })
+}
+
 pub fn drop_peer(world: &mut World, matches: fn(&Peer) -> bool) -> Rule {
     world.drop_if(move |packet| packet.peer().is_some_and(matches))
 }
