@@ -151,6 +151,18 @@ fn a_commit_says_how_long_it_waited_for_each_shard() {
 }
 
 #[test]
+fn a_shard_is_timed_by_its_fourth_vote_whichever_seat_that_is() {
+    let mut script = Script::author();
+    for seat in [4, 1, 5, 0, 3, 2] {
+        script.run(10);
+        script.commits(0, &[seat]);
+        script.step();
+    }
+    script.commits(1, &ALL);
+    assert_eq!(waits(&mut script), [(ShardId(0), ms(40)), (ShardId(1), ms(60))]);
+}
+
+#[test]
 fn a_liar_cannot_make_its_shard_seem_slow() {
     let mut script = Script::author();
     script.commits(0, &ALL[..5]);
