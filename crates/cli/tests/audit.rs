@@ -3,6 +3,9 @@
 mod common;
 
 use std::process::Output;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
 
 use common::load::Load;
 use common::tampering::{HISTORY, find_value, flipped, tamper};
@@ -10,11 +13,26 @@ use common::{TestCluster, assert_fails_with, eventually, ledgerline, printed_by,
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Address, MemberId, Message, Peer, ReplicaId, Selection, Timestamp};
 use ledgerline_replica::Change;
-use ledgerline_server::{Config, Intercept};
+use ledgerline_server::{Config, Intercept, ServerError};
 use ledgerline_storage::Backup;
 
 /// A cheat would turn off the scrub, which otherwise undoes its work.
-struct NoScrub;
+struct NoScrub {
+    is_stopped: Arc<AtomicBool>,
+}
+
+/// A replica in this process. Left running, it would make its folder anew once that was removed.
+struct Cheat {
+    is_stopped: Arc<AtomicBool>,
+    thread: Option<JoinHandle<Result<(), ServerError>>>,
+}
+
+impl Drop for Cheat {
+    fn drop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        drop(self.thread.take().map(JoinHandle::join));
+    }
+}
 
 impl Intercept for NoScrub {
     fn inbound(&mut self, _: Timestamp, _: Address, message: Message) -> Option<Message> {
@@ -27,6 +45,10 @@ impl Intercept for NoScrub {
         _: Timestamp,
         mut all: Vec<(Address, Message)>,
     ) -> Vec<(Address, Message)> {
+        // A server has no orderly shutdown.
+        if self.is_stopped.load(Ordering::Relaxed) {
+            std::panic::resume_unwind(Box::new(()));
+        }
         all.retain(|(_, message)| match message {
             Message::Peer(peer) => match &**peer {
                 Peer::WantPage { query, .. } => match query.selection {
@@ -65,7 +87,7 @@ fn cheat(
     cluster: &mut TestCluster,
     cheat: ReplicaId,
     alter: impl FnMut(&[u8], &[u8]) -> Option<Change>,
-) {
+) -> Cheat {
     let (data_dir, applied) = (cluster.data_dir(cheat), cluster.health(cheat).unwrap().applied);
     eventually("its store is on disk", || {
         let (backup, _) = Backup::take(&data_dir, &cluster.dir().join("backups")).unwrap();
@@ -83,13 +105,17 @@ fn cheat(
         read_log: None,
         waive_fence_before: None,
     };
-    std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
+    let is_stopped = Arc::<AtomicBool>::default();
+    let intercept = NoScrub { is_stopped: is_stopped.clone() };
+    let thread = Some(std::thread::spawn(|| ledgerline_server::run(config, intercept)));
+    let running = Cheat { is_stopped, thread };
     cluster.wait_until_sealed_by(&cluster.replicas());
+    running
 }
 
 async fn assert_named(alter: impl FnMut(&[u8], &[u8]) -> Option<Change>, finding: &str) {
     let (mut cluster, load) = start().await;
-    cheat(&mut cluster, replica(0, 2), alter);
+    let _cheat = cheat(&mut cluster, replica(0, 2), alter);
     // The five others are enough to convict, and so are four.
     for dead in [None, Some(replica(0, 4))] {
         dead.into_iter().for_each(|dead| cluster.kill(dead).unwrap());
