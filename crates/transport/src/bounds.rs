@@ -38,13 +38,17 @@ pub const SHARE_BYTES: usize = 1 << 20;
 /// record that ends no message costs the same.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
-/// What a step of a handshake costs of the one share that all handshakes have between them.
+/// What a step of a handshake costs of the one share that all handshakes have between them. At
+/// a client it costs the whole share.
 pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;
 
 /// The first pause before dialling again. It doubles with each failure.
 pub const FIRST_BACK_OFF: Duration = Duration::from_millis(20);
 
 pub const LONGEST_BACK_OFF: Duration = Duration::from_secs(1);
+
+/// The least time between an endpoint's redials of links that no message is waiting for.
+pub const IDLE_DIALS_APART: Duration = Duration::from_millis(50);
 
 /// A connection is dead once the other end has taken none of what was sent for this long.
 pub const DEAD_AFTER: Duration = Duration::from_secs(5);

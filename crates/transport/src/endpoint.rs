@@ -22,6 +22,7 @@ use mio::{Interest, Poll, Token};
 use crate::account::Accounts;
 use crate::bounds::{CONNECTION_OUTPUT_BYTES, PARTY_OUTPUT_BYTES};
 use crate::connection::{Connection, Stage};
+use crate::dials::Dials;
 use crate::fault::Warnings;
 use crate::frame::Frame;
 use crate::handshakes::Handshakes;
@@ -67,6 +68,7 @@ pub struct Endpoint {
     connections: Slots<Connection>,
     handshakes: Handshakes,
     links: HashMap<ReplicaId, Link>,
+    dials: Dials,
     accounts: Accounts,
     /// At most one for each link, and one for the listener.
     timers: BTreeSet<(Instant, Timer)>,
@@ -103,6 +105,7 @@ impl Endpoint {
             connections: Slots::new(),
             handshakes: Handshakes::default(),
             links: HashMap::default(),
+            dials: Dials::new(Instant::now()),
             accounts: Accounts::default(),
             timers: BTreeSet::new(),
             accept_scheduled: false,
@@ -126,12 +129,19 @@ impl Endpoint {
         Ok(self.listener.insert(listener).local_addr()?)
     }
 
+    /// A client shares its thread with its callers, and perhaps with many other clients. Handshakes
+    /// are the dearest thing that it does, so one poll begins only one, and takes one step of one.
+    fn is_client(&self) -> bool {
+        self.listener.is_none()
+    }
+
     /// Keeps a connection with `replica` from now on. Sending to it does so too.
     pub fn connect(&mut self, replica: ReplicaId) {
         if self.credentials.roll.seats.has_shard(replica.shard)
             && !self.links.contains_key(&replica)
         {
-            self.dial(replica);
+            self.links.entry(replica).or_default().dialling = true;
+            self.dials.add(replica, true);
         }
     }
 
@@ -180,6 +190,9 @@ impl Endpoint {
         if let Some(link) = self.links.get_mut(&replica)
             && link.outbox.waiting().len() < CONNECTION_OUTPUT_BYTES
         {
+            if link.outbox.waiting().is_empty() {
+                self.dials.want(replica);
+            }
             link.outbox.push(frame);
         }
     }
@@ -239,6 +252,7 @@ impl Endpoint {
             endpoint.read_fairly();
             endpoint.shed_excess();
             endpoint.run_timers();
+            endpoint.run_dials();
         });
         Ok(())
     }
@@ -255,7 +269,8 @@ impl Endpoint {
     /// that waits on the descriptor itself needs this.
     pub fn next_wake(&self) -> Option<Instant> {
         let saturated = self.readiness.iter().nth(SOCKETS_PER_POLL - 1).is_some();
-        if saturated || !self.readable.is_empty() || !self.events.is_empty() {
+        let is_behind = saturated || !self.readable.is_empty() || self.dials.has_wanted();
+        if is_behind || !self.events.is_empty() {
             return Some(Instant::now());
         }
         let timer = self.timers.first().map(|(due, _)| *due);
@@ -263,6 +278,7 @@ impl Endpoint {
         timer
             .into_iter()
             .chain(deferred)
+            .chain(self.dials.next_idle())
             .chain(self.handshakes.next_deadline().map(|(due, _)| due))
             .min()
     }

@@ -12,6 +12,7 @@ mod account;
 pub mod bounds;
 mod cadence;
 mod connection;
+mod dials;
 mod endpoint;
 mod fault;
 mod files;

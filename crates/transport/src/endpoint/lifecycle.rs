@@ -35,7 +35,19 @@ impl Endpoint {
             self.timers.remove(&entry);
             match entry.1 {
                 Timer::Accept => self.accept(),
-                Timer::Dial(replica) => self.dial(replica),
+                Timer::Dial(replica) => {
+                    self.dials.add(replica, !self.links[&replica].outbox.waiting().is_empty());
+                }
+            }
+        }
+    }
+
+    pub(super) fn run_dials(&mut self) {
+        let now = Instant::now();
+        while let Some(replica) = self.dials.take(now) {
+            self.dial(replica);
+            if self.is_client() {
+                return;
             }
         }
     }
@@ -68,7 +80,7 @@ impl Endpoint {
         self.schedule(Duration::ZERO, Timer::Accept);
     }
 
-    pub(super) fn dial(&mut self, replica: ReplicaId) {
+    fn dial(&mut self, replica: ReplicaId) {
         let link = self.links.entry(replica).or_default();
         link.dialling = link.up_since.is_none();
         if !link.dialling {
@@ -153,7 +165,7 @@ impl Endpoint {
     /// Keeps many parties, each within its own bounds, from filling the memory between them. A
     /// client is exempt: what it holds is its own requests, and the answers to them.
     pub(super) fn shed_excess(&mut self) {
-        if !mem::take(&mut self.may_be_overfull) || self.listener.is_none() {
+        if !mem::take(&mut self.may_be_overfull) || self.is_client() {
             return;
         }
         while self.accounts.iter().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES {

@@ -6,7 +6,7 @@ use ledgerline_protocol::{Address, Message, Party};
 
 use super::{Endpoint, Event};
 use crate::Rejection;
-use crate::bounds::{HANDSHAKE_CHARGE_BYTES, PARTY_INPUT_BYTES};
+use crate::bounds::{HANDSHAKE_CHARGE_BYTES, PARTY_INPUT_BYTES, SHARE_BYTES};
 use crate::connection::Stage;
 use crate::fault::Fault;
 use crate::frame::Frame;
@@ -48,7 +48,7 @@ impl Endpoint {
     }
 
     fn take_turn(&mut self, id: ConnectionId) -> Result<Turn, Fault> {
-        let mut turn = Turn::Missed;
+        let (mut turn, is_client) = (Turn::Missed, self.is_client());
         while let Some(connection) = self.connections.get_mut(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
             let account = self.accounts.of(party);
@@ -57,7 +57,11 @@ impl Endpoint {
             }
             turn = Turn::CutShort;
 
-            let mut charge = if party.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 };
+            let mut charge = match party {
+                Some(_) => 0,
+                None if is_client && connection.stream.is_handshaking() => SHARE_BYTES,
+                None => HANDSHAKE_CHARGE_BYTES,
+            };
             let read = connection.read(&mut self.scratch, &mut self.frames, &mut charge);
             let count = *read.as_ref().unwrap_or(&0);
             account.charge(charge);
