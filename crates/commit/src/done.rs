@@ -34,6 +34,8 @@ pub enum Done {
     Header(Result<Header, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),
+    /// Whether the shard seemed to have its quorum before the deadline.
+    Quorum(bool),
     /// One replica's word, unchecked.
     Audit(Result<Box<AuditAnswer>, ReadError>),
     Health(Result<Box<Health>, ReadError>),

@@ -1,7 +1,8 @@
-//! Questions that are not about data: a transaction's header, a shard's seal, a replica's health,
-//! and an auditor's.
+//! Questions that are not about data: a transaction's header, a shard's seal or quorum, a replica's
+//! health, and an auditor's.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
@@ -11,10 +12,14 @@ use ledgerline_protocol::{
 use crate::turn::{Turn, vouched};
 use crate::{Done, ReadError};
 
+/// How often the roster is asked about a missing quorum. It does the probing.
+const QUORUM_LOOKED_FOR_EVERY: Duration = Duration::from_millis(25);
+
 #[derive(Clone, Copy)]
 pub(crate) enum Question {
     Header(Stamp),
     NewestSeal,
+    Quorum,
     Health(Seat),
     Audit(Seat, AuditQuery),
 }
@@ -24,6 +29,7 @@ impl Question {
         match self {
             Question::Header(_) => Done::Header(Err(error)),
             Question::NewestSeal => Done::Seal(Err(error)),
+            Question::Quorum => Done::Quorum(false),
             Question::Audit(..) => Done::Audit(Err(error)),
             Question::Health(_) => Done::Health(Err(error)),
         }
@@ -77,6 +83,10 @@ impl Lookup {
     }
 
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+        if let Question::Quorum = self.question {
+            self.ask_at = turn.now + QUORUM_LOOKED_FOR_EVERY;
+            return turn.roster.reachable(self.shard, turn.now).then_some(Done::Quorum(true));
+        }
         let is_due = turn.now >= self.ask_at;
         if let Some(done) = self.found.take().or_else(|| self.choose_seal(is_due, turn)) {
             return Some(done);
@@ -108,7 +118,7 @@ impl Lookup {
                 Question::Audit(seat, query) if seat == replica.seat => {
                     turn.send(replica, Request::Audit { tag, query });
                 }
-                Question::Health(_) | Question::Audit(..) => {}
+                Question::Quorum | Question::Health(_) | Question::Audit(..) => {}
             }
         }
         self.ask_at = turn.now + turn.roster.retry_after(self.shard, self.rounds);

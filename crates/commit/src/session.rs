@@ -209,6 +209,11 @@ impl Session {
         self.look_up(shard, Question::NewestSeal, deadline)
     }
 
+    /// Waits until `shard` is [`reachable`](Self::reachable). Ends in [`Done::Quorum`].
+    pub fn await_quorum(&mut self, shard: ShardId, deadline: Timestamp) -> Tag {
+        self.look_up(shard, Question::Quorum, deadline)
+    }
+
     /// Asks for one replica's word on itself. Ends in [`Done::Health`].
     pub fn health(&mut self, replica: ReplicaId, deadline: Timestamp) -> Tag {
         self.look_up(replica.shard, Question::Health(replica.seat), deadline)

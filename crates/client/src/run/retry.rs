@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
+use ledgerline_protocol::{Entry, Key, Reason, ShardId, Timestamp};
 
 use super::Run;
 use crate::driver::now;
@@ -18,6 +18,9 @@ const BACK_OFF_LAST: Duration = Duration::from_millis(500);
 
 /// An outage does not end as soon as a conflict does.
 const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
+
+/// After this long without a shard's quorum, what led a transaction to that shard may have changed.
+const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
 
 /// How a transaction's timeout is spent.
 #[derive(Clone, Copy)]
@@ -68,6 +71,9 @@ impl Run<'_> {
                 self.deadline = self.deadlines.sending;
                 self.met_outage = true;
                 self.make_way(outage, footprint);
+                if let (Outage::NoQuorum(shard), []) = (outage, &footprint.recalled[..]) {
+                    self.await_quorum(shard).await;
+                }
                 OUTAGE_PAUSE
             }
             _ => return Err(error),
@@ -113,6 +119,13 @@ impl Run<'_> {
             tokio::time::sleep(pause).await;
         }
         Ok(())
+    }
+
+    /// An attempt that had read afresh would only read the same again. Thousands that did so took the
+    /// thread and the replicas from the dials and the restarts that they were waiting for.
+    async fn await_quorum(&self, shard: ShardId) {
+        let until = self.deadline.min(now() + QUORUM_AWAITED_FOR);
+        drop(self.client.driver().ask(move |session| session.await_quorum(shard, until)).await);
     }
 
     /// Lets those behind it go first, unless they must meet the same outage. Then each would only

@@ -55,6 +55,26 @@ fn a_shard_with_two_replicas_down_is_unreachable_until_one_is_serving() {
 }
 
 #[test]
+fn any_number_can_wait_for_a_quorum_on_one_round_of_probes() {
+    let mut script = Script::idle();
+    [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
+    script.session.await_quorum(ShardId(0), script.now + ms(100));
+    for _ in 0..100 {
+        script.session.await_quorum(ShardId(0), script.deadline());
+    }
+    script.run(200);
+    assert_eq!((script.sent.len(), &script.done[..]), (2, &[Done::Quorum(false)][..]));
+
+    script.run(3_000);
+    script.clear();
+    script.run(250);
+    assert_eq!(script.asked(0, is_probe), [4, 5]);
+    answer_probes(&mut script, &[4], Phase::Serving);
+    script.run(25);
+    assert_eq!(script.done, vec![Done::Quorum(true); 100]);
+}
+
+#[test]
 fn silent_replicas_count_as_gone_only_if_they_ignore_probes_too() {
     for answers_probes in [true, false] {
         let mut script = Script::author();
