@@ -3,13 +3,22 @@
 use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, Submission, Timestamp, Version};
+use ledgerline_protocol::{Draft, ShardId, Submission, Timestamp, Version};
 
 use crate::driver::Lane;
 use crate::setback::Setback;
 use crate::{Client, Error, Outage, Saved};
 
+/// Long enough to dial a shard that is back. Much later, what led a transaction to it may be stale.
+pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
+
 impl Client {
+    /// Says whether `shard` came to seem to have its quorum in time.
+    pub(crate) async fn await_quorum(&self, shard: ShardId, until: Timestamp) -> bool {
+        let done = self.driver().ask(move |session| session.await_quorum(shard, until)).await;
+        matches!(done, Ok(Done::Quorum(true)))
+    }
+
     pub(crate) fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
         // A writer's clock may be ahead of ours, and a transaction must come after what it read.
         let just_after = |version: &Version| match version {

@@ -9,8 +9,9 @@ use crate::client::TIMEOUT;
 use crate::driver::{Lane, now};
 use crate::reading::Reading;
 use crate::run::Run;
+use crate::sending::QUORUM_AWAITED_FOR;
 use crate::setback::Setback;
-use crate::{Client, Error, Transaction};
+use crate::{Client, Error, Outage, Transaction};
 
 /// How to run one transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,7 +19,7 @@ pub struct Options {
     /// Of all of a member's transactions with the same key, at most one is ever saved, whichever
     /// clients run them and however they crash. The others end in [`Error::AlreadySaved`].
     pub idempotency_key: Option<Vec<u8>>,
-    /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 15%,
+    /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 20%,
     /// or after a conflict in the last 40%.
     pub timeout: Duration,
     /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
@@ -61,7 +62,7 @@ impl Client {
     /// have confirmed what it read, so that no error rests on a state that never was.
     ///
     /// While the replicas are overloaded it may have to wait its turn, and ends in
-    /// [`Outage::Overloaded`](crate::Outage::Overloaded) if that does not come soon.
+    /// [`Outage::Overloaded`] if that does not come soon.
     ///
     /// Dropping the future abandons the transaction, unless it has been sent: then it is taken to
     /// its outcome in the background.
@@ -136,8 +137,17 @@ impl Client {
 
     /// Sends a [drafted](Self::draft) transaction, with no retry.
     pub async fn submit(&self, submission: Submission) -> Result<Saved<()>, Error> {
-        let sent = self.send(Lane::Ordinary, now() + TIMEOUT, |_, _| Ok(submission)).await;
-        sent.map(|(saved, _)| saved).map_err(|setback| setback.error)
+        let (deadline, sent_by) = (now() + TIMEOUT, now() + QUORUM_AWAITED_FOR);
+        loop {
+            let submission = submission.clone();
+            let sent = self.send(Lane::Ordinary, deadline, |_, _| Ok(submission)).await;
+            match sent.map(|(saved, _)| saved).map_err(|setback| setback.error) {
+                // Nothing was sent, and an idle client may not have noticed that the shard is back.
+                Err(Error::Unavailable(Outage::NoQuorum(shard)))
+                    if now() < sent_by && self.await_quorum(shard, sent_by).await => {}
+                result => return result,
+            }
+        }
     }
 }
 

@@ -48,7 +48,7 @@ pub const FIRST_BACK_OFF: Duration = Duration::from_millis(20);
 pub const LONGEST_BACK_OFF: Duration = Duration::from_secs(1);
 
 /// The least time between an endpoint's redials of links that no message is waiting for.
-pub const IDLE_DIALS_APART: Duration = Duration::from_millis(50);
+pub const IDLE_DIALS_APART: Duration = Duration::from_millis(200);
 
 /// A connection is dead once the other end has taken none of what was sent for this long.
 pub const DEAD_AFTER: Duration = Duration::from_secs(5);

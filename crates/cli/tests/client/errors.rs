@@ -149,6 +149,29 @@ async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() 
 }
 
 #[tokio::test]
+async fn a_missing_quorum_is_waited_for_without_running_the_closure_again_and_again() {
+    let mut cluster = start(2);
+    let client = cluster.client(0).await;
+    client.warm_up().await.unwrap();
+    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
+    // By the time that this is saved, the client has seen the two connections close.
+    put(&client, "rec/r0/g/x", "before").await;
+
+    let mut attempts = 0;
+    let mut work = |transaction: Transaction| {
+        attempts += 1;
+        transaction.put("rec/r1/g/y", "never");
+        async { Ok::<_, Error>(()) }
+    };
+    let no_quorum = Error::Unavailable(Outage::NoQuorum(ShardId(1)));
+    let ((), submission) = client.draft(&mut work).await.unwrap();
+    assert_eq!(client.submit(submission).await.unwrap_err(), no_quorum);
+    assert_eq!(client.transact(work).await.unwrap_err(), no_quorum);
+    // The draft, and at most one in each second of the timeout.
+    assert!(attempts <= 1 + 5, "{attempts}");
+}
+
+#[tokio::test]
 async fn the_first_in_line_for_a_record_waits_out_its_shards_outage_for_all() {
     let mut cluster = start(2);
     let client = cluster.client(0).await;
@@ -262,7 +285,7 @@ async fn an_outage_after_a_conflict_is_waited_out_for_as_long_as_any_other() {
     };
     let began = Instant::now();
     let result = client.transact_with(Options { timeout: TIMEOUT, ..patient() }, work).await;
-    // A conflict leaves a transaction 60% of its time for attempts, and an outage 85%.
+    // A conflict leaves a transaction 60% of its time for attempts, and an outage 80%.
     assert!(began.elapsed() > TIMEOUT * 3 / 4, "{result:?} after {:?}", began.elapsed());
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
 }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Reason, ShardId, Timestamp};
+use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
 
 use super::Run;
 use crate::driver::now;
 use crate::footprint::Footprint;
 use crate::queues::Ticket;
+use crate::sending::QUORUM_AWAITED_FOR;
 use crate::setback::{Setback, Source};
 use crate::{Error, Outage};
 
@@ -19,9 +20,6 @@ const BACK_OFF_LAST: Duration = Duration::from_millis(500);
 /// An outage does not end as soon as a conflict does.
 const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
-/// After this long without a shard's quorum, what led a transaction to that shard may have changed.
-const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
-
 /// How a transaction's timeout is spent.
 #[derive(Clone, Copy)]
 pub(super) struct Deadlines {
@@ -30,7 +28,7 @@ pub(super) struct Deadlines {
     /// For the first attempt, and for a retry after an outage.
     pub sending: Timestamp,
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
-    /// if its thread is busy redialling.
+    /// if its thread is busy with the backlog of an outage.
     pub outcome: Timestamp,
 }
 
@@ -38,7 +36,7 @@ impl Deadlines {
     pub fn within(timeout: Duration) -> Deadlines {
         let began = now();
         let after = |share| began + timeout.mul_f64(share);
-        Deadlines { contested: after(0.6), sending: after(0.85), outcome: after(0.95) }
+        Deadlines { contested: after(0.6), sending: after(0.8), outcome: after(0.9) }
     }
 }
 
@@ -71,8 +69,11 @@ impl Run<'_> {
                 self.deadline = self.deadlines.sending;
                 self.met_outage = true;
                 self.make_way(outage, footprint);
+                // Having read afresh, it would only read the same again, and thousands that do so
+                // slow down the dials and the restarts that they are waiting for.
                 if let (Outage::NoQuorum(shard), []) = (outage, &footprint.recalled[..]) {
-                    self.await_quorum(shard).await;
+                    let until = self.deadline.min(now() + QUORUM_AWAITED_FOR);
+                    self.client.await_quorum(shard, until).await;
                 }
                 OUTAGE_PAUSE
             }
@@ -119,13 +120,6 @@ impl Run<'_> {
             tokio::time::sleep(pause).await;
         }
         Ok(())
-    }
-
-    /// An attempt that had read afresh would only read the same again. Thousands that did so took the
-    /// thread and the replicas from the dials and the restarts that they were waiting for.
-    async fn await_quorum(&self, shard: ShardId) {
-        let until = self.deadline.min(now() + QUORUM_AWAITED_FOR);
-        drop(self.client.driver().ask(move |session| session.await_quorum(shard, until)).await);
     }
 
     /// Lets those behind it go first, unless they must meet the same outage. Then each would only
