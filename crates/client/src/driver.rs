@@ -47,6 +47,12 @@ pub(crate) fn now() -> Timestamp {
     SystemTime::now().into()
 }
 
+/// Comes before each trip to a driver that a transaction makes. On a busy thread such a trip is slow,
+/// so a call whose time is up must not make another just to be told so.
+pub(crate) fn in_time(deadline: Timestamp) -> Result<(), Error> {
+    if now() < deadline { Ok(()) } else { Err(Outage::TimedOut.into()) }
+}
+
 type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
 type Waiter = Box<dyn FnOnce(Result<Done, Error>) + Send>;
 

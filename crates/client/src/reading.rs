@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     limits,
 };
 
-use crate::driver::now;
+use crate::driver::{in_time, now};
 use crate::{Client, Error};
 
 /// How to read.
@@ -75,6 +75,7 @@ impl Client {
 
     pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
         let Reading { breadth, at, deadline, .. } = reading;
+        in_time(deadline)?;
         let query = Query { target, at };
         match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
             Done::Read(answer) => Ok(answer?),

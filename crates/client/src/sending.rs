@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{Draft, ShardId, Submission, Timestamp, Version};
 
-use crate::driver::Lane;
+use crate::driver::{Lane, in_time};
 use crate::setback::Setback;
 use crate::{Client, Error, Outage, Saved};
 
@@ -15,8 +15,8 @@ pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
 impl Client {
     /// Says whether `shard` came to seem to have its quorum in time.
     pub(crate) async fn await_quorum(&self, shard: ShardId, until: Timestamp) -> bool {
-        let done = self.driver().ask(move |session| session.await_quorum(shard, until)).await;
-        matches!(done, Ok(Done::Quorum(true)))
+        let done = self.driver().ask(move |session| session.await_quorum(shard, until));
+        in_time(until).is_ok() && matches!(done.await, Ok(Done::Quorum(true)))
     }
 
     pub(crate) fn build(&self, draft: &Draft, aim: Timestamp) -> Result<Submission, Error> {
@@ -37,6 +37,7 @@ impl Client {
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
     ) -> Result<(Saved<()>, Option<Duration>), Setback> {
+        in_time(deadline)?;
         let sent_at = Instant::now();
         let start = move |session: &mut Session, now| {
             let submission = build(session, now)?;

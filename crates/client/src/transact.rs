@@ -144,7 +144,7 @@ impl Client {
             match sent.map(|(saved, _)| saved).map_err(|setback| setback.error) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))
-                    if now() < sent_by && self.await_quorum(shard, sent_by).await => {}
+                    if self.await_quorum(shard, sent_by).await => {}
                 result => return result,
             }
         }
