@@ -34,6 +34,10 @@ impl Disk {
         Ok(Disk(DataFolder::lock(data_dir)?))
     }
 
+    pub fn has_log(&self) -> bool {
+        self.0.log().exists()
+    }
+
     /// A replica that has voted under an amendment must never start again without it.
     pub fn keep_charter(&self, charter: &Charter) -> Result<(), ServerError> {
         if charter.earlier().is_some() {

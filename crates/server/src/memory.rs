@@ -18,6 +18,10 @@ const BYTES_FOR_A_MEMBER: usize = 512 << 10;
 /// A replica that has just started is first dialled by everyone, and has to catch up.
 const AFTER_START: Duration = Duration::from_secs(2);
 
+/// One that has run before meets the backlog of its outage too, and so may all its neighbours. Even
+/// at the lowest priority, warming was measured to hold that up.
+const AFTER_RESTART: Duration = Duration::from_secs(30);
+
 const LOWEST_PRIORITY: i32 = 19;
 
 /// Much more than this in one piece would bypass the allocator, and be unmapped when it is freed.
@@ -39,10 +43,10 @@ fn resident_bytes() -> usize {
 }
 
 /// Warms a replica's heap with processor time that no one else wants. To fail costs only speed.
-pub(crate) fn warm_heap_aside(charter: &Charter) {
+pub(crate) fn warm_heap_aside(charter: &Charter, has_run_before: bool) {
     let bytes = BUSY_BYTES.min(charter.terms().members.len() * BYTES_FOR_A_MEMBER);
     let _ = thread::Builder::new().name("warming".into()).spawn(move || {
-        thread::sleep(AFTER_START);
+        thread::sleep(if has_run_before { AFTER_RESTART } else { AFTER_START });
         // On Linux a priority is a thread's own.
         if rustix::process::setpriority_process(None, LOWEST_PRIORITY).is_ok() {
             warm_heap(bytes);

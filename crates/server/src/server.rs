@@ -46,7 +46,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir)?;
     disk.keep_charter(&config.charter)?;
-    warm_heap_aside(&config.charter);
+    warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
         ReadLog::start(path, config.charter.clone(), lost_reads.clone())

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use ledgerline_client::{
     Charter, Kind, MemberId, Outage, Outcome, SecretKey, ShardId, TableTerms, Violation,
@@ -221,6 +222,17 @@ async fn an_unknown_outcome_is_not_run_again_and_can_be_learnt_later() {
     let outcome = until("it is decided", async || successor.outcome(&header).await.ok()).await;
     let expected = if outcome == Outcome::Aborted { "before" } else { "maybe" };
     assert_eq!(read(&successor, "rec/r0/g/x").await.as_deref(), Some(expected));
+}
+
+#[tokio::test]
+async fn a_call_whose_time_is_up_ends_without_waiting_for_another_turn_of_its_thread() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let out_of_time = Options { timeout: Duration::ZERO, ..Options::default() };
+    let call = client.transact_with(out_of_time, |transaction| async move {
+        transaction.get("rec/r0/g/x").await
+    });
+    assert_eq!(call.now_or_never().unwrap().unwrap_err(), Outage::TimedOut.into());
 }
 
 #[tokio::test]
