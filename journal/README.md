@@ -44,6 +44,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Hot keys: who waits, and who is kept out](hot-keys.md)
 - [Why a long overload fed on itself](long-overload.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
+- [Ending calls in time when every replica restarts](redialling.md)
 - [Reading the protocol as an attacker](protocol-review.md)
 - [What hostile bytes can do to the decoders](hostile-bytes.md)
 

@@ -16,6 +16,7 @@ A run of that code beside much more foreign load saved 12%, so a restart of ever
 Its slowest transaction ended after 5.05 s, and so a client now stops waiting at 95% of its timeout rather than 98%. That was not enough: the last run,
 beside 15 busy cores, saved 93.5% and its slowest took 5.7 s, so this row still misses. The likely cause is the burst of handshakes, since a
 generator has one thread for the 1,920 links of its 20 members. On a nearly idle machine the row passed: 99.94% saved, and the slowest ended after 4.7 s.
+[It was mended later](redialling.md).
 
 ## Clients took contention and outages for overload
 
