@@ -8,7 +8,10 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-const RING_BYTES: usize = 32 << 20;
+/// The ring is allocated an arc at a time, so that it can use what the heap has free.
+const ARC_BYTES: usize = 4 << 20;
+const ARCS: usize = 8;
+const RING_BYTES: usize = ARCS * ARC_BYTES;
 
 /// Room for as many rows as the ring holds if they take 128 bytes each.
 const BUCKETS: usize = 1 << 15;
@@ -41,9 +44,14 @@ impl Pointer {
 #[repr(align(64))]
 struct Bucket([Pointer; WAYS]);
 
+/// The arc that a position is in, and where in it.
+fn place(position: usize) -> (usize, usize) {
+    (position / ARC_BYTES % ARCS, position % ARC_BYTES)
+}
+
 pub(crate) struct RowCache {
-    /// It grows during the first turn.
-    ring: Vec<u8>,
+    /// They grow during the first turn.
+    arcs: [Vec<u8>; ARCS],
     /// The positions of the rows that count, unless the ring has come round to them again.
     first: usize,
     next: usize,
@@ -58,7 +66,7 @@ impl RowCache {
         // A pointer that was never set is to position 0.
         let (first, next) = (RING_BYTES, RING_BYTES);
         let hasher = FixedState::with_seed(seed);
-        RowCache { ring: Vec::new(), first, next, index: Vec::new(), hasher }
+        RowCache { arcs: Default::default(), first, next, index: Vec::new(), hasher }
     }
 
     pub fn clear(&mut self) {
@@ -79,7 +87,8 @@ impl RowCache {
         let (bucket, tag) = self.bucket_and_tag(key);
         let mut pointers = self.index.get(bucket)?.0.into_iter();
         let pointer = pointers.find(|it| it.tag() == tag && self.holds(*it))?;
-        let (key_bytes, rest) = self.ring[pointer.position() % RING_BYTES..].split_first_chunk()?;
+        let (arc, offset) = place(pointer.position());
+        let (key_bytes, rest) = self.arcs[arc][offset..].split_first_chunk()?;
         let (value_bytes, rest) = rest.split_first_chunk()?;
         let (theirs, rest) = rest.split_at(u32::from_le_bytes(*key_bytes) as usize);
         let value_bytes = Some(u32::from_le_bytes(*value_bytes)).filter(|it| *it != ABSENT);
@@ -88,13 +97,14 @@ impl RowCache {
 
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         let bytes = 2 * LENGTH_BYTES + key.len() + value.map_or(0, <[u8]>::len);
-        if bytes > RING_BYTES {
+        if bytes > ARC_BYTES {
             return self.clear();
         }
         let position = self.take_room(bytes);
         let lengths = [key.len() as u32, value.map_or(ABSENT, |value| value.len() as u32)];
         let lengths = lengths.map(u32::to_le_bytes);
-        let mut room = &mut self.ring[position % RING_BYTES..];
+        let (arc, offset) = place(position);
+        let mut room = &mut self.arcs[arc][offset..];
         for piece in [lengths.as_flattened(), key, value.unwrap_or_default()] {
             room.split_off_mut(..piece.len()).expect("room was taken").copy_from_slice(piece);
         }
@@ -106,13 +116,15 @@ impl RowCache {
         *way.expect("a bucket has ways") = Pointer::new(position, tag);
     }
 
-    /// No row goes round the end.
+    /// No row goes past the end of an arc.
     fn take_room(&mut self, bytes: usize) -> usize {
-        let fits = self.next % RING_BYTES + bytes <= RING_BYTES;
-        let position = if fits { self.next } else { self.next.next_multiple_of(RING_BYTES) };
+        let fits = self.next % ARC_BYTES + bytes <= ARC_BYTES;
+        let position = if fits { self.next } else { self.next.next_multiple_of(ARC_BYTES) };
         self.next = position + bytes;
-        self.ring.reserve_exact(RING_BYTES - self.ring.len());
-        self.ring.resize(self.ring.len().max(position % RING_BYTES + bytes), 0);
+        let (arc, offset) = place(position);
+        let arc = &mut self.arcs[arc];
+        arc.reserve_exact(ARC_BYTES - arc.len());
+        arc.resize(arc.len().max(offset + bytes), 0);
         position
     }
 }
@@ -126,21 +138,25 @@ mod tests {
     #[test]
     fn the_oldest_rows_make_way_when_others_come_or_grow() {
         let mut cache = RowCache::new(1);
-        let mut check = |key: &str, bytes: Option<usize>, expected: &str| {
-            cache.put(key.as_bytes(), bytes.map(|bytes| vec![1; bytes]).as_deref());
+        let mut check = |key: &str, sizes: &[Option<usize>], expected: &str| {
+            for bytes in sizes {
+                cache.put(key.as_bytes(), bytes.map(|bytes| vec![1; bytes]).as_deref());
+            }
             let is_held = |key: &&str| cache.get(key.as_bytes()).is_some();
             assert_eq!(
                 String::from_iter(["a", "b", "c", "d"].into_iter().filter(is_held)),
                 expected
             );
         };
-        check("a", Some(RING_BYTES / 3), "a");
-        check("b", Some(RING_BYTES / 3), "ab");
-        check("c", Some(1), "abc");
-        check("c", Some(RING_BYTES / 3), "bc");
-        check("c", None, "c");
-        check("d", Some(RING_BYTES / 2), "cd");
-        check("d", Some(RING_BYTES), "");
+        let most_of_an_arc = Some(ARC_BYTES * 2 / 3);
+        check("a", &[most_of_an_arc], "a");
+        check("b", &[most_of_an_arc], "ab");
+        check("c", &[Some(1)], "abc");
+        check("c", &[most_of_an_arc; ARCS - 2], "abc");
+        check("c", &[most_of_an_arc], "bc");
+        check("c", &[None], "bc");
+        check("d", &[most_of_an_arc], "cd");
+        check("d", &[Some(ARC_BYTES)], "");
     }
 
     /// There are more keys than pointers, so buckets overflow and tags clash, over several turns.
