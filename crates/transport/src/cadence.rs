@@ -17,7 +17,7 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 const FREE_WAIT: Duration = Duration::from_micros(80);
 
 /// The usual wait for a processor at which the period reaches its longest.
-const SATURATED_WAIT: Duration = Duration::from_micros(700);
+const SATURATED_WAIT: Duration = Duration::from_micros(300);
 
 /// With few messages there is nothing to gather, so the period is at most this for each message
 /// that arrives in a second.
