@@ -14,9 +14,11 @@ use tokio::time::{Instant, timeout_at};
 use crate::{Error, Outage};
 
 /// After a lost race a queue rests for a random time. One loss is no sign of a crowd, so the first
-/// rest is brief. The bound then grows, from the time that a race takes, until few clients are in each.
+/// rest is brief. The bound then grows until few clients are in each race. A rest counts from the start
+/// of the race, since one that waited long at the replicas has kept its distance already.
 const REST_FIRST: Duration = Duration::from_millis(2);
-const REST_GROWTH: u32 = 4;
+const REST_CONTESTED: Duration = Duration::from_millis(64);
+const REST_GROWTH: u32 = 8;
 const REST_LAST: Duration = Duration::from_secs(2);
 
 /// A key has a queue only while someone is in it.
@@ -110,19 +112,19 @@ impl Ticket<'_> {
         }
     }
 
-    /// An attempt that had `read` this version was aborted. If the last had read the same, then
-    /// some other key is to blame, and resting would help no one.
-    pub fn lost(&mut self, read: Version, race_took: Duration, now: Timestamp) {
+    /// An attempt that `began` then and had `read` this version was aborted. If the last had read the
+    /// same, then some other key is to blame, and resting would help no one.
+    pub fn lost(&mut self, read: Version, began: Timestamp) {
         self.waits_out(None);
         let Some(luck) = &mut self.turn else { return };
         luck.longest_rest = match luck.lost_with.replace(read) {
             Some(last) if last != read => {
                 luck.is_contested = true;
-                (luck.longest_rest * REST_GROWTH).max(race_took).min(REST_LAST)
+                (luck.longest_rest * REST_GROWTH).clamp(REST_CONTESTED, REST_LAST)
             }
             _ => REST_FIRST,
         };
-        luck.rests_until = now + luck.longest_rest.mul_f64(rand::random());
+        luck.rests_until = began + luck.longest_rest.mul_f64(rand::random());
     }
 
     /// Whether it has lost the last race that it was in.
@@ -165,14 +167,14 @@ mod tests {
         let mut ticket = queues.take_front([&key].into_iter()).unwrap().remove(0);
         let longest_rest = |ticket: &mut Ticket, version| {
             let read = Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
-            ticket.lost(read, Duration::from_millis(100), now);
+            ticket.lost(read, now);
             ticket.turn.as_ref().unwrap().longest_rest.as_millis()
         };
         assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
         assert!(ticket.is_beaten() && !ticket.is_awaited());
         assert_eq!(
             [2, 3, 4, 5].map(|version| longest_rest(&mut ticket, version)),
-            [100, 400, 1_600, 2_000]
+            [64, 512, 2_000, 2_000]
         );
 
         ticket.won();

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
 };
 
 use crate::alarms::Alarm;
+use crate::claims::Hold;
 use crate::{Event, Replica, Store};
 
 /// How long a read waits for the outcome of a write: so many of the usual times, or at least this.
@@ -123,7 +124,10 @@ impl<S: Store> Replica<S> {
         if let Some(holder) = self.ledger.claims.prepared(&parked.key, Access::Write) {
             self.hasten(holder, Some(parked.member));
         }
-        let patience = (self.finishing.usual() * PARK_PACES).max(PARK_LEAST);
+        // Readers with early timestamps may go on passing a waiting write for half of the grace.
+        let is_waiting = self.transactions[&writer].hold == Hold::Queued;
+        let least = if is_waiting { self.charter.timing().grace() } else { PARK_LEAST };
+        let patience = (self.finishing.usual() * PARK_PACES).max(least);
         self.alarms.set(writer, Alarm::Reads, parked.until.min(self.now + patience));
         self.parked.count += 1;
         self.parked.by_writer.entry(writer).or_default().push(parked);

@@ -94,7 +94,7 @@ impl Run<'_> {
         self.met_outage = false;
         for ticket in &mut self.tickets {
             if let Some(read) = footprint.seen.get(ticket.key()) {
-                ticket.lost(read.version(), now().since(self.began), now());
+                ticket.lost(read.version(), self.began);
             }
         }
         self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));

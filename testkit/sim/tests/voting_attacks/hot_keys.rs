@@ -174,6 +174,22 @@ fn a_read_waits_for_a_write_that_is_itself_waiting_for_a_reader() {
 }
 
 #[test]
+fn a_read_outlasts_the_early_readers_that_pass_a_write_however_quick_is_usual() {
+    let (mut world, _) = one_shard();
+    for _ in 0..100 {
+        world.run(HONEST, draft([], [(Y, put("quick"))]));
+    }
+    hold_finishers(&mut world);
+    let (reader, _) = hold_as_a_reader(&mut world);
+    let writer = line_up(&mut world, HONEST);
+    let ticket = start_reading(&mut world);
+    world.run_for(world.charter().timing().grace() / 2);
+    world.save(&reader);
+    world.save(&writer);
+    assert_eq!(version_read(&mut world, ticket), written_by(&writer));
+}
+
+#[test]
 fn a_reader_passes_a_waiting_write_only_with_the_timestamp_of_its_read() {
     let (mut world, _) = one_shard();
     let held = hold_finishers(&mut world);
