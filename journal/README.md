@@ -42,6 +42,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Abusing the budgets](abusing-the-budgets.md)
 - [Overload, desertion and a contested record](overload.md)
 - [Hot keys: who waits, and who is kept out](hot-keys.md)
+- [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md)
 - [Why a long overload fed on itself](long-overload.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Ending calls in time when every replica restarts](redialling.md)
