@@ -139,10 +139,11 @@ impl Job {
         for arrival in &self.arrivals {
             *traffic.entry(arrival.member).or_default() += 1;
         }
-        let fair_share = self.arrivals.len().div_ceil(wanted).max(1);
+        // A large member's transactions share their writes, so one slice can take more of them.
+        let most_for_one = (3 * self.arrivals.len()).div_ceil(2 * wanted).max(1);
         let mut clients = Vec::new();
         for (member, traffic) in traffic {
-            let count = traffic.div_ceil(fair_share).max(1);
+            let count = traffic.div_ceil(most_for_one).max(1);
             clients.extend(std::iter::repeat_n((traffic / count, member), count));
         }
         clients.sort_by_key(|client| Reverse(*client));

@@ -162,8 +162,8 @@ impl Trial<'_> {
         ensure!(most_clients > 0, "{descriptors} open files are too few for even one member");
         let hosts = usize::from(self.slice.of);
         let rate = job.arrivals.len() as f64 * 1e6 / self.duration_us as f64 / hosts as f64;
-        // Beside the replicas they need under half of the cores, but none of them may need a whole
-        // one. More would only spread a large member's traffic over more connections.
+        // Beside the replicas they need under half of the cores, but none may need a whole one.
+        // More would only spread a large member's traffic over more connections.
         let cores = machine::cores();
         let most = if self.rig.remote { cores } else { (3 * cores / 4).max(1) };
         let needed = ((rate / RATE_PER_GENERATOR).ceil() as usize).clamp(1, most);
