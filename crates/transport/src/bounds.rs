@@ -39,7 +39,7 @@ pub const SHARE_BYTES: usize = 1 << 20;
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
 /// What a step of a handshake costs of the one share that all handshakes have between them. At
-/// a client it costs the whole share.
+/// a client the last step costs the whole share.
 pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;
 
 /// The first pause before dialling again. It doubles with each failure.

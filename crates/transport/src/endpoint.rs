@@ -130,7 +130,7 @@ impl Endpoint {
     }
 
     /// A client shares its thread with its callers, and perhaps with many other clients. Handshakes
-    /// are the dearest thing that it does, so one poll begins only one, and takes one step of one.
+    /// are the dearest thing that it does, so one poll begins only one, and ends only one.
     fn is_client(&self) -> bool {
         self.listener.is_none()
     }

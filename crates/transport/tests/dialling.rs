@@ -4,12 +4,13 @@
 
 mod common;
 
+use std::io::Write;
 use std::net::{TcpListener, TcpStream};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use common::*;
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Address, ShardId};
+use ledgerline_protocol::{Address, ReplicaTerms, ShardId, ShardTerms, Terms};
 use ledgerline_transport::Event;
 use ledgerline_transport::bounds::{FIRST_BACK_OFF, IDLE_DIALS_APART};
 
@@ -61,6 +62,59 @@ fn a_client_takes_one_step_of_one_handshake_in_a_poll() {
         polls += 1;
         open == REPLICAS
     });
+}
+
+/// So many shards, whose replicas have their keys in order.
+fn terms_with(shards: u16, mut address: impl FnMut(usize) -> String) -> Terms {
+    let founding = terms("");
+    let mut shard = |shard: usize| {
+        let replicas = std::array::from_fn(|seat| ReplicaTerms {
+            operator: format!("m{seat}"),
+            key: replica_key((shard * REPLICAS + seat) as u8).public(),
+            address: address(shard * REPLICAS + seat),
+        });
+        ShardTerms { region: "r0".into(), replicas }
+    };
+    Terms { shards: (0..shards.into()).map(&mut shard).collect(), ..founding }
+}
+
+/// On a busy thread polls are far apart, and handshakes that queue for them run out of time.
+#[test]
+fn liars_that_drip_their_handshakes_take_no_polls_from_the_honest() {
+    const SHARDS: u16 = 12;
+    const RECORD_BEGINS: [u8; 5] = [22, 3, 3, 0x10, 0];
+    let (mut liars, mut servers) = (Vec::new(), Vec::new());
+    let unreachable = terms_with(SHARDS, |_| "127.0.0.1:1".into());
+    let terms = terms_with(SHARDS, |number| {
+        if number % REPLICAS == 0 {
+            let (listener, address) = mute_listener();
+            listener.set_nonblocking(true).unwrap();
+            liars.push(listener);
+            return address;
+        }
+        let server = servers.push_mut(Node::new(&unreachable, &replica_key(number as u8)));
+        server.endpoint.listen("127.0.0.1:0").unwrap().to_string()
+    });
+    let mut member = Node::new(&terms, &member_key(0));
+    let replicas = Vec::from_iter((0..SHARDS).flat_map(|shard| ShardId(shard).replicas()));
+    replicas.iter().for_each(|replica| member.endpoint.connect(*replica));
+
+    let (mut polls, mut dripping) = (0, Vec::new());
+    run(&mut [&mut member], |nodes| {
+        for mut call in calls(&liars) {
+            call.set_nodelay(true).unwrap();
+            drop(call.write(&RECORD_BEGINS));
+            dripping.push(call);
+        }
+        dripping.iter_mut().for_each(|call| drop(call.write(&[0])));
+        for Node { endpoint, events, .. } in &mut servers {
+            (0..4).for_each(|_| endpoint.poll(Some(Duration::ZERO), events).unwrap());
+        }
+        polls += 1;
+        nodes[0].events.iter().filter(|event| matches!(event, Event::Up(_))).count()
+            == servers.len()
+    });
+    assert!(polls < replicas.len() * 3 / 2, "{polls} polls");
 }
 
 #[test]

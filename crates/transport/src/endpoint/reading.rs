@@ -51,20 +51,29 @@ impl Endpoint {
         let (mut turn, is_client) = (Turn::Missed, self.is_client());
         while let Some(connection) = self.connections.get_mut(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
-            let account = self.accounts.of(party);
-            if !account.may_read(self.round) {
+            let was_handshaking = connection.stream.is_handshaking();
+            // What a replica sends between its handshake and its welcome must not hold up the others'.
+            let payer = match connection.stage {
+                Stage::Dialling(replica) if !was_handshaking => Some(Party::Replica(replica)),
+                _ => party,
+            };
+            if !self.accounts.of(payer).may_read(self.round) {
                 return Ok(turn);
             }
             turn = Turn::CutShort;
 
-            let mut charge = match party {
-                Some(_) => 0,
-                None if is_client && connection.stream.is_handshaking() => SHARE_BYTES,
-                None => HANDSHAKE_CHARGE_BYTES,
-            };
+            let mut charge = if payer.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 };
             let read = connection.read(&mut self.scratch, &mut self.frames, &mut charge);
             let count = *read.as_ref().unwrap_or(&0);
-            account.charge(charge);
+            // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
+            let has_ended =
+                was_handshaking && (read.is_err() || !connection.stream.is_handshaking());
+            self.accounts.of(payer).charge(if is_client && has_ended {
+                SHARE_BYTES
+            } else {
+                charge
+            });
+            let account = self.accounts.of(party);
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
             self.may_be_overfull |= account.is_heavy();
             let overfull = connection.inbox.held_bytes() > held_before
