@@ -87,6 +87,24 @@ impl<S: Store> Replica<S> {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+        self.check_right(member, &query)?;
+        let read = Read { from, tag, query, full };
+        if let Query { target: Target::Key(key), at: None } = &read.query
+            && let Some(writer) = self.ledger.claims.last_writer(key)
+            && self.parked.count < PARKED_READS
+            && self.phase() == Phase::Serving
+        {
+            self.events.note(Event::ReadParked);
+            self.effects.reply(from, Reply::Parked { tag });
+            let (key, until, follows) = (key.clone(), self.now + PARKED_FOR, self.last_write(key));
+            self.park(Parked { read, member, key, until, follows }, writer);
+            return Ok(());
+        }
+        self.answer(&read)
+    }
+
+    /// Whether the charter of this moment lets us tell `member` the answer.
+    fn check_right(&self, member: MemberId, query: &Query) -> Result<(), Refusal> {
         if self.amending.is_in_doubt(self.now) || self.is_retired() {
             return Err(Refusal::NotReady);
         }
@@ -101,19 +119,7 @@ impl<S: Store> Replica<S> {
         if !may_read {
             return Err(Refusal::Denied(Violation::MayNotRead));
         }
-        let read = Read { from, tag, query, full };
-        if let Query { target: Target::Key(key), at: None } = &read.query
-            && let Some(writer) = self.ledger.claims.last_writer(key)
-            && self.parked.count < PARKED_READS
-            && self.phase() == Phase::Serving
-        {
-            self.events.note(Event::ReadParked);
-            self.effects.reply(from, Reply::Parked { tag });
-            let (key, until, follows) = (key.clone(), self.now + PARKED_FOR, self.last_write(key));
-            self.park(Parked { read, member, key, until, follows }, writer);
-            return Ok(());
-        }
-        self.answer(&read)
+        Ok(())
     }
 
     fn last_write(&self, key: &Key) -> Option<Stamp> {
@@ -148,7 +154,11 @@ impl<S: Store> Replica<S> {
             if let Some(writer) = self.next_in_run(&parked) {
                 self.budgets.spend_work(from.party(), self.now, ANSWER_WORK_BYTES);
                 self.park(Parked { follows: self.last_write(&parked.key), ..parked }, writer);
-            } else if let Err(refusal) = self.answer(&parked.read) {
+                continue;
+            }
+            // The charter may have changed while it waited.
+            let allowed = self.check_right(parked.member, &parked.read.query);
+            if let Err(refusal) = allowed.and_then(|()| self.answer(&parked.read)) {
                 self.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
             }
         }

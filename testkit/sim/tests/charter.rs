@@ -103,6 +103,34 @@ fn a_member_is_expelled_and_another_added_at_the_epoch_named_and_not_before() {
 }
 
 #[test]
+fn a_parked_read_is_not_shown_what_was_written_after_its_grant_ended() {
+    let mut world = World::new(Setup::default());
+    let change = proposal(&world, |terms| {
+        let records = terms.tables.iter_mut().find(|table| table.pattern.starts_with("rec/"));
+        records.unwrap().read.clear();
+    });
+    enact(&mut world, &change);
+    world.run_for((change.terms.begins() - ms(50)).since(world.now()));
+
+    let line_up = |world: &mut World| {
+        let update = world.put(AUTHOR, KEY, "value");
+        world.prepare(&update, cast());
+        update
+    };
+    let mut last = line_up(&mut world);
+    let query = Query { target: Target::Key(KEY.into()), at: None };
+    let ticket = world.start_read(LODGER, query, Breadth::Wide);
+    while last.header.ts() < change.terms.begins() + ms(200) {
+        let next = line_up(&mut world);
+        proof_in(world.commit(&std::mem::replace(&mut last, next)));
+    }
+    proof_in(world.commit(&last));
+    let refused = ReadError::Refused(Refusal::Denied(Violation::MayNotRead));
+    assert_eq!(world.wait(ticket), Done::Read(Err(refused)));
+    world.settle();
+}
+
+#[test]
 fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
     let mut world = World::new(Setup::default());
     let change = proposal(&world, |terms| {
