@@ -117,8 +117,9 @@ impl<S: Store> Replica<S> {
         let has_asked = pending.chased_at.is_some_and(|at| self.now.since(at) >= usual);
         let excused = pending.witnesses(Testimony::Blocked) >= VOUCH;
         if took <= usual * BLAME_AFTER && !withheld {
-            // A part that was kept from us until the last moment is quickly done with, too.
-            if prepared_at <= stamp.ts + half_grace {
+            // A part that was kept from us until the last moment is quickly done with, too. But an
+            // honest one may be stamped half of the grace early, and still has to get here.
+            if prepared_at <= stamp.ts + half_grace * 3 / 2 {
                 self.budgets.repay(author, self.now);
             }
         } else if let Some(since) =

@@ -88,6 +88,13 @@ impl World {
         client.session.aim(client.clock.read(now), attempt)
     }
 
+    /// The early timestamp that its session would choose now, having begun to read at `read_at`.
+    pub fn aim_back(&mut self, member: MemberId, read_at: Timestamp) -> Timestamp {
+        let now = self.now;
+        let client = self.client_mut(member);
+        client.session.aim_back(client.clock.read(now), client.clock.read(read_at))
+    }
+
     /// Builds a transaction for 2 ms from now.
     #[track_caller]
     pub fn build(&mut self, author: MemberId, draft: &Draft) -> Submission {

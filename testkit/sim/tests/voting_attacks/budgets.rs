@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Decision, Draft, KeyRange, MemberId, Refusal, Reply, Request, Scan, ShardId, Submission, Write,
-    scan_version,
+    Decision, Draft, KeyRange, MemberId, Reason, Refusal, Reply, Request, Scan, ShardId,
+    Submission, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Packet, Setup, World, ms, raw};
@@ -193,6 +193,31 @@ fn attack_28_a_hot_key_is_held_by_finishing_just_inside_the_grace() {
     let mut world = two_shards();
     assert_the_hot_key_stays_usable(&mut world, hold_inside_the_grace(hot_and_far()));
     assert!(world.count(seats(0)[0], Event::Throttled) > 0);
+    world.settle();
+}
+
+#[test]
+fn a_prompt_member_repays_its_debt_even_with_the_earliest_timestamps() {
+    let mut world = two_shards();
+    for _ in 0..6 {
+        let stall = plant(&mut world, HONEST, &hot_and_far(), 0);
+        world.run_for(ms(2));
+        let waiter = world.put(RIVAL, X, "kept waiting");
+        world.start_commit(&waiter);
+        world.run_for(ms(150));
+        world.commit(&stall);
+        world.run_for(ms(20));
+    }
+    let barred = world.put(HONEST, X, "in debt");
+    assert_eq!(world.abort_reason(&barred), Reason::Throttled);
+
+    for _ in 0..40 {
+        let ts = world.aim_back(HONEST, world.now() - ms(500));
+        let slow_reader = world.build_at(HONEST, &draft([(Y, Absent)], []), ts);
+        world.save(&slow_reader);
+        world.run_for(ms(20));
+    }
+    world.run(HONEST, draft([], [(X, put("has repaid"))]));
     world.settle();
 }
 
