@@ -156,6 +156,11 @@ mod tests {
         check("c", &[most_of_an_arc], "bc");
         check("c", &[None], "bc");
         check("d", &[most_of_an_arc], "cd");
+        // A row is held when the ring has come round to its very first byte, and no longer.
+        let rest_of_the_arc = ARC_BYTES - ARC_BYTES * 2 / 3 - 2 * (2 * LENGTH_BYTES + 1);
+        check("a", &[most_of_an_arc; ARCS - 2], "acd");
+        check("b", &[most_of_an_arc, Some(rest_of_the_arc)], "abd");
+        check("b", &[None], "ab");
         check("d", &[Some(ARC_BYTES)], "");
     }
 
