@@ -279,3 +279,39 @@ We had hoped that this would replace the rule of 3 peers in a gap. It does not: 
 a seal with just two holders, and then no one could copy it.
 
 **Left open**, from reading alone: with two honest replicas away, a liar that signs reports and claims to have applied nothing keeps history from being pruned until one is back.
+
+## A ninth reading: early timestamps, parking, dialling and memory
+
+We found no way to lose or reverse a transaction, to read an uncommitted value, or to keep one undecided. Three lesser things were wrong, and each has a test that failed before its fix.
+
+| attack or mishap | why it worked | now |
+|---|---|---|
+| A member reads a busy record just before it loses the grant, and is shown a value that was written 200 ms after | Its right was checked only on arrival, and a run of updates keeps a read parked for up to a second | It is checked again on release, and so are the replica's doubt and retirement |
+| An honest member in debt sends only transactions whose reads took over 100 ms, and repays nothing | They are stamped half the grace early, and only a part prepared within half of it counted as prompt | Three quarters count. A staller gains nothing that any trivial transaction did not give it |
+| Each shard's liar drips its handshake to a client, a byte at a time | Every byte took a whole poll, and honest welcomes queued behind them | Only the step that ends a handshake takes a poll, and a welcome is on its own replica's account |
+
+We had guessed that the drip would make every honest handshake time out, for good. It only slowed them: with 16 shards and polls 100 ms apart, the 80 honest replicas were connected after 182 polls,
+against 103 beside liars that were mute. It now takes 100.
+
+For the debt we first stamped no more than a third of the grace early. The one run of `--rate 14000 --seconds 8 --traffic hot-read` that we made with it, on 32 cores, had a slowest update of 1,035 ms.
+That may have been chance, but the replica's rule could change at no such risk.
+
+Sound, by reading:
+
+- **An early timestamp** enters no rule that a hostile author could not already reach, is far from any closed epoch, and is never before its call began. An abort by others draws no strike once it is announced.
+- **An abort that cannot be paid for** is ignored only where the transaction is unknown, and so holds nothing. An author that needs that replica's ack sends it the part at its next try.
+- **A beacon** waits for a sync even in a tick that logs nothing. One for each seal in a gap takes a true seal to bring about.
+- **A hand-over** waits only for a position that an honest successor repeats several times a second.
+- **A link that a message waits for** never stays in the idle line, and a replica that stalls or is unreachable holds up no other dial.
+- **A call that waits for a quorum** holds no place among the attempts, and one liar cannot make a shard seem to lack it.
+- **The row cache** forgets a row before its first byte is overwritten, and no row is as large as an arc.
+
+Left as it is, from reading alone:
+
+- A member that may write a record, and keeps updating it, makes each read of it take a second. It could already make them all conflict.
+- A parked read is looked at again after each update of a run, at the cost of a small read to its member. Many members can so fill a tick without sending anything.
+- A client whose clock is behind by half the grace has none left for an early attempt, so a liar's accomplice may get that one aborted. The next is not early.
+- A replica keeps the most memory that it has ever needed, so a burst that fills every budget takes that much from the page cache until it restarts.
+- The random simulator's honest members never stamp early. Its hostile ones stamp up to twice the closing delay back, and scripts cover the rest.
+
+Of the tests that these changes touched, one had become weaker. With arcs, the row cache's test no longer brought the ring to the very first byte of a row and then past it. It does again.
