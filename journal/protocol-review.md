@@ -315,3 +315,14 @@ Left as it is, from reading alone:
 - The random simulator's honest members never stamp early. Its hostile ones stamp up to twice the closing delay back, and scripts cover the rest.
 
 Of the tests that these changes touched, one had become weaker. With arcs, the row cache's test no longer brought the ring to the very first byte of a row and then past it. It does again.
+
+## A commit that its author could not prove in time
+
+The independent check of 8ed0f13 broke a promise, once in 118,000 calls. A contended call with 3 s to run ended as unknown, although others had read its writes 35 ms after it was sent. Every shard had a liar just then.
+
+We could not see its votes, but we know of one way there, and had written it down as a rule. Two honest replicas of a shard vote abort, and the liar supplies the fourth commit vote without a signature that the author can use. The author then knows the outcome, and
+waits 2 to 3 s for that shard's seal. We had thought of that as rare and harmless, but a liar can bring it about whenever two rivals split a shard.
+
+Nothing needs the votes themselves. A replica already signs the outcome for whoever asks, so a proof may now hold 4 such signatures from a shard. The script of that attack had waited for the seal, and now takes under 100 ms. It still runs with the outcomes lost, and then gets its receipt.
+
+A reading of that change found no false proof, and one more delay: a vote with a bad path is found out only when the proof is put together, one shard at a time, and each cost a longer retry. Now every shard is tried, and asked again at once.

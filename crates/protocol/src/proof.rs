@@ -25,6 +25,8 @@ pub enum ShardProof {
     Receipt(Box<Receipt>),
     /// For the log shard, where the finality is its acks: they are a quorum's signatures already.
     Acked,
+    /// For a shard whose fourth commit vote was a liar's, and was not signed for the author.
+    Outcomes(Certificate),
 }
 
 impl Proof {
@@ -35,6 +37,7 @@ impl Proof {
             return Err(Invalid::Mismatch);
         }
         let vote = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
+        let outcome = Statement::Outcome { stamp: header.stamp(), decision: Decision::Commit };
         let (mut unanimous, mut sealed) = (true, false);
         for (shard, proof) in header.shards().zip(&self.shards) {
             match proof {
@@ -48,6 +51,10 @@ impl Proof {
                         return Err(Invalid::Mismatch);
                     }
                     sealed = true;
+                }
+                ShardProof::Outcomes(outcomes) => {
+                    outcomes.verify(shard, outcome, OVERLAP, verifier)?;
+                    unanimous = false;
                 }
                 ShardProof::Acked => {
                     let acked = matches!(self.finality, Some(Evidence::Slow { .. }));
@@ -70,7 +77,7 @@ impl Verified<Proof> {
     pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, &Certificate)> {
         self.header.shards().zip(&self.shards).map(|(shard, proof)| {
             let signatures = match (proof, &self.finality) {
-                (ShardProof::Votes(votes), _) => votes,
+                (ShardProof::Votes(signatures) | ShardProof::Outcomes(signatures), _) => signatures,
                 (ShardProof::Receipt(receipt), _) => &receipt.seal.signatures,
                 (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => acks,
                 (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),

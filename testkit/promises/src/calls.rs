@@ -93,11 +93,14 @@ pub fn stamp(header: &Header) -> Stamp {
 fn signers(proof: &Proof) -> Vec<(u16, Signed)> {
     const VOTES: u8 = 0;
     const RECEIPT: u8 = 1;
+    const OUTCOMES: u8 = 3;
     let finality: Vec<_> =
         proof.finality.iter().flat_map(|it| it.certificates(&proof.header)).collect();
     let shares = proof.header.shards().zip(&proof.shards).map(|(shard, share)| {
         let signed = match borsh::to_vec(share).expect("a vector takes any write")[..] {
-            [VOTES, a, b, c, d, ..] => Signed::Replicas(u32::from_le_bytes([a, b, c, d])),
+            [VOTES | OUTCOMES, a, b, c, d, ..] => {
+                Signed::Replicas(u32::from_le_bytes([a, b, c, d]))
+            }
             [RECEIPT, ..] => Signed::Seal,
             // The log shard's acks may stand for its votes.
             _ => {

@@ -89,6 +89,9 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
     acked[usize::from(header.log_shard().0)] = ShardProof::Acked;
     let unanimity = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
     let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
+    let committed = Statement::Outcome { stamp: header.stamp(), decision: Commit };
+    let told =
+        vec![voted(4).remove(0), ShardProof::Outcomes(certificate(ShardId(1), committed, 4))];
     vec![
         ("unanimous", proof(voted(6), None)),
         ("fast", proof(voted(4), Some(unanimity))),
@@ -98,5 +101,6 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
         ("mixed", proof(vec![voted(4).remove(0), sealed(1)], None)),
         ("receipts", proof(vec![sealed(0), sealed(1)], None)),
         ("acked", proof(acked, Some(acks(header, 0, Commit, 5)))),
+        ("outcomes", proof(told, Some(acks(header, 0, Commit, 5)))),
     ]
 }

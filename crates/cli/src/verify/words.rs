@@ -26,6 +26,7 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
         let did = match shard_proof {
             ShardProof::Acked => "acked its commit".to_owned(),
             ShardProof::Votes(_) => "voted to commit it".to_owned(),
+            ShardProof::Outcomes(_) => "saw its commit made final".to_owned(),
             ShardProof::Receipt(receipt) => {
                 format!("sealed epoch {} with it inside", receipt.seal.report.epoch)
             }

@@ -141,7 +141,7 @@ impl Settle {
         }
     }
 
-    /// Replicas that have not voted will now vote commit, and all send receipts after the seal.
+    /// Replicas that have not voted will now vote commit. All sign the outcome, or send a receipt.
     pub(super) fn ask_for_proof(&self, turn: &mut Turn) {
         for replica in self.unproven() {
             turn.send(replica, Request::Inquire { header: self.header.clone() });

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Decision, Evidence, Header, Justification, Mac, Part, Party, Proof, Reason, Refusal, ReplicaId,
-    Reply, Request, Seat, ShardId, ShardProof, Signed, Timestamp, Timing, Verified,
+    Reply, Request, Seat, ShardId, ShardProof, Signed, Timestamp, Timing, Verified, Verifier,
 };
 
 use self::plan::{Basis, Plan};
@@ -21,6 +21,7 @@ use crate::turn::{Turn, vouched};
 
 const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
 const ABORT_VOTE: Word = Word::Vote(Decision::Abort);
+const COMMITTED: Word = Word::Outcome(Decision::Commit);
 
 /// How far to take a transaction that turns out to have committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +47,20 @@ impl Side {
             .shard
             .replicas()
             .filter(|replica| !self.seats[replica.seat.index()].passed_over)
+    }
+
+    /// What a proof is to show that a quorum of this shard said. Its votes, if there are enough.
+    fn proving_word(&self) -> Word {
+        if self.dossier.count(COMMIT_VOTE) >= OVERLAP { COMMIT_VOTE } else { COMMITTED }
+    }
+
+    fn share_of_proof(&mut self, verifier: &mut Verifier) -> Option<ShardProof> {
+        if let Some((_, receipt)) = self.dossier.receipt() {
+            return Some(ShardProof::Receipt(Box::new(receipt.clone())));
+        }
+        let word = self.proving_word();
+        let share = if word == COMMITTED { ShardProof::Outcomes } else { ShardProof::Votes };
+        self.dossier.certify(word, OVERLAP, verifier).map(share)
     }
 
     /// How many replicas have said that they could not vote at once.
@@ -231,7 +246,7 @@ impl Settle {
                 Plan::Decide(ground) => self.decide(ground, turn),
                 Plan::Prove => match self.prove(turn) {
                     Some(proof) => return Some(self.report(proof, turn)),
-                    None => continue,
+                    None => self.ask_for_proof(turn),
                 },
             }
         }
@@ -282,7 +297,7 @@ impl Settle {
     fn can_prove(&self, side: &Side) -> bool {
         side.dossier.receipt().is_some()
             || self.is_proven_by_acks(side)
-            || (self.goal == Goal::Proof && side.dossier.count(COMMIT_VOTE) >= OVERLAP)
+            || (self.goal == Goal::Proof && side.dossier.count(side.proving_word()) >= OVERLAP)
     }
 
     fn is_proven_by_acks(&self, side: &Side) -> bool {
@@ -298,15 +313,14 @@ impl Settle {
             let shards = votes.iter().cloned().map(ShardProof::Votes).collect();
             return Some(Proof { header, shards, finality: None });
         }
-        let mut shards = Vec::new();
         let acked = self.is_proven_by_acks(&self.sides[self.log_side]).then_some(self.log_side);
-        for (place, Side { dossier, .. }) in self.sides.iter_mut().enumerate() {
-            shards.push(match dossier.receipt() {
-                _ if acked == Some(place) => ShardProof::Acked,
-                Some((_, receipt)) => ShardProof::Receipt(Box::new(receipt.clone())),
-                None => ShardProof::Votes(dossier.certify(COMMIT_VOTE, OVERLAP, turn.verifier)?),
-            });
-        }
+        let share = |(place, side): (usize, &mut Side)| match acked == Some(place) {
+            true => Some(ShardProof::Acked),
+            false => side.share_of_proof(turn.verifier),
+        };
+        // Every shard is tried, so that all their liars are found out at once.
+        let shares = Vec::from_iter(self.sides.iter_mut().enumerate().map(share));
+        let shards: Vec<ShardProof> = shares.into_iter().collect::<Option<_>>()?;
         let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
         Some(Proof {
             header,

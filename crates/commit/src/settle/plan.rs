@@ -181,7 +181,7 @@ impl Settle {
             Plan::Prove if self.was_fast() => {}
             Plan::Prove => {
                 for side in self.sides.iter().filter(|side| !self.is_proven_by_acks(side)) {
-                    expect(side, COMMIT_VOTE, OVERLAP);
+                    expect(side, side.proving_word(), OVERLAP);
                 }
             }
         }

@@ -228,6 +228,45 @@ fn attack_31_an_author_that_was_denied_a_fourth_vote_still_gets_its_proof() {
 }
 
 #[test]
+fn such_an_author_need_not_wait_for_the_seal_once_four_have_signed_the_outcome() {
+    let mut script = Script::author();
+    script.commits(0, &[0, 1, 2]);
+    script.aborts(0, &[3, 4], Reason::Overtaken);
+    script.commits(1, &FIVE);
+    script.outcomes(1, &[0, 1], Commit);
+    script.step();
+    script.outcomes(0, &[0, 1, 3], Commit);
+    script.forge(0, 5, Statement::Outcome { stamp: script.header.stamp(), decision: Commit });
+    script.step();
+    assert_eq!(script.done, [], "three are no quorum");
+
+    script.outcomes(0, &[4], Commit);
+    script.step();
+    let shards = script.saved().0.shards;
+    assert!(matches!(shards[..], [ShardProof::Outcomes(_), ShardProof::Votes(_)]));
+}
+
+#[test]
+fn every_shard_whose_fourth_vote_turns_out_to_be_forged_is_asked_again_at_once() {
+    let mut script = Script::author();
+    for shard in [0, 1] {
+        script.commits(shard, &[0, 1, 2]);
+        // A good root is no cause to distrust it before the proof is made.
+        let (header, vote) = (script.header.clone(), script.vote(Commit));
+        script.say(shard, &[5], |liar| {
+            let mut forged = reply(liar, &header, vote, None);
+            if let Reply::Signed { signed, .. } = &mut forged {
+                signed.signature.path.siblings[0].0[0] ^= 1;
+            }
+            forged
+        });
+    }
+    script.outcomes(1, &[0, 1], Commit);
+    script.step();
+    assert_eq!([0, 1].map(|shard| script.asked(shard, is_inquire)), [ALL; 2]);
+}
+
+#[test]
 fn attack_31_an_author_that_paused_until_its_votes_were_pruned_still_gets_its_proof() {
     let mut script = Script::author();
     script.receipt(0, 3, Commit);

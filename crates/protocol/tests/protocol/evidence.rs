@@ -121,6 +121,22 @@ fn a_proof_needs_a_quorum_from_every_shard_and_finality() {
 }
 
 #[test]
+fn outcomes_stand_in_for_a_shards_votes_only_as_its_own_quorum_for_commit() {
+    let stamp = header().stamp();
+    let saw = |shard, decision, signers| {
+        ShardProof::Outcomes(certificate(shard, Statement::Outcome { stamp, decision }, signers))
+    };
+    check_proof(|proof| proof.shards[0] = saw(FIRST, Commit, 3), Quorum);
+    check_proof(|proof| proof.shards[0] = saw(FIRST, Abort, 4), Invalid::Signature);
+    check_proof(|proof| proof.shards[0] = saw(SECOND, Commit, 4), Invalid::Signature);
+    let as_if_unanimous = |proof: &mut Proof| {
+        (proof.shards, proof.finality) =
+            (vec![saw(FIRST, Commit, 6), saw(SECOND, Commit, 6)], None);
+    };
+    check_proof(as_if_unanimous, NotFinal);
+}
+
+#[test]
 fn attack_05_a_certificate_cannot_count_a_signer_twice() {
     let vote = Statement::Vote { stamp: header().stamp(), decision: Commit };
     check_votes(three_and(0, 2, vote), Quorum);

@@ -3,7 +3,8 @@
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Evidence, Header, Peer, Reply, Request, ShardId, ShardProof, Timestamp, Write,
+    Draft, Evidence, Header, Peer, Reply, Request, ShardId, ShardProof, Statement, Submission,
+    Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw, replica};
@@ -55,20 +56,42 @@ fn attack_31_an_author_that_pauses_until_its_votes_are_pruned_gets_its_proof() {
     world.settle();
 }
 
-#[test]
-fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
-    let mut world = World::new(Setup::default());
+/// A commit of which the author can get only three votes and four acks.
+fn deny_the_fourth_vote(world: &mut World) -> Submission {
     let [l, honest @ ..] = cast();
     let [.., c, d] = honest;
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
-    contest(&mut world, &submission, [c, d]);
+    contest(world, &submission, [c, d]);
     // Only this justification has L's vote in it, only this evidence has its ack, and no replica
     // passes either on.
-    log(&mut world, &submission.header, Commit, &honest[..4]);
-    announce_commit(&mut world, &submission.header, &honest);
+    log(world, &submission.header, Commit, &honest[..4]);
+    announce_commit(world, &submission.header, &honest);
+    submission
+}
+
+#[test]
+fn attack_31_an_author_that_is_denied_the_fourth_vote_gets_its_proof() {
+    let mut world = World::new(Setup::default());
+    let submission = deny_the_fourth_vote(&mut world);
+    let outcomes = world.drop_if(|packet| {
+        packet.reply().is_some() && matches!(packet.statement(), Some(Statement::Outcome { .. }))
+    });
 
     assert_saved_by_receipt(world.commit(&submission));
+    world.lift(outcomes);
+    world.settle();
+}
+
+#[test]
+fn such_an_author_needs_no_seal_if_it_hears_the_outcomes() {
+    let mut world = World::new(Setup::default());
+    let submission = deny_the_fourth_vote(&mut world);
+
+    let (began, done) = (world.now(), world.commit(&submission));
+    let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
+    assert!(matches!(proof.shards[..], [ShardProof::Outcomes(_)]));
+    assert!(world.now().since(began) < ms(100));
     world.settle();
 }
 
