@@ -55,7 +55,25 @@ Neither is worth its price. These took turns at 17,000 a second under attack, on
 We took 300 µs. On the Xeon it made no difference. Longer ticks buy a core with latency that the limit has no room for. We had expected much of ticking together, since a commit waits twice for the last of five, but over all our runs it gave between
 an eighth more latency and a sixth less. The benchmark now starts 24 generators on 32 cores, where it started 16: the busiest had needed a whole core. That too is the rig, and it showed only on the EPYC.
 
-**Ruled out without building.**
+## After the first minute
+
+Two runs of 100 s at 20,000 a second, on the Xeon, both fell behind after about a minute. There were two causes.
+
+- **Reads of the store.** Each flush adds a file that every read must ask, until eight are compacted. RocksDB took about 160 µs of the ticking threads for each transaction by then, and about 50 in the first seconds.
+- **The disk.** It took up to 730 MB/s at first. After some 30 GB it took under 540 for most of the rest, with a write waiting 1 to 13 ms where it had waited 0.2, and cores stood idle. A transaction writes 26 KB in all, so that is about 18,500 a second.
+
+| mixed in one run of 55 s | a replica's processor time |
+|---|---|
+| as it is | 100.9 ± 0.6% |
+| compacting at three files | 100.8 ± 0.5% |
+| filters and indexes in pieces of 64 KB | 99.6 ± 0.5% |
+| whole filters and indexes, which a large store cannot keep in memory | 98.7 ± 0.6% |
+
+None was kept. By our count over half of those reads are of keys that do not exist yet, and one filter of all the store's keys would answer them. But it would have to be rebuilt at each start, and our binding of RocksDB cannot list keys without
+reading their values. It would have served only stores that began empty, which is to say benchmarks.
+
+## Ruled out without building
+
 
 - MACs from AES. In a hot loop SipHash took 36 ns, CBC-MAC from the `aes` crate 81, and CMAC 164.
 - [Tables of multiples](curve.md) without AVX-512. The EPYC lacks it, and there the curve costs about 200 µs a transaction, against 60 on the Xeon. By our count of multiplications, tables over a portable field would save 3 or 4% of the whole, and

@@ -1,6 +1,6 @@
 # Where each microsecond goes
 
-The target leaves 533 µs of CPU for a transaction. We spent about four times that under attack when we first took this account, and [now spend](#the-second-account) 2.6 times. [The results](../docs/results.md) say by how
+The target leaves 533 µs of CPU for a transaction. We spent about four times that under attack when we first took this account, and [now spend](#the-third-account) 2.5 times. [The results](../docs/results.md) say by how
 much each figure is missed. This is the account of it, and of what is left to try.
 
 `perf record -a -g` for 3 s of `bench --rate 13000 --liars silent`, 16 shards, at 82f6a0b, on 32 busy virtual cores where one plain verification takes
@@ -51,6 +51,22 @@ Removing any one line would not reach 30,000 a second.
 | Other builds, mixed among the replicas of one run | Ticks of user time: 108 and 111 as it is; 108 and 109 with one codegen unit; 106 and 108 with thin LTO; 110 and 108 for Broadwell. Not kept. |
 | Other cadences, at 21,000/s | p99 was 205 to 275 ms as it is; 406 to 428 resting sooner; 280 to 503 with longer ticks; 176 to 474 with shorter; 436 to 465 with client steps of 3 ms. Not kept. |
 | Answering reads before the tick's sync | Reads fell from 30 to 25 ms at the median, and commits rose from 74 to 78. Not kept. |
+
+## The third account
+
+With [the heap warmed](first-touch.md), one profile of 25,000 a second under attack on the Xeon, which is past what it holds. The faults of the row cache were mended afterwards.
+
+| µs a transaction | replicas | the client |
+|---|---|---|
+| the ticking thread's state machine, with 18 of page faults | 336 | |
+| writing to sockets, with TLS | 105 | |
+| polling, reading and decoding | 141 | |
+| the vote log, and signing | 50 | |
+| RocksDB, and the scrub | about 110 | |
+| **all** | **about 780** | **468** |
+
+Over both, the kernel has 400 µs, three quarters of it for sockets, and the curve about 60. In user space the largest functions are copying (72), allocating (69), SHA-256 (45) and SipHash (23), and no caller has over a fifth of any of the first three.
+On the EPYC, at 16,000 a second, replicas took 970 and the client 835: the kernel 690, and the curve 200.
 
 ## The designs that we set out to try
 
