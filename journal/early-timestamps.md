@@ -57,3 +57,6 @@ every client dials its express lane, has about 40. What remains is the queue for
 
 The "after" runs of hot traffic also have the warmed heap, and most "before" runs do not. On the main job, `--rate 18000 --seconds 8 --liars mixed --hostile-percent 6`, both had it. A transaction cost
 1,316, 1,374 and 1,369 µs against 1,297, 1,360 and 1,367, and p99 was 86, 122 and 109 ms against 260, 94 and 111.
+
+**Afterwards**, rounds were made to [lengthen sooner](first-touch.md) and the benchmark to use more generators. At 137207f, on 32 cores, the slowest update of the much-read record then took 1,117, 1,428 and 477 ms, and the hot record
+served 117, 103 and 85 a second. We suspect the longer rounds, since a write waits a turn of the herd, but did not alternate the two.
