@@ -15,8 +15,8 @@ use ledgerline_protocol::{
 use crate::admission::Admission;
 use crate::chain::SharedChain;
 use crate::driver::{Handle, Lane, now};
-use crate::memory::Memory;
 use crate::queues::Queues;
+use crate::read_cache::ReadCache;
 use crate::reading::{Reading, record_of, total_of};
 use crate::{Error, Outage, Snapshot, Transaction};
 
@@ -39,7 +39,7 @@ struct Shared {
     admission: Admission,
     admission_by_shard: Vec<Admission>,
     queues: Queues,
-    memory: Memory,
+    read_cache: ReadCache,
 }
 
 /// What became of a transaction, for good.
@@ -68,7 +68,7 @@ impl Client {
             admission: Admission::default(),
             admission_by_shard,
             queues: Queues::default(),
-            memory: Memory::default(),
+            read_cache: ReadCache::default(),
         })))
     }
 
@@ -126,8 +126,8 @@ impl Client {
         &self.0.queues
     }
 
-    pub(crate) fn memory(&self) -> &Memory {
-        &self.0.memory
+    pub(crate) fn read_cache(&self) -> &ReadCache {
+        &self.0.read_cache
     }
 
     /// Dials every replica now, and returns once a quorum of every shard has answered.

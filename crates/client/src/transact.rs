@@ -92,16 +92,16 @@ impl Client {
             let pass = run.enter().await?;
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
-            let footprint = std::mem::take(&mut *transaction.footprint());
-            let setback = match (result, footprint.failed_write.clone()) {
-                (Ok(value), None) => match run.save(&footprint).await {
+            let rw_set = std::mem::take(&mut *transaction.rw_set());
+            let setback = match (result, rw_set.failed_write.clone()) {
+                (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(saved) => return Ok(saved.with(value, run.attempts())),
                     Err(denial @ Setback { error: Error::Denied(_), .. }) => {
-                        run.confirm(&footprint).await.err().unwrap_or(denial)
+                        run.confirm(&rw_set).await.err().unwrap_or(denial)
                     }
                     Err(setback) => setback,
                 },
-                (result, failed_write) => match run.confirm(&footprint).await {
+                (result, failed_write) => match run.confirm(&rw_set).await {
                     Ok(()) => {
                         let error = failed_write.map(E::from).or(result.err());
                         return Err(error.expect("the closure or a write has failed"));
@@ -110,7 +110,7 @@ impl Client {
                 },
             };
             drop(pass);
-            run.recover(setback, &footprint).await?;
+            run.recover(setback, &rw_set).await?;
         }
     }
 
@@ -126,11 +126,11 @@ impl Client {
     {
         let transaction = Transaction::new(self.clone(), Reading::within(TIMEOUT, Breadth::Narrow));
         let value = work(transaction.clone()).await?;
-        let footprint = std::mem::take(&mut *transaction.footprint());
-        if let Some(error) = footprint.failed_write {
+        let rw_set = std::mem::take(&mut *transaction.rw_set());
+        if let Some(error) = rw_set.failed_write {
             return Err(error.into());
         }
-        let (client, draft) = (self.clone(), footprint.draft());
+        let (client, draft) = (self.clone(), rw_set.draft());
         let build = move |session: &Session, now| client.build(&draft, session.aim(now, 0));
         Ok((value, self.driver().inspect(build).await??))
     }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Value, Write, scan_version};
 
-use crate::footprint::Footprint;
+use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall, record_of, total_of};
 use crate::{Client, Error, Stretch};
 
@@ -20,16 +20,16 @@ pub struct Transaction(Arc<Shared>);
 struct Shared {
     client: Client,
     reading: Reading,
-    footprint: Mutex<Footprint>,
+    rw_set: Mutex<ReadWriteSet>,
 }
 
 impl Transaction {
     pub(crate) fn new(client: Client, reading: Reading) -> Transaction {
-        Transaction(Arc::new(Shared { client, reading, footprint: Mutex::default() }))
+        Transaction(Arc::new(Shared { client, reading, rw_set: Mutex::default() }))
     }
 
-    pub(crate) fn footprint(&self) -> MutexGuard<'_, Footprint> {
-        self.0.footprint.lock().unwrap_or_else(PoisonError::into_inner)
+    pub(crate) fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
+        self.0.rw_set.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The client that is running this transaction.
@@ -41,7 +41,7 @@ impl Transaction {
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
         let key = key.into();
         self.0.client.expect_counter(&key, false)?;
-        match self.footprint().writes.get(&key) {
+        match self.rw_set().writes.get(&key) {
             Some(Write::Put(value)) => return Ok(Some(value.clone())),
             Some(Write::Delete) => return Ok(None),
             Some(Write::Add(_)) | None => {}
@@ -63,7 +63,7 @@ impl Transaction {
         let key = key.into();
         self.0.client.expect_counter(&key, true)?;
         let committed = total_of(&self.entry(key.clone()).await?);
-        Ok(match self.footprint().writes.get(&key) {
+        Ok(match self.rw_set().writes.get(&key) {
             Some(Write::Add(amount)) => committed.saturating_add((*amount).into()),
             _ => committed,
         })
@@ -80,7 +80,7 @@ impl Transaction {
             let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
             let stretch = self.stretch(range.clone(), wanted).await?;
             rest = stretch.rest_of(range);
-            records.extend(self.footprint().overlay(stretch));
+            records.extend(self.rw_set().overlay(stretch));
         }
         records.truncate(limit);
         Ok(records)
@@ -91,7 +91,7 @@ impl Transaction {
     pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
         let stretch = self.note(self.0.client.read_stretch(range, limit, self.0.reading).await)?;
         let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
-        let scans = &mut self.footprint().scans;
+        let scans = &mut self.rw_set().scans;
         if !scans.contains(&scan) {
             scans.push(scan);
         }
@@ -100,71 +100,71 @@ impl Transaction {
 
     /// Writes a record, whatever the key holds.
     pub fn put(&self, key: impl Into<Key>, value: impl Into<Value>) {
-        self.footprint().write(key.into(), Write::Put(value.into()));
+        self.rw_set().write(key.into(), Write::Put(value.into()));
     }
 
     pub fn delete(&self, key: impl Into<Key>) {
-        self.footprint().write(key.into(), Write::Delete);
+        self.rw_set().write(key.into(), Write::Delete);
     }
 
     /// Writes a record that must not exist yet, which is the only way to write a write-once table.
     /// It costs no round trip. If the key is taken, the transaction ends in [`Error::AlreadyExists`].
     pub fn create(&self, key: impl Into<Key>, value: impl Into<Value>) {
-        let (key, mut footprint) = (key.into(), self.footprint());
-        if !footprint.claim(&key) {
-            footprint.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
+        let (key, mut rw_set) = (key.into(), self.rw_set());
+        if !rw_set.assume_absent(&key) {
+            rw_set.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
         }
-        footprint.write(key, Write::Put(value.into()));
+        rw_set.write(key, Write::Put(value.into()));
     }
 
     /// Adds to a counter without reading it. Adds never conflict with each other.
     pub fn add(&self, key: impl Into<Key>, amount: i64) {
-        self.footprint().write(key.into(), Write::Add(amount));
+        self.rw_set().write(key.into(), Write::Add(amount));
     }
 
     /// The committed state of each key that this attempt has read so far.
     pub fn reads(&self) -> Vec<(Key, Entry)> {
-        self.footprint().seen.clone().into_iter().collect()
+        self.rw_set().seen.clone().into_iter().collect()
     }
 
     /// What `key` held before this transaction, with its version.
     pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
-        if let Some(entry) = self.footprint().seen.get(&key) {
+        if let Some(entry) = self.rw_set().seen.get(&key) {
             return Ok(entry.clone());
         }
-        let memory = self.0.client.memory();
+        let cache = self.0.client.read_cache();
         let recalled = match self.0.reading.recall {
             Recall::Nothing => None,
-            Recall::Trusted => memory.recall(&key),
-            Recall::Everything => memory.last_seen(&key),
+            Recall::Trusted => cache.recall(&key),
+            Recall::Everything => cache.last_seen(&key),
         };
         let entry = match recalled {
             Some(entry) => {
-                self.footprint().recalled.push(key.clone());
+                self.rw_set().recalled.push(key.clone());
                 entry
             }
             None => {
-                let known = memory.stamp(&key);
+                let known = cache.stamp(&key);
                 let entry =
                     self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
-                // An answer that our own write has overtaken does not show the memory to be stale.
-                if memory.stamp(&key) == known {
-                    memory.confirm(&key, &entry);
+                // An answer that our own write has overtaken does not show the cache to be stale.
+                if cache.stamp(&key) == known {
+                    cache.confirm(&key, &entry);
                 }
                 entry
             }
         };
-        Ok(self.footprint().see(key, entry))
+        Ok(self.rw_set().see(key, entry))
     }
 
     fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {
-        read.inspect_err(|error| self.footprint().failed_read = Some(error.clone()))
+        read.inspect_err(|error| self.rw_set().failed_read = Some(error.clone()))
     }
 
     fn deletes_in(&self, range: &KeyRange) -> usize {
         let is_deleted = |(key, write): &(&Key, &Write)| {
             **write == Write::Delete && range.contains(key.as_str())
         };
-        self.footprint().writes.iter().filter(is_deleted).count()
+        self.rw_set().writes.iter().filter(is_deleted).count()
     }
 }

@@ -12,8 +12,8 @@ use ledgerline_protocol::{
 use self::retry::Deadlines;
 use crate::admission::{Admission, Pass};
 use crate::driver::{Lane, now};
-use crate::footprint::Footprint;
 use crate::queues::Ticket;
+use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
 use crate::setback::{Setback, Source};
 use crate::{Client, Error, Options, Outage, Saved, Transaction};
@@ -105,32 +105,32 @@ impl<'a> Run<'a> {
     pub fn begin(&mut self) -> Transaction {
         (self.attempts, self.began) = (self.attempts + 1, now());
         let transaction = Transaction::new(self.client.clone(), self.reading());
-        transaction.footprint().taken = std::mem::take(&mut self.taken);
+        transaction.rw_set().taken = std::mem::take(&mut self.taken);
         if let Some(request) = &self.request {
             transaction.create(request, []);
         }
         transaction
     }
 
-    pub async fn save(&mut self, footprint: &Footprint) -> Result<Saved<()>, Setback> {
+    pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
         if now() >= self.deadline {
             return Err(Error::from(self.delayed_by).into());
         }
         let lost = || Setback { error: Error::Conflict, reason: None, source: Source::Sibling };
         if self.tickets.is_empty() {
-            self.tickets = self.client.queues().take_front(footprint.updates()).ok_or_else(lost)?;
+            self.tickets = self.client.queues().take_front(rw_set.updates()).ok_or_else(lost)?;
         }
-        let memory = self.client.memory();
-        if !self.reads_widely && footprint.seen.iter().any(|(key, it)| memory.outdates(key, it)) {
+        let cache = self.client.read_cache();
+        if !self.reads_widely && rw_set.seen.iter().any(|(key, it)| cache.outdates(key, it)) {
             return Err(lost());
         }
-        let saved = self.vote(footprint.draft()).await?;
+        let saved = self.vote(rw_set.draft()).await?;
         self.tickets.iter_mut().for_each(Ticket::won);
-        footprint.recalled.iter().for_each(|key| memory.confirm(key, &footprint.seen[key]));
-        for (key, write) in &footprint.writes {
+        rw_set.recalled.iter().for_each(|key| cache.confirm(key, &rw_set.seen[key]));
+        for (key, write) in &rw_set.writes {
             match write {
-                Write::Put(value) => memory.wrote(key, saved.proof.header.stamp(), Some(value)),
-                Write::Delete => memory.wrote(key, saved.proof.header.stamp(), None),
+                Write::Put(value) => cache.wrote(key, saved.proof.header.stamp(), Some(value)),
+                Write::Delete => cache.wrote(key, saved.proof.header.stamp(), None),
                 Write::Add(_) => {}
             }
         }
@@ -138,11 +138,11 @@ impl<'a> Run<'a> {
     }
 
     /// Checks that an attempt which failed had seen a true state, and was not a repeat.
-    pub async fn confirm(&self, footprint: &Footprint) -> Result<(), Setback> {
-        if let Some(error @ (Error::Conflict | Error::Unavailable(_))) = &footprint.failed_read {
+    pub async fn confirm(&self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
+        if let Some(error @ (Error::Conflict | Error::Unavailable(_))) = &rw_set.failed_read {
             return Err(error.clone().into());
         }
-        let mut draft = footprint.reads();
+        let mut draft = rw_set.reads();
         draft.reads.extend(self.request.clone().map(|request| (request, Version::Absent)));
         if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
     }
@@ -153,7 +153,7 @@ impl<'a> Run<'a> {
         let mut only_read = draft.reads.keys().filter(|key| !draft.writes.contains_key(*key));
         (self.overtaken == 0 || self.stale > 0)
             && !self.met_outage
-            && only_read.any(|key| self.client.memory().is_shared(key))
+            && only_read.any(|key| self.client.read_cache().is_shared(key))
     }
 
     async fn vote(&self, draft: Draft) -> Result<Saved<()>, Setback> {

@@ -7,8 +7,8 @@ use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
 
 use super::Run;
 use crate::driver::now;
-use crate::footprint::Footprint;
 use crate::queues::Ticket;
+use crate::read_write_set::ReadWriteSet;
 use crate::sending::QUORUM_AWAITED_FOR;
 use crate::setback::{Setback, Source};
 use crate::{Error, Outage};
@@ -42,17 +42,17 @@ impl Deadlines {
 
 impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
-    pub async fn recover(&mut self, setback: Setback, footprint: &Footprint) -> Result<(), Error> {
+    pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { error, reason, source } = setback;
         self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
         self.delayed_by = if let Error::Unavailable(why) = error { why } else { Outage::TimedOut };
         let least = match error {
             Error::Conflict if source == Source::Sibling => {
                 self.conflicts += 1;
-                return self.queue_up(footprint).await;
+                return self.queue_up(rw_set).await;
             }
             Error::Conflict => {
-                self.contest(source, reason, footprint).await?;
+                self.contest(source, reason, rw_set).await?;
                 Duration::ZERO
             }
             // The time ran out in the middle of an attempt, because conflicts had used it up.
@@ -68,10 +68,10 @@ impl Run<'_> {
                 // Or a passing outage could end it with much of its time unused.
                 self.deadline = self.deadlines.sending;
                 self.met_outage = true;
-                self.make_way(outage, footprint);
+                self.make_way(outage, rw_set);
                 // Having read afresh, it would only read the same again, and thousands that do so
                 // slow down the dials and the restarts that they are waiting for.
-                if let (Outage::NoQuorum(shard), []) = (outage, &footprint.recalled[..]) {
+                if let (Outage::NoQuorum(shard), []) = (outage, &rw_set.recalled[..]) {
                     let until = self.deadline.min(now() + QUORUM_AWAITED_FOR);
                     self.client.await_quorum(shard, until).await;
                 }
@@ -87,25 +87,25 @@ impl Run<'_> {
         &mut self,
         source: Source,
         reason: Option<Reason>,
-        footprint: &Footprint,
+        rw_set: &ReadWriteSet,
     ) -> Result<(), Error> {
         let aborted = source == Source::Votes;
         (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
         self.met_outage = false;
         for ticket in &mut self.tickets {
-            if let Some(read) = footprint.seen.get(ticket.key()) {
+            if let Some(read) = rw_set.seen.get(ticket.key()) {
                 ticket.lost(read.version(), self.began);
             }
         }
         self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
         if aborted && reason != Some(Reason::Overtaken) {
-            self.check_assumptions(footprint).await?;
+            self.check_assumptions(rw_set).await?;
         }
         // With a key found taken, the next attempt is no race.
         if self.taken.is_empty() {
             self.deadline = self.deadlines.contested;
         }
-        self.queue_up(footprint).await
+        self.queue_up(rw_set).await
     }
 
     /// Pauses, or gives up with `error` if that would leave no time.
@@ -124,14 +124,13 @@ impl Run<'_> {
 
     /// Lets those behind it go first, unless they must meet the same outage. Then each would only
     /// spend an attempt to find that out, and another to queue again, for as long as it lasted.
-    fn make_way(&mut self, outage: Outage, footprint: &Footprint) {
+    fn make_way(&mut self, outage: Outage, rw_set: &ReadWriteSet) {
         let shard_of = |key: &Key| self.client.charter().locate(key).ok().map(|it| it.shard);
         let is_shared = |ticket: &Ticket| match outage {
             Outage::NoQuorum(shard) => shard_of(ticket.key()) == Some(shard),
             _ => {
-                let mut keys = footprint.seen.keys().chain(footprint.writes.keys());
-                footprint.scans.is_empty()
-                    && keys.all(|key| shard_of(key) == shard_of(ticket.key()))
+                let mut keys = rw_set.seen.keys().chain(rw_set.writes.keys());
+                rw_set.scans.is_empty() && keys.all(|key| shard_of(key) == shard_of(ticket.key()))
             }
         };
         if self.tickets.iter().all(is_shared) {
@@ -141,10 +140,10 @@ impl Run<'_> {
         }
     }
 
-    async fn queue_up(&mut self, footprint: &Footprint) -> Result<(), Error> {
+    async fn queue_up(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
         if self.tickets.is_empty() {
             let (keys, patience) =
-                (footprint.updates().cloned().collect(), self.deadline.since(now()));
+                (rw_set.updates().cloned().collect(), self.deadline.since(now()));
             self.tickets = self.client.queues().reach_front(keys, patience).await?;
         }
         let rests_until = self.tickets.iter().map(Ticket::rests_until).max().unwrap_or_default();
@@ -162,8 +161,8 @@ impl Run<'_> {
     ///
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
     /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
-    async fn check_assumptions(&mut self, footprint: &Footprint) -> Result<(), Error> {
-        let keys = &footprint.assumed_absent;
+    async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let keys = &rw_set.assumed_absent;
         let reading = self.reading();
         let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
         let (mut unreadable, mut all_known) = (None, true);
@@ -185,7 +184,7 @@ impl Run<'_> {
         // A member may be allowed to create what it may not read. Then the key is taken if replicas
         // keep finding a read stale, and nothing else that was read is.
         match unreadable.filter(|_| all_known && self.stale >= 2 && self.taken.is_empty()) {
-            Some(key) if self.confirm(footprint).await.is_ok() => {
+            Some(key) if self.confirm(rw_set).await.is_ok() => {
                 Err(Error::AlreadyExists { key: key.clone() })
             }
             _ => Ok(()),

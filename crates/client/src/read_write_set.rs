@@ -1,4 +1,4 @@
-//! What one attempt at a transaction has read, and means to write.
+//! The read and write set of one attempt at a transaction.
 
 use std::collections::BTreeMap;
 
@@ -7,9 +7,9 @@ use ledgerline_protocol::{Draft, Entry, Key, Scan, Value, Version, Violation, Wr
 use crate::{Error, Stretch};
 
 #[derive(Default)]
-pub(crate) struct Footprint {
+pub(crate) struct ReadWriteSet {
     pub seen: BTreeMap<Key, Entry>,
-    /// Which of those were remembered, and not read.
+    /// Which of those were cached, and not read.
     pub recalled: Vec<Key>,
     pub scans: Vec<Scan>,
     pub writes: BTreeMap<Key, Write>,
@@ -23,7 +23,7 @@ pub(crate) struct Footprint {
     pub failed_read: Option<Error>,
 }
 
-impl Footprint {
+impl ReadWriteSet {
     /// The reads alone: a transaction that commits if they are all still true.
     pub fn reads(&self) -> Draft {
         let reads = self.seen.iter().map(|(key, entry)| (key.clone(), entry.version())).collect();
@@ -66,7 +66,7 @@ impl Footprint {
     }
 
     /// Whether `key` can be created, as far as is known without asking.
-    pub fn claim(&mut self, key: &Key) -> bool {
+    pub fn assume_absent(&mut self, key: &Key) -> bool {
         if let Some(write) = self.writes.get(key) {
             return *write == Write::Delete;
         }

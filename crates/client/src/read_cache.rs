@@ -1,4 +1,4 @@
-//! Records that this client has lately read or saved, to spare it reading them again.
+//! The read cache: records that this client has lately read or saved, to spare it reading them again.
 //!
 //! They were all committed, which is all that a read promises: the vote checks that each is still
 //! the newest. One that is not costs a whole attempt, so a table's records are used only while
@@ -15,19 +15,19 @@ const GENERATION_BYTES: usize = 16 << 20;
 const LARGEST_VALUE_BYTES: usize = 64 << 10;
 const OVERHEAD_BYTES: usize = 256;
 
-/// A table earns 1 for each remembered record that proves current, and pays this for a stale one.
+/// A table earns 1 for each cached record that proves current, and pays this for a stale one.
 /// It is trusted while it is not in debt, so at most about one use in this many costs an attempt.
 const STALE_COST: i32 = 400;
 const CREDIT_LIMIT: i32 = 2 * STALE_COST;
 
-struct Remembered {
+struct Cached {
     stamp: Stamp,
     value: Value,
     /// Someone else has been seen to change it, so it is never trusted.
     is_shared: bool,
 }
 
-type Generation = HashMap<Key, Remembered, RandomState>;
+type Generation = HashMap<Key, Cached, RandomState>;
 
 #[derive(Default)]
 struct Records {
@@ -38,14 +38,14 @@ struct Records {
 }
 
 #[derive(Default)]
-pub(crate) struct Memory(Mutex<Records>);
+pub(crate) struct ReadCache(Mutex<Records>);
 
 fn table_of(key: &Key) -> &str {
     key.as_str().split('/').next().unwrap_or_default()
 }
 
 impl Records {
-    fn get(&self, key: &Key) -> Option<&Remembered> {
+    fn get(&self, key: &Key) -> Option<&Cached> {
         self.young.get(key).or_else(|| self.old.get(key))
     }
 
@@ -58,9 +58,9 @@ impl Records {
             self.young.clear();
             self.young_bytes = 0;
         }
-        let remembered = Remembered { stamp, value: value.clone(), is_shared };
+        let cached = Cached { stamp, value: value.clone(), is_shared };
         self.young_bytes += value.len() + OVERHEAD_BYTES;
-        if let Some(replaced) = self.young.insert(key.clone(), remembered) {
+        if let Some(replaced) = self.young.insert(key.clone(), cached) {
             self.young_bytes -= replaced.value.len() + OVERHEAD_BYTES;
         }
     }
@@ -78,7 +78,7 @@ impl Records {
     }
 }
 
-impl Memory {
+impl ReadCache {
     fn lock(&self) -> MutexGuard<'_, Records> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -86,7 +86,7 @@ impl Memory {
     /// What `key` held when it was last seen, if it most likely still does.
     pub fn recall(&self, key: &Key) -> Option<Entry> {
         let records = self.lock();
-        let Remembered { stamp, value, is_shared } = records.get(key)?;
+        let Cached { stamp, value, is_shared } = records.get(key)?;
         let is_trusted = !is_shared && records.credit.get(table_of(key)).is_none_or(|it| *it >= 0);
         is_trusted.then(|| Entry::Record { stamp: *stamp, value: value.clone() })
     }
@@ -94,24 +94,24 @@ impl Memory {
     /// What `key` held when it was last seen, trusted or not.
     pub fn last_seen(&self, key: &Key) -> Option<Entry> {
         let records = self.lock();
-        let Remembered { stamp, value, .. } = records.get(key)?;
+        let Cached { stamp, value, .. } = records.get(key)?;
         Some(Entry::Record { stamp: *stamp, value: value.clone() })
     }
 
-    /// The version of `key` that is remembered, trusted or not.
+    /// The version of `key` that is cached, trusted or not.
     pub fn stamp(&self, key: &Key) -> Option<Stamp> {
-        self.lock().get(key).map(|remembered| remembered.stamp)
+        self.lock().get(key).map(|cached| cached.stamp)
     }
 
     /// Whether someone else has been seen to change `key`.
     pub fn is_shared(&self, key: &Key) -> bool {
-        self.lock().get(key).is_some_and(|remembered| remembered.is_shared)
+        self.lock().get(key).is_some_and(|cached| cached.is_shared)
     }
 
     /// Whether a newer version of `key` is known than the one in `entry`.
     pub fn outdates(&self, key: &Key, entry: &Entry) -> bool {
         let Entry::Record { stamp, .. } = entry else { return false };
-        self.stamp(key).is_some_and(|remembered| remembered > *stamp)
+        self.stamp(key).is_some_and(|cached| cached > *stamp)
     }
 
     /// Takes in what replicas have just vouched for, or a vote has just confirmed.
@@ -163,35 +163,35 @@ mod tests {
 
     #[test]
     fn a_stale_record_costs_its_table_the_trust_until_it_is_earned_back() {
-        let (memory, [a, b, other]) = (Memory::default(), ["t/a", "t/b", "u/a"].map(Key::from));
-        [&a, &b, &other].into_iter().for_each(|key| memory.confirm(key, &record(1)));
-        assert_eq!(memory.recall(&a), Some(record(1)));
+        let (cache, [a, b, other]) = (ReadCache::default(), ["t/a", "t/b", "u/a"].map(Key::from));
+        [&a, &b, &other].into_iter().for_each(|key| cache.confirm(key, &record(1)));
+        assert_eq!(cache.recall(&a), Some(record(1)));
 
-        memory.confirm(&a, &record(2));
-        assert_eq!([&a, &b, &other].map(|key| memory.recall(key)), [None, None, Some(record(1))]);
-        (0..STALE_COST).for_each(|_| memory.confirm(&b, &record(1)));
-        assert_eq!([&a, &b].map(|key| memory.recall(key)), [None, Some(record(1))]);
-        assert!(memory.is_shared(&a) && !memory.is_shared(&b));
+        cache.confirm(&a, &record(2));
+        assert_eq!([&a, &b, &other].map(|key| cache.recall(key)), [None, None, Some(record(1))]);
+        (0..STALE_COST).for_each(|_| cache.confirm(&b, &record(1)));
+        assert_eq!([&a, &b].map(|key| cache.recall(key)), [None, Some(record(1))]);
+        assert!(cache.is_shared(&a) && !cache.is_shared(&b));
     }
 
     #[test]
     fn our_own_writes_are_trusted_and_never_give_way_to_older_news() {
-        let (memory, key) = (Memory::default(), Key::from("t/a"));
-        memory.wrote(&key, stamp(5), Some(&"value".into()));
-        memory.confirm(&key, &record(3));
-        memory.wrote(&key, stamp(4), None);
-        assert_eq!(memory.recall(&key), Some(record(5)));
-        assert!(memory.outdates(&key, &record(3)) && !memory.outdates(&key, &record(5)));
-        memory.wrote(&key, stamp(6), None);
-        assert_eq!(memory.recall(&key), None);
+        let (cache, key) = (ReadCache::default(), Key::from("t/a"));
+        cache.wrote(&key, stamp(5), Some(&"value".into()));
+        cache.confirm(&key, &record(3));
+        cache.wrote(&key, stamp(4), None);
+        assert_eq!(cache.recall(&key), Some(record(5)));
+        assert!(cache.outdates(&key, &record(3)) && !cache.outdates(&key, &record(5)));
+        cache.wrote(&key, stamp(6), None);
+        assert_eq!(cache.recall(&key), None);
     }
 
     #[test]
     fn it_holds_two_generations_at_most() {
-        let (memory, value) = (Memory::default(), Value::from(vec![0; LARGEST_VALUE_BYTES]));
+        let (cache, value) = (ReadCache::default(), Value::from(vec![0; LARGEST_VALUE_BYTES]));
         let key = |number: usize| Key::from(format!("t/{number}"));
         let last = 3 * GENERATION_BYTES / LARGEST_VALUE_BYTES;
-        (0..=last).for_each(|number| memory.wrote(&key(number), stamp(1), Some(&value)));
-        assert!(memory.recall(&key(0)).is_none() && memory.recall(&key(last)).is_some());
+        (0..=last).for_each(|number| cache.wrote(&key(number), stamp(1), Some(&value)));
+        assert!(cache.recall(&key(0)).is_none() && cache.recall(&key(last)).is_some());
     }
 }
