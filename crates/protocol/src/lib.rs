@@ -28,6 +28,7 @@ mod seal;
 mod signing;
 mod statement;
 mod table;
+mod tally;
 mod time;
 mod transaction;
 mod verifier;
@@ -56,6 +57,7 @@ pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use signing::{PublicKey, SecretKey, Signature, SignedRoot, Signer};
 pub use statement::{Decision, Position, Signed, Statement, View};
 pub use table::{IDEMPOTENCY_TABLE, Kind, Location, TableId, TableTerms};
+pub use tally::Tally;
 pub use time::{Epoch, Timestamp};
 pub use transaction::{
     Access, Header, Item, Net, Nets, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
