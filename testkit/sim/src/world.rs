@@ -8,6 +8,7 @@ mod messages;
 mod settle;
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -153,8 +154,8 @@ impl World {
     fn deliver(&mut self, packet: Packet) {
         self.note(|| trace::describe(&packet));
         let signature = signed_in(&packet.message).map(|signed| signed.signature.batch.ed25519[0]);
-        let mark = self.now.0 ^ u64::from(signature.unwrap_or(0));
-        self.fingerprint = (self.fingerprint ^ mark).wrapping_mul(0x0100_0000_01b3);
+        let so_far = (self.fingerprint, self.now.0, packet.from, packet.to, signature);
+        self.fingerprint = BuildHasherDefault::<DefaultHasher>::new().hash_one(so_far);
         match packet.to {
             Address::Replica(replica) if self.charter.has_shard(replica.shard) => {
                 self.overhear(replica, &packet.message);

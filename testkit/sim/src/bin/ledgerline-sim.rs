@@ -26,6 +26,10 @@ struct Options {
     /// Print every message and fault.
     #[arg(long)]
     trace: bool,
+    /// Print only a hash of each seed's run: of the time, ends and signature of every message.
+    /// A change that is meant to keep behaviour as it is must leave these as they are.
+    #[arg(long)]
+    fingerprints: bool,
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -52,6 +56,10 @@ fn main() -> ExitCode {
     });
     bar.finish_and_clear();
 
+    if options.fingerprints {
+        sweep.fingerprints.iter().for_each(|(seed, hash)| println!("{seed} {hash:016x}"));
+        return ExitCode::from(u8::from(!sweep.failures.is_empty()));
+    }
     print_coverage(&sweep);
     println!(
         "\n{} seeds passed and {} failed: {:.1} simulated hours in {:.1} s on {threads} threads",

@@ -1,6 +1,7 @@
 //! Many seeds on many threads. Each run is still one thread, and the same wherever it runs.
 
 use std::any::Any;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -27,6 +28,8 @@ pub struct Sweep {
     pub passed: u64,
     /// In the order of their seeds. No seed before the first was skipped.
     pub failures: Vec<Failure>,
+    /// Of each seed that passed.
+    pub fingerprints: BTreeMap<u64, u64>,
     pub coverage: Coverage,
     pub simulated: Duration,
 }
@@ -54,6 +57,7 @@ pub fn sweep(
             match result {
                 Ok(summary) => {
                     sweep.passed += 1;
+                    sweep.fingerprints.insert(seed, summary.fingerprint);
                     sweep.simulated += summary.simulated;
                     sweep.coverage.merge(&summary.coverage);
                 }
