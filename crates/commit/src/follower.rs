@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 /// How often a replica is asked for one link, unless it repeats its claim.
 const ASKINGS: u32 = 4;
 
-struct Claim {
+struct Said {
     replica: ReplicaId,
     version: u32,
     askings: u32,
@@ -24,16 +24,16 @@ struct Claim {
 #[derive(Default)]
 pub(crate) struct Follower {
     /// At most one for each replica. They take turns, so that a liar cannot keep the others out.
-    claims: VecDeque<Claim>,
+    said: VecDeque<Said>,
     ask_at: Timestamp,
 }
 
 impl Follower {
     pub fn hear_version(&mut self, replica: ReplicaId, version: u32, charter: &Charter) {
-        match self.claims.iter_mut().find(|claim| claim.replica == replica) {
-            Some(claim) => (claim.version, claim.askings) = (version.max(claim.version), 0),
+        match self.said.iter_mut().find(|it| it.replica == replica) {
+            Some(it) => (it.version, it.askings) = (version.max(it.version), 0),
             None if version > charter.version() => {
-                self.claims.push_back(Claim { replica, version, askings: 0, is_awaited: false });
+                self.said.push_back(Said { replica, version, askings: 0, is_awaited: false });
             }
             None => {}
         }
@@ -46,29 +46,29 @@ impl Follower {
         link: Amendment,
         charter: &Arc<Charter>,
     ) -> Option<Charter> {
-        let claim = self.claims.iter_mut().find(|claim| claim.replica == replica)?;
-        std::mem::take(&mut claim.is_awaited).then(|| charter.amended(link).ok())?
+        let it = self.said.iter_mut().find(|it| it.replica == replica)?;
+        std::mem::take(&mut it.is_awaited).then(|| charter.amended(link).ok())?
     }
 
     /// The chain has grown to `version`, by whatever means.
     pub fn reached(&mut self, version: u32) {
-        self.claims.retain(|claim| claim.version > version);
-        self.claims.iter_mut().for_each(|claim| claim.askings = 0);
+        self.said.retain(|it| it.version > version);
+        self.said.iter_mut().for_each(|it| it.askings = 0);
         self.ask_at = Timestamp::default();
     }
 
     pub fn next_wake(&self) -> Timestamp {
-        if self.claims.is_empty() { Timestamp::NEVER } else { self.ask_at }
+        if self.said.is_empty() { Timestamp::NEVER } else { self.ask_at }
     }
 
     pub fn ask(&mut self, now: Timestamp, charter: &Charter) -> Option<(ReplicaId, Request)> {
         if now < self.next_wake() {
             return None;
         }
-        self.claims.retain(|claim| claim.askings < ASKINGS);
-        let claim = self.claims.pop_front()?;
-        let replica = claim.replica;
-        self.claims.push_back(Claim { askings: claim.askings + 1, is_awaited: true, ..claim });
+        self.said.retain(|it| it.askings < ASKINGS);
+        let it = self.said.pop_front()?;
+        let replica = it.replica;
+        self.said.push_back(Said { askings: it.askings + 1, is_awaited: true, ..it });
         self.ask_at = now + PATIENCE;
         Some((replica, Request::Amendment { version: charter.version().saturating_add(1) }))
     }

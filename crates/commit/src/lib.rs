@@ -7,26 +7,26 @@
 //! | module | its one idea |
 //! |---|---|
 //! | `session` | routing replies and timers to tasks, with one batch of verifications a step |
-//! | `settle` | one transaction, from its header to its outcome and its proof |
-//! | `dossier` | what one shard has signed about it, verified only when it is needed |
+//! | `coordinator` | one transaction, from its header to its outcome and its proof |
+//! | `shard_tally` | what one shard has signed about it, verified only when it is needed |
 //! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
 //! | `lookup` | headers, seals and health |
 //! | `follower` | fetching the links of the charter's chain that replicas have and we lack |
-//! | `roster` | what experience says of each replica; it affects speed, and never safety |
+//! | `peer_scores` | what experience says of each replica; it affects speed, and never safety |
 
 mod announcements;
+mod context;
+mod coordinator;
 mod done;
-mod dossier;
 mod follower;
 mod lookup;
+mod peer_scores;
 mod read;
-mod roster;
 mod session;
-mod settle;
-mod turn;
+mod shard_tally;
 
+pub use coordinator::Goal;
 pub use done::{Done, ReadError};
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};
-pub use settle::Goal;

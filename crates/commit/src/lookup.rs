@@ -9,10 +9,10 @@ use ledgerline_protocol::{
     AuditQuery, Refusal, ReplicaId, Reply, Request, Seal, Seat, ShardId, Stamp, Tag, Timestamp,
 };
 
-use crate::turn::{Turn, vouched};
+use crate::context::{Context, vouched};
 use crate::{Done, ReadError};
 
-/// How often the roster is asked about a missing quorum. It does the probing.
+/// How often the scores are asked about a missing quorum. They do the probing.
 const QUORUM_LOOKED_FOR_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy)]
@@ -82,13 +82,13 @@ impl Lookup {
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+    pub fn advance(&mut self, context: &mut Context) -> Option<Done> {
         if let Question::Quorum = self.question {
-            self.ask_at = turn.now + QUORUM_LOOKED_FOR_EVERY;
-            return turn.roster.reachable(self.shard, turn.now).then_some(Done::Quorum(true));
+            self.ask_at = context.now + QUORUM_LOOKED_FOR_EVERY;
+            return context.scores.reachable(self.shard, context.now).then_some(Done::Quorum(true));
         }
-        let is_due = turn.now >= self.ask_at;
-        if let Some(done) = self.found.take().or_else(|| self.choose_seal(is_due, turn)) {
+        let is_due = context.now >= self.ask_at;
+        if let Some(done) = self.found.take().or_else(|| self.choose_seal(is_due, context)) {
             return Some(done);
         }
         let lacking = self.refusals.iter().filter(|refusal| **refusal == Some(Refusal::NotKept));
@@ -96,7 +96,7 @@ impl Lookup {
             return Some(self.question.failed(ReadError::Refused(Refusal::NotKept)));
         }
         if is_due {
-            self.ask(turn);
+            self.ask(context);
         }
         None
     }
@@ -106,32 +106,34 @@ impl Lookup {
         self.question.failed(refusal.map_or(ReadError::Unavailable, ReadError::Refused))
     }
 
-    fn ask(&mut self, turn: &mut Turn) {
+    fn ask(&mut self, context: &mut Context) {
         let tag = self.tag;
         for replica in self.shard.replicas() {
             match self.question {
-                Question::Header(stamp) => turn.send(replica, Request::FindHeader { tag, stamp }),
-                Question::NewestSeal => turn.send(replica, Request::NewestSeal { tag }),
+                Question::Header(stamp) => {
+                    context.send(replica, Request::FindHeader { tag, stamp })
+                }
+                Question::NewestSeal => context.send(replica, Request::NewestSeal { tag }),
                 Question::Health(seat) if seat == replica.seat => {
-                    turn.send(replica, Request::Health { tag });
+                    context.send(replica, Request::Health { tag });
                 }
                 Question::Audit(seat, query) if seat == replica.seat => {
-                    turn.send(replica, Request::Audit { tag, query });
+                    context.send(replica, Request::Audit { tag, query });
                 }
                 Question::Quorum | Question::Health(_) | Question::Audit(..) => {}
             }
         }
-        self.ask_at = turn.now + turn.roster.retry_after(self.shard, self.rounds);
+        self.ask_at = context.now + context.scores.retry_after(self.shard, self.rounds);
         self.rounds = self.rounds.saturating_add(1);
     }
 
     /// The newest seal that enough replicas have reached for two honest ones to serve a snapshot.
-    fn choose_seal(&mut self, waited: bool, turn: &mut Turn) -> Option<Done> {
+    fn choose_seal(&mut self, waited: bool, context: &mut Context) -> Option<Done> {
         let place = VOUCH + FAULTS - 1;
         self.seals.sort_by_key(|(_, seal)| Reverse(seal.as_ref().map(|seal| seal.report.epoch)));
         while self.seals.len() >= if waited { OVERLAP } else { RESPONSIVE } {
             let seal = self.seals[place].1.clone();
-            match seal.map(|seal| seal.verify(turn.verifier)).transpose() {
+            match seal.map(|seal| seal.verify(context.verifier)).transpose() {
                 Ok(seal) => return Some(Done::Seal(Ok(seal))),
                 Err(_) => drop(self.seals.remove(place)),
             }

@@ -9,7 +9,7 @@ use ledgerline_protocol::{
 };
 
 use crate::ReadError;
-use crate::turn::{Turn, vouched};
+use crate::context::{Context, vouched};
 
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
@@ -89,7 +89,7 @@ impl Read {
         self.timeout_at
     }
 
-    pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         let is_first = self.replies() == 0 && !self.is_of_feed();
         let was_held = self.is_held();
         let exchange = &mut self.exchanges[from.seat.index()];
@@ -107,7 +107,7 @@ impl Read {
                     self.answers[from.seat.index()] = Some((digest, answer));
                 }
                 if is_first && !contended && !exchange.parked {
-                    turn.roster.answer_took(self.shard, turn.now.since(self.started));
+                    context.scores.answer_took(self.shard, context.now.since(self.started));
                 }
             }
             Reply::Refused { refusal, .. } => exchange.refusal = Some(refusal),
@@ -117,7 +117,7 @@ impl Read {
         exchange.pending &= is_notice;
         if self.is_held() != was_held {
             let held_for = if was_held { Duration::ZERO } else { PARKED_FOR };
-            self.timeout_at = turn.now + held_for + turn.roster.hedge_after(self.shard);
+            self.timeout_at = context.now + held_for + context.scores.hedge_after(self.shard);
         }
     }
 
@@ -127,12 +127,12 @@ impl Read {
         self.exchanges.iter().filter(is_parked).count() >= VOUCH
     }
 
-    pub fn advance(&mut self, turn: &mut Turn) -> Option<Result<Answer, ReadError>> {
+    pub fn advance(&mut self, context: &mut Context) -> Option<Result<Answer, ReadError>> {
         if self.started == Timestamp::NEVER {
-            self.start(turn);
+            self.start(context);
             return None;
         }
-        let timed_out = turn.now >= self.timeout_at;
+        let timed_out = context.now >= self.timeout_at;
         if timed_out {
             self.timeouts += 1;
             self.exchanges.iter_mut().for_each(|exchange| exchange.failed |= exchange.pending);
@@ -141,20 +141,20 @@ impl Read {
         if let Some((digest, answer)) =
             chosen.and_then(|digest| Some((digest, self.answer(digest)?)))
         {
-            self.judge(digest, turn);
+            self.judge(digest, context);
             return Some(Ok(answer.clone()));
         }
         if let Some(error) = self.failure(chosen.is_some()) {
             return Some(Err(error));
         }
         if let Some(digest) = chosen {
-            self.fetch(digest, turn);
+            self.fetch(digest, context);
         }
         let all_answered = self.exchanges.iter().all(|exchange| !exchange.pending);
         if timed_out {
-            self.time_out(turn);
+            self.time_out(context);
         } else if all_answered {
-            self.widen(turn);
+            self.widen(context);
         }
         None
     }
@@ -168,7 +168,7 @@ impl Read {
         }
     }
 
-    fn start(&mut self, turn: &mut Turn) {
+    fn start(&mut self, context: &mut Context) {
         let (asked, full) = match (self.breadth, &self.query.target) {
             (Breadth::Narrow, _) => (VOUCH, 1),
             // Only the answers themselves show which of them is the newest.
@@ -176,14 +176,14 @@ impl Read {
             _ => (REPLICAS, 1),
         };
         for (place, seat) in self.order.into_iter().enumerate().take(asked) {
-            self.ask(seat, place < full, turn);
+            self.ask(seat, place < full, context);
         }
-        self.started = turn.now;
+        self.started = context.now;
         let patience = match self.is_of_feed() {
-            true => turn.roster.retry_after(self.shard, 0),
-            false => turn.roster.hedge_after(self.shard),
+            true => context.scores.retry_after(self.shard, 0),
+            false => context.scores.hedge_after(self.shard),
         };
-        self.timeout_at = turn.now + patience;
+        self.timeout_at = context.now + patience;
     }
 
     pub fn is_of_a_seal(&self) -> bool {
@@ -195,57 +195,57 @@ impl Read {
         matches!(self.query.target, Target::Changes(_))
     }
 
-    fn ask(&mut self, seat: Seat, full: bool, turn: &mut Turn) {
+    fn ask(&mut self, seat: Seat, full: bool, context: &mut Context) {
         let exchange = &mut self.exchanges[seat.index()];
         (exchange.asked, exchange.pending, exchange.parked, exchange.full) =
             (true, true, false, full);
         let request = Request::Read { tag: self.tag, query: self.query.clone(), full };
-        turn.send(self.shard.replica(seat), request);
+        context.send(self.shard.replica(seat), request);
     }
 
     /// Puts the question to two more replicas, if there are any.
-    fn widen(&mut self, turn: &mut Turn) {
+    fn widen(&mut self, context: &mut Context) {
         let exchanges = self.exchanges;
         let fresh = self.order.into_iter().filter(|seat| !exchanges[seat.index()].asked);
         for (place, seat) in fresh.take(VOUCH).enumerate() {
-            self.ask(seat, place == 0, turn);
+            self.ask(seat, place == 0, context);
         }
     }
 
     /// Asks for the answer behind `digest` from one that vouched for it, unless it is on its way.
-    fn fetch(&mut self, digest: Digest, turn: &mut Turn) {
+    fn fetch(&mut self, digest: Digest, context: &mut Context) {
         let exchange = |seat: &Seat| self.exchanges[seat.index()];
         let mut holders = (self.order.into_iter())
             .filter(|seat| exchange(seat).digest == Some(digest) && !exchange(seat).failed);
         if !holders.clone().any(|seat| exchange(&seat).full)
             && let Some(seat) = holders.next()
         {
-            self.ask(seat, true, turn);
+            self.ask(seat, true, context);
         }
     }
 
-    fn time_out(&mut self, turn: &mut Turn) {
+    fn time_out(&mut self, context: &mut Context) {
         let answers = self.exchanges.iter().filter(|exchange| exchange.digest.is_some()).count();
         let all_heard = self.replies() >= RESPONSIVE;
-        let mut wait = turn.roster.retry_after(self.shard, self.timeouts - 1);
+        let mut wait = context.scores.retry_after(self.shard, self.timeouts - 1);
         if all_heard && answers >= OVERLAP {
             self.disagreements += 1;
-            wait = turn.roster.hedge_after(self.shard);
+            wait = context.scores.hedge_after(self.shard);
         }
-        self.timeout_at = turn.now + wait;
+        self.timeout_at = context.now + wait;
 
         // The first timeout is only a hedge, too early to take anything for lost.
         let is_hedge = self.timeouts == 1;
         if is_hedge && !all_heard {
-            return self.widen(turn);
+            return self.widen(context);
         }
         for seat in self.order {
             let pending = self.exchanges[seat.index()].pending;
             if pending && !is_hedge {
-                turn.roster.missed(self.shard.replica(seat), turn.now);
+                context.scores.missed(self.shard.replica(seat), context.now);
             }
             if all_heard || pending || self.answers[seat.index()].is_none() {
-                self.ask(seat, true, turn);
+                self.ask(seat, true, context);
             }
         }
     }
@@ -320,14 +320,14 @@ impl Read {
         (self.disagreements >= DISAGREEMENTS && !has_chosen).then_some(ReadError::Contended)
     }
 
-    /// Tells the roster who helped and who hindered.
-    fn judge(&self, accepted: Digest, turn: &mut Turn) {
+    /// Tells the scores who helped and who hindered.
+    fn judge(&self, accepted: Digest, context: &mut Context) {
         for (replica, exchange) in self.shard.replicas().zip(&self.exchanges) {
             let differs = exchange.digest.is_some_and(|digest| digest != accepted);
             if exchange.failed || differs || exchange.refusal.is_some() {
-                turn.roster.answered(replica, false);
+                context.scores.answered(replica, false);
             } else if exchange.digest.is_some() {
-                turn.roster.answered(replica, true);
+                context.scores.answered(replica, true);
             }
         }
     }

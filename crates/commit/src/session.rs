@@ -12,12 +12,12 @@ use ledgerline_protocol::{
 };
 
 use crate::announcements::Announcements;
+use crate::context::Context;
+use crate::coordinator::Coordinator;
 use crate::follower::Follower;
 use crate::lookup::{Lookup, Question};
+use crate::peer_scores::PeerScores;
 use crate::read::Read;
-use crate::roster::Roster;
-use crate::settle::Settle;
-use crate::turn::Turn;
 use crate::{Breadth, Done, Goal, ReadError};
 
 /// The tag of probes. No task has it, since only the fact of a reply matters.
@@ -38,31 +38,33 @@ pub struct Step {
 }
 
 enum Machine {
-    Settle(Box<Settle>),
+    Coordinator(Box<Coordinator>),
     Read(Box<Read>),
     Lookup(Box<Lookup>),
 }
 
 impl Machine {
-    fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+    fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         match self {
-            Machine::Settle(settle) => settle.receive(from, reply, turn),
-            Machine::Read(read) => read.receive(from, reply, turn),
+            Machine::Coordinator(coordinator) => coordinator.receive(from, reply, context),
+            Machine::Read(read) => read.receive(from, reply, context),
             Machine::Lookup(lookup) => lookup.receive(from, reply),
         }
     }
 
-    fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+    fn advance(&mut self, context: &mut Context) -> Option<Done> {
         match self {
-            Machine::Settle(settle) => settle.advance(turn),
-            Machine::Read(read) => read.advance(turn).map(Done::Read),
-            Machine::Lookup(lookup) => lookup.advance(turn),
+            Machine::Coordinator(coordinator) => coordinator.advance(context),
+            Machine::Read(read) => read.advance(context).map(Done::Read),
+            Machine::Lookup(lookup) => lookup.advance(context),
         }
     }
 
     fn expire(&self) -> Done {
         match self {
-            Machine::Settle(settle) => Done::Unknown { header: settle.header().clone() },
+            Machine::Coordinator(coordinator) => {
+                Done::Unknown { header: coordinator.header().clone() }
+            }
             Machine::Read(read) => Done::Read(Err(read.expire())),
             Machine::Lookup(lookup) => lookup.expire(),
         }
@@ -70,7 +72,7 @@ impl Machine {
 
     fn next_wake(&self, now: Timestamp) -> Timestamp {
         match self {
-            Machine::Settle(settle) => settle.next_wake(now),
+            Machine::Coordinator(coordinator) => coordinator.next_wake(now),
             Machine::Read(read) => read.next_wake(),
             Machine::Lookup(lookup) => lookup.next_wake(),
         }
@@ -92,7 +94,7 @@ struct Task {
 pub struct Session {
     charter: Arc<Charter>,
     follower: Follower,
-    roster: Roster,
+    scores: PeerScores,
     announcements: Announcements,
     tasks: HashMap<Tag, Task>,
     /// More than one task may be after the same transaction.
@@ -112,7 +114,7 @@ pub struct Session {
 impl Session {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Session {
         Session {
-            roster: Roster::new(&charter, seed),
+            scores: PeerScores::new(&charter, seed),
             charter,
             follower: Follower::default(),
             announcements: Announcements::default(),
@@ -175,8 +177,8 @@ impl Session {
         }
         self.settling.entry(header.id()).or_default().push(tag);
         let parts = parts.into_iter().map(|(_, part)| part).collect();
-        let settle = Settle::new(header, parts, goal, deadline, self.charter.timing());
-        self.start(tag, Machine::Settle(Box::new(settle)), deadline)
+        let coordinator = Coordinator::new(header, parts, goal, deadline, self.charter.timing());
+        self.start(tag, Machine::Coordinator(Box::new(coordinator)), deadline)
     }
 
     /// Ends in [`Done::Read`].
@@ -188,7 +190,7 @@ impl Session {
                     tag,
                     query,
                     breadth,
-                    self.roster.readers(shard, self.last_step),
+                    self.scores.readers(shard, self.last_step),
                     shard,
                 );
                 self.start(tag, Machine::Read(Box::new(read)), deadline)
@@ -257,12 +259,12 @@ impl Session {
     fn remove(&mut self, tag: Tag) {
         let Some(task) = self.tasks.remove(&tag) else { return };
         self.timers.remove(&(task.wake, tag));
-        if let Machine::Settle(settle) = task.machine
-            && let Some(tags) = self.settling.get_mut(&settle.header().id())
+        if let Machine::Coordinator(coordinator) = task.machine
+            && let Some(tags) = self.settling.get_mut(&coordinator.header().id())
         {
             tags.retain(|other| *other != tag);
             if tags.is_empty() {
-                self.settling.remove(&settle.header().id());
+                self.settling.remove(&coordinator.header().id());
             }
         }
     }
@@ -280,14 +282,14 @@ impl Session {
             return self.hear_of_charter(from, reply);
         }
         if !self.may_only_lag(&reply) {
-            self.roster.heard(from, &reply);
+            self.scores.heard(from, &reply);
         }
         // A complaint about an outcome's MACs comes when its task is over.
         if let Reply::Garbled { id, signers } = &reply {
             self.announcements.complained(from, *id);
             let named = signers.0.iter().take(self.charter.shards().len() * REPLICAS);
             for signer in named.filter(|signer| self.charter.has_shard(signer.shard)) {
-                self.roster.complained(from, *signer, self.last_step);
+                self.scores.complained(from, *signer, self.last_step);
             }
         }
         let tags = match &reply.subject() {
@@ -315,14 +317,14 @@ impl Session {
         };
         self.tasks.get(tag).is_none_or(|task| match &task.machine {
             Machine::Read(read) => read.is_of_a_seal(),
-            Machine::Settle(_) | Machine::Lookup(_) => false,
+            Machine::Coordinator(_) | Machine::Lookup(_) => false,
         })
     }
 
     /// A hint from the transport, which saves waiting to find out.
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
         if self.charter.has_shard(replica.shard) {
-            self.roster.connected(replica, up);
+            self.scores.connected(replica, up);
         }
     }
 
@@ -331,7 +333,7 @@ impl Session {
     ///
     /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
-        self.charter.has_shard(shard) && self.roster.reachable(shard, now)
+        self.charter.has_shard(shard) && self.scores.reachable(shard, now)
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.
@@ -340,7 +342,7 @@ impl Session {
     /// early cannot be overtaken, which lets a writer in among a stream of readers.
     pub fn aim(&self, now: Timestamp, attempt: u32) -> Timestamp {
         let extra = attempt.checked_sub(1).map(|doublings| RETRY_LEAD * (1 << doublings.min(16)));
-        let lead = self.roster.one_way_delay() + extra.unwrap_or_default();
+        let lead = self.scores.one_way_delay() + extra.unwrap_or_default();
         now + lead.min(self.charter.timing().horizon() / 4)
     }
 
@@ -360,7 +362,7 @@ impl Session {
             return self.last_step;
         }
         let timer = self.timers.first().map_or(Timestamp::NEVER, |(wake, _)| *wake);
-        timer.min(self.roster.next_probe()).min(self.follower.next_wake())
+        timer.min(self.scores.next_probe()).min(self.follower.next_wake())
     }
 
     /// Does all that is due, verifying the signatures that it needs as one batch.
@@ -372,9 +374,9 @@ impl Session {
         if verifier.charter().version() < self.charter.version() {
             verifier.follow(self.charter.clone());
         }
-        let mut turn = Turn {
+        let mut context = Context {
             now,
-            roster: &mut self.roster,
+            scores: &mut self.scores,
             announcements: &mut self.announcements,
             verifier,
             requests: &mut step.requests,
@@ -383,7 +385,7 @@ impl Session {
         self.queued.clear();
         for (tag, from, reply) in self.inbox.drain(..) {
             if let Some(task) = self.tasks.get_mut(&tag) {
-                task.machine.receive(from, reply, &mut turn);
+                task.machine.receive(from, reply, &mut context);
                 self.stirred.push(tag);
             }
         }
@@ -392,19 +394,21 @@ impl Session {
         self.stirred.dedup();
 
         for tag in &self.stirred {
-            if let Some(Task { machine: Machine::Settle(settle), .. }) = self.tasks.get_mut(tag) {
-                settle.expect(&mut turn);
+            if let Some(Task { machine: Machine::Coordinator(coordinator), .. }) =
+                self.tasks.get_mut(tag)
+            {
+                coordinator.expect(&mut context);
             }
         }
-        turn.verifier.verify_expected();
+        context.verifier.verify_expected();
 
         for tag in self.stirred.drain(..) {
             let Some(task) = self.tasks.get_mut(&tag) else { continue };
-            let done = task.advance(tag, &mut self.timers, &mut turn);
+            let done = task.advance(tag, &mut self.timers, &mut context);
             step.done.extend(done.map(|done| (tag, done)));
         }
-        for replica in turn.roster.probe(now) {
-            turn.send(replica, Request::Health { tag: PROBE });
+        for replica in context.scores.probe(now) {
+            context.send(replica, Request::Health { tag: PROBE });
         }
         step.done.iter().for_each(|(tag, _)| self.remove(*tag));
         step
@@ -414,20 +418,20 @@ impl Session {
 impl Task {
     /// A transaction's replies name its id, and any that bear its task's tag are not about it.
     fn goes_by_tag(&self) -> bool {
-        !matches!(self.machine, Machine::Settle(_))
+        !matches!(self.machine, Machine::Coordinator(_))
     }
 
     fn advance(
         &mut self,
         tag: Tag,
         timers: &mut BTreeSet<(Timestamp, Tag)>,
-        turn: &mut Turn,
+        context: &mut Context,
     ) -> Option<Done> {
-        let done = self.machine.advance(turn);
-        if done.is_some() || turn.now >= self.deadline {
+        let done = self.machine.advance(context);
+        if done.is_some() || context.now >= self.deadline {
             return done.or_else(|| Some(self.machine.expire()));
         }
-        let wake = self.machine.next_wake(turn.now).min(self.deadline);
+        let wake = self.machine.next_wake(context.now).min(self.deadline);
         if wake != self.wake {
             timers.remove(&(self.wake, tag));
             timers.insert((wake, tag));

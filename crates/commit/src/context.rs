@@ -4,17 +4,17 @@ use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{ReplicaId, Request, Timestamp, Verifier};
 
 use crate::announcements::Announcements;
-use crate::roster::Roster;
+use crate::peer_scores::PeerScores;
 
-pub(crate) struct Turn<'a> {
+pub(crate) struct Context<'a> {
     pub now: Timestamp,
-    pub roster: &'a mut Roster,
+    pub scores: &'a mut PeerScores,
     pub announcements: &'a mut Announcements,
     pub verifier: &'a mut Verifier,
     pub requests: &'a mut Vec<(ReplicaId, Request)>,
 }
 
-impl Turn<'_> {
+impl Context<'_> {
     pub fn send(&mut self, to: ReplicaId, request: Request) {
         self.requests.push((to, request));
     }

@@ -1,6 +1,6 @@
 //! What one shard has signed about one transaction.
 //!
-//! A signature is kept unverified until a certificate needs it, and [`Dossier::certify`] is its only
+//! A signature is kept unverified until a certificate needs it, and [`ShardTally::certify`] is its only
 //! way out. Each replica has room for one vote, one ack, one outcome and one receipt.
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -44,7 +44,7 @@ impl Word {
     }
 }
 
-struct Claim {
+struct Said {
     word: Word,
     signature: Signature,
     /// For a vote or an ack, one for each replica that the transaction touches.
@@ -53,10 +53,10 @@ struct Claim {
     suspect: bool,
 }
 
-pub(crate) struct Dossier {
+pub(crate) struct ShardTally {
     pub shard: ShardId,
     stamp: Stamp,
-    claims: Vec<Claim>,
+    said: Vec<Said>,
     /// Seats that sent something bad, and are not heard until they are asked again.
     spoiled: [bool; REPLICAS],
     /// Suspects cost a verification each, so they count only once the others have had their time.
@@ -65,11 +65,11 @@ pub(crate) struct Dossier {
     receipt: Option<(Decision, Box<Receipt>)>,
 }
 
-impl Dossier {
-    pub fn new(shard: ShardId, stamp: Stamp) -> Dossier {
-        let claims = Vec::with_capacity(REPLICAS);
+impl ShardTally {
+    pub fn new(shard: ShardId, stamp: Stamp) -> ShardTally {
+        let said = Vec::with_capacity(REPLICAS);
         let (spoiled, counts_suspects, offered, receipt) = Default::default();
-        Dossier { shard, stamp, claims, spoiled, counts_suspects, offered, receipt }
+        ShardTally { shard, stamp, said, spoiled, counts_suspects, offered, receipt }
     }
 
     fn sender(&self, seat: Seat) -> Party {
@@ -88,20 +88,20 @@ impl Dossier {
         if self.spoiled[seat.index()] || signature.path.siblings.len() > PATH_MOST {
             return None;
         }
-        let claim = Claim { word, signature, macs, suspect };
+        let it = Said { word, signature, macs, suspect };
         let is_rival =
-            |old: &&mut Claim| old.signature.seat == seat && old.word.is_of_a_kind_with(word);
-        let Some(old) = self.claims.iter_mut().find(is_rival) else {
-            self.claims.push(claim);
+            |old: &&mut Said| old.signature.seat == seat && old.word.is_of_a_kind_with(word);
+        let Some(old) = self.said.iter_mut().find(is_rival) else {
+            self.said.push(it);
             return None;
         };
         match (old.word, word) {
-            (Word::Ack(old_view, _), Word::Ack(view, _)) if view > old_view => *old = claim,
+            (Word::Ack(old_view, _), Word::Ack(view, _)) if view > old_view => *old = it,
             _ if old.word == word => {}
             _ => {
-                let [first, second] = [&*old, &claim].map(|claim| Signed {
-                    statement: claim.word.statement(self.stamp),
-                    signature: claim.signature.clone(),
+                let [first, second] = [&*old, &it].map(|it| Signed {
+                    statement: it.word.statement(self.stamp),
+                    signature: it.signature.clone(),
                 });
                 return Contradiction::between(self.shard, &first, &second);
             }
@@ -145,46 +145,43 @@ impl Dossier {
         self.counts_suspects = true;
     }
 
-    fn counted(&self) -> impl Iterator<Item = &Claim> {
-        self.claims.iter().filter(|claim| self.counts_suspects || !claim.suspect)
+    fn counted(&self) -> impl Iterator<Item = &Said> {
+        self.said.iter().filter(|it| self.counts_suspects || !it.suspect)
     }
 
     /// How many seats claim to have signed `word`.
     pub fn count(&self, word: Word) -> usize {
-        self.counted().filter(|claim| claim.word == word).count()
+        self.counted().filter(|it| it.word == word).count()
     }
 
     pub fn says(&self, seat: Seat, word: Word) -> bool {
-        self.counted().any(|claim| claim.signature.seat == seat && claim.word == word)
+        self.counted().any(|it| it.signature.seat == seat && it.word == word)
     }
 
     pub fn acks(&self) -> impl Iterator<Item = (Seat, View, Decision)> {
-        self.counted().filter_map(|claim| match claim.word {
-            Word::Ack(view, decision) => Some((claim.signature.seat, view, decision)),
+        self.counted().filter_map(|it| match it.word {
+            Word::Ack(view, decision) => Some((it.signature.seat, view, decision)),
             _ => None,
         })
     }
 
     /// Whether a vote may still come from `seat`.
     pub fn lacks_vote(&self, seat: Seat) -> bool {
-        let is_its_vote =
-            |claim: &Claim| claim.signature.seat == seat && matches!(claim.word, Word::Vote(_));
-        !self.spoiled[seat.index()] && !self.claims.iter().any(is_its_vote)
+        let is_its_vote = |it: &Said| it.signature.seat == seat && matches!(it.word, Word::Vote(_));
+        !self.spoiled[seat.index()] && !self.said.iter().any(is_its_vote)
     }
 
     /// Every MAC on `word` for the recipient at this place among the transaction's replicas. Only
     /// the recipient can tell which are good.
     pub fn macs(&self, word: Word, recipient: usize) -> impl Iterator<Item = (ReplicaId, Mac)> {
-        let claims = self.counted().filter(move |claim| claim.word == word);
-        claims.map(move |claim| (self.shard.replica(claim.signature.seat), claim.macs[recipient]))
+        let said = self.counted().filter(move |it| it.word == word);
+        said.map(move |it| (self.shard.replica(it.signature.seat), it.macs[recipient]))
     }
 
     /// The `size` signatures on `word` that are cheapest to verify.
     fn pick(&self, word: Word, size: usize, verifier: &Verifier) -> Vec<&Signature> {
         let mut picked = Vec::with_capacity(REPLICAS);
-        picked.extend(
-            self.counted().filter(|claim| claim.word == word).map(|claim| &claim.signature),
-        );
+        picked.extend(self.counted().filter(|it| it.word == word).map(|it| &it.signature));
         if picked.len() > size {
             picked.sort_by_cached_key(|signature| {
                 let distrusted = verifier.distrusts(self.sender(signature.seat));
@@ -218,7 +215,7 @@ impl Dossier {
         let Some(seat) = bad.map(|signature| signature.seat) else {
             return (picked.len() == size).then(|| picked.into_iter().cloned().collect());
         };
-        self.claims.retain(|claim| claim.signature.seat != seat);
+        self.said.retain(|it| it.signature.seat != seat);
         self.spoiled[seat.index()] = true;
         None
     }

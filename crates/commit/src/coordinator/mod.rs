@@ -16,8 +16,8 @@ use ledgerline_protocol::{
 
 use self::plan::{Basis, Plan};
 use crate::Done;
-use crate::dossier::{Dossier, Word};
-use crate::turn::{Turn, vouched};
+use crate::context::{Context, vouched};
+use crate::shard_tally::{ShardTally, Word};
 
 const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
 const ABORT_VOTE: Word = Word::Vote(Decision::Abort);
@@ -33,34 +33,31 @@ pub enum Goal {
 }
 
 /// One touched shard.
-struct Side {
-    dossier: Dossier,
+struct Participant {
+    tally: ShardTally,
     /// Only the author has it.
     part: Option<Arc<Part>>,
     seats: [Heard; REPLICAS],
 }
 
-impl Side {
+impl Participant {
     /// Its replicas, less any that is passed over.
     fn asked(&self) -> impl Iterator<Item = ReplicaId> {
-        self.dossier
-            .shard
-            .replicas()
-            .filter(|replica| !self.seats[replica.seat.index()].passed_over)
+        self.tally.shard.replicas().filter(|replica| !self.seats[replica.seat.index()].passed_over)
     }
 
     /// What a proof is to show that a quorum of this shard said. Its votes, if there are enough.
     fn proving_word(&self) -> Word {
-        if self.dossier.count(COMMIT_VOTE) >= OVERLAP { COMMIT_VOTE } else { COMMITTED }
+        if self.tally.count(COMMIT_VOTE) >= OVERLAP { COMMIT_VOTE } else { COMMITTED }
     }
 
     fn share_of_proof(&mut self, verifier: &mut Verifier) -> Option<ShardProof> {
-        if let Some((_, receipt)) = self.dossier.receipt() {
+        if let Some((_, receipt)) = self.tally.receipt() {
             return Some(ShardProof::Receipt(Box::new(receipt.clone())));
         }
         let word = self.proving_word();
         let share = if word == COMMITTED { ShardProof::Outcomes } else { ShardProof::Votes };
-        self.dossier.certify(word, OVERLAP, verifier).map(share)
+        self.tally.certify(word, OVERLAP, verifier).map(share)
     }
 
     /// How many replicas have said that they could not vote at once.
@@ -86,16 +83,16 @@ struct Heard {
     answered: bool,
 }
 
-pub(crate) struct Settle {
+pub(crate) struct Coordinator {
     header: Header,
     goal: Goal,
     is_author: bool,
     grace_ends: Timestamp,
     /// How far our clock may be ahead of the replicas'.
     skew: Duration,
-    sides: Vec<Side>,
+    participants: Vec<Participant>,
     /// The log shard's place in `sides`.
-    log_side: usize,
+    log_place: usize,
     /// When the replicas could first have acted on it.
     started: Option<Timestamp>,
     deadline: Timestamp,
@@ -112,7 +109,7 @@ pub(crate) struct Settle {
     decided_at: Timestamp,
 }
 
-impl Settle {
+impl Coordinator {
     /// The header must have passed [`Header::check_form`]. A finisher has no `parts`.
     pub fn new(
         header: Header,
@@ -120,21 +117,21 @@ impl Settle {
         goal: Goal,
         deadline: Timestamp,
         timing: &Timing,
-    ) -> Settle {
+    ) -> Coordinator {
         let is_author = !parts.is_empty();
         let mut parts = parts.into_iter();
-        let side = |shard| Side {
-            dossier: Dossier::new(shard, header.stamp()),
+        let participant = |shard| Participant {
+            tally: ShardTally::new(shard, header.stamp()),
             part: parts.next(),
             seats: Default::default(),
         };
-        Settle {
+        Coordinator {
             goal,
             is_author,
             grace_ends: header.ts() + timing.grace(),
             skew: timing.skew(),
-            sides: header.shards().map(side).collect(),
-            log_side: header.shards().take_while(|shard| *shard != header.log_shard()).count(),
+            participants: header.shards().map(participant).collect(),
+            log_place: header.shards().take_while(|shard| *shard != header.log_shard()).count(),
             started: None,
             deadline,
             retries: 0,
@@ -153,22 +150,24 @@ impl Settle {
         &self.header
     }
 
-    pub fn receive(&mut self, from: ReplicaId, reply: Reply, turn: &mut Turn) {
+    pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         let Some(place) = self.header.shards().position(|shard| shard == from.shard) else {
             return;
         };
-        let side = &mut self.sides[place];
-        let heard = &mut side.seats[from.seat.index()];
+        let participant = &mut self.participants[place];
+        let heard = &mut participant.seats[from.seat.index()];
         match reply {
             Reply::Signed { signed, reason, macs } => {
-                self.hear(place, from, signed, reason, macs, turn)
+                self.hear(place, from, signed, reason, macs, context)
             }
-            Reply::Garbled { .. } => heard.unconvinced = place == self.log_side,
-            Reply::Sealed { receipt, .. } => side.dossier.offer(from.seat, receipt, turn.verifier),
+            Reply::Garbled { .. } => heard.unconvinced = place == self.log_place,
+            Reply::Sealed { receipt, .. } => {
+                participant.tally.offer(from.seat, receipt, context.verifier)
+            }
             Reply::Blocked { .. } => heard.blocked = true,
             Reply::Refused { refusal, .. } if heard.voted_at.is_none() => {
                 heard.refusal = Some(refusal);
-                self.retry_when_grace_ends(turn.now);
+                self.retry_when_grace_ends(context.now);
             }
             _ => {}
         }
@@ -181,89 +180,89 @@ impl Settle {
         signed: Signed,
         reason: Option<Reason>,
         macs: Vec<Mac>,
-        turn: &mut Turn,
+        context: &mut Context,
     ) {
         let Some(word) = Word::of(signed.statement, self.header.stamp()) else { return };
-        let is_stray_ack = matches!(word, Word::Ack(..)) && place != self.log_side;
+        let is_stray_ack = matches!(word, Word::Ack(..)) && place != self.log_place;
         let macs_due =
-            if matches!(word, Word::Outcome(_)) { 0 } else { self.sides.len() * REPLICAS };
+            if matches!(word, Word::Outcome(_)) { 0 } else { self.participants.len() * REPLICAS };
         if signed.signature.seat != from.seat || is_stray_ack || macs.len() != macs_due {
             return;
         }
-        let suspect =
-            turn.verifier.distrusts(Party::Replica(from)) || turn.roster.garbles(from, turn.now);
-        let side = &mut self.sides[place];
-        if let Some(contradiction) = side.dossier.add(word, signed.signature, macs, suspect)
-            && turn.roster.may_accuse(from, turn.now)
-            && contradiction.verify(turn.verifier).is_ok()
+        let suspect = context.verifier.distrusts(Party::Replica(from))
+            || context.scores.garbles(from, context.now);
+        let participant = &mut self.participants[place];
+        if let Some(contradiction) = participant.tally.add(word, signed.signature, macs, suspect)
+            && context.scores.may_accuse(from, context.now)
+            && contradiction.verify(context.verifier).is_ok()
         {
             for peer in from.peers() {
-                turn.send(peer, Request::Accuse(Box::new(contradiction.clone())));
+                context.send(peer, Request::Accuse(Box::new(contradiction.clone())));
             }
         }
-        let heard = &mut side.seats[from.seat.index()];
+        let heard = &mut participant.seats[from.seat.index()];
         if matches!(word, Word::Vote(_)) && heard.voted_at.is_none() {
-            heard.voted_at = Some(turn.now);
+            heard.voted_at = Some(context.now);
             heard.reason = reason.filter(|_| word == ABORT_VOTE);
-            let voters = side.seats.iter().filter(|heard| heard.voted_at.is_some()).count();
+            let voters = participant.seats.iter().filter(|heard| heard.voted_at.is_some()).count();
             if let Some(started) = self.started
                 && self.is_author
                 && voters == OVERLAP
-                && side.obstructed() < VOUCH
+                && participant.obstructed() < VOUCH
             {
-                turn.roster.votes_took(from.shard, turn.now.since(started));
+                context.scores.votes_took(from.shard, context.now.since(started));
             }
         }
     }
 
     /// Queues the signatures that [`advance`](Self::advance) is about to need.
-    pub fn expect(&mut self, turn: &mut Turn) {
-        if let Some(plan) = self.plan(turn) {
-            self.expect_for(plan, turn);
+    pub fn expect(&mut self, context: &mut Context) {
+        if let Some(plan) = self.plan(context) {
+            self.expect_for(plan, context);
         }
     }
 
-    pub fn advance(&mut self, turn: &mut Turn) -> Option<Done> {
+    pub fn advance(&mut self, context: &mut Context) -> Option<Done> {
         if self.started.is_none() {
-            self.start(turn);
+            self.start(context);
         }
-        if self.is_of_known_charter(turn) {
-            for side in &mut self.sides {
-                side.dossier.check_receipts(&self.header, turn.verifier);
+        if self.is_of_known_charter(context) {
+            for participant in &mut self.participants {
+                participant.tally.check_receipts(&self.header, context.verifier);
             }
         }
-        let retry = turn.now >= self.retry_at;
+        let retry = context.now >= self.retry_at;
         if retry {
-            self.sides.iter_mut().for_each(|side| side.dossier.forgive());
+            self.participants.iter_mut().for_each(|participant| participant.tally.forgive());
         }
-        self.fall_back_on_signatures(retry, turn);
+        self.fall_back_on_signatures(retry, context);
         // Each pass either discards a seat's signatures or moves on for good, so this ends.
-        while let Some(plan) = self.plan(turn) {
-            self.expect_for(plan, turn);
-            turn.verifier.verify_expected();
+        while let Some(plan) = self.plan(context) {
+            self.expect_for(plan, context);
+            context.verifier.verify_expected();
             match plan {
-                Plan::Log(basis) => self.log(basis, turn),
-                Plan::Decide(ground) => self.decide(ground, turn),
-                Plan::Prove => match self.prove(turn) {
-                    Some(proof) => return Some(self.report(proof, turn)),
-                    None => self.ask_for_proof(turn),
+                Plan::Log(basis) => self.log(basis, context),
+                Plan::Decide(ground) => self.decide(ground, context),
+                Plan::Prove => match self.prove(context) {
+                    Some(proof) => return Some(self.report(proof, context)),
+                    None => self.ask_for_proof(context),
                 },
             }
         }
         match self.outcome {
             Some((Decision::Abort, _)) => return Some(self.aborted()),
             Some(_) if self.goal == Goal::Outcome => {
-                return Some(self.committed(None, turn));
+                return Some(self.committed(None, context));
             }
-            _ if turn.now >= self.retry_at => self.retry(turn),
+            _ if context.now >= self.retry_at => self.retry(context),
             _ => {}
         }
         None
     }
 
     /// Until it is, we cannot tell whose word counts. Those who answer tell us of the charter too.
-    fn is_of_known_charter(&self, turn: &Turn) -> bool {
-        self.header.charter() <= turn.verifier.charter().version()
+    fn is_of_known_charter(&self, context: &Context) -> bool {
+        self.header.charter() <= context.verifier.charter().version()
     }
 
     /// When to call [`advance`](Self::advance) even if nothing arrives.
@@ -274,52 +273,54 @@ impl Settle {
         }
     }
 
-    fn log(&mut self, basis: Basis, turn: &mut Turn) {
-        self.relay_votes(basis, turn);
+    fn log(&mut self, basis: Basis, context: &mut Context) {
+        self.relay_votes(basis, context);
         self.logged = Some(basis);
-        self.logged_at.get_or_insert(turn.now);
+        self.logged_at.get_or_insert(context.now);
         self.retries = 0;
-        self.retry_later(turn);
+        self.retry_later(context);
     }
 
-    fn decide(&mut self, ground: plan::Ground, turn: &mut Turn) {
-        let Some((decision, evidence)) = self.evidence(ground, turn.verifier) else { return };
-        self.announce(ground, decision, &evidence, turn);
-        (self.outcome, self.decided_at) = (Some((decision, evidence)), turn.now);
+    fn decide(&mut self, ground: plan::Ground, context: &mut Context) {
+        let Some((decision, evidence)) = self.evidence(ground, context.verifier) else { return };
+        self.announce(ground, decision, &evidence, context);
+        (self.outcome, self.decided_at) = (Some((decision, evidence)), context.now);
         if decision == Decision::Commit && self.goal != Goal::Outcome {
             self.retries = 0;
-            self.ask_for_proof(turn);
-            self.retry_later(turn);
+            self.ask_for_proof(context);
+            self.retry_later(context);
         }
     }
 
     /// Whether `side` has what the goal needs from it.
-    fn can_prove(&self, side: &Side) -> bool {
-        side.dossier.receipt().is_some()
-            || self.is_proven_by_acks(side)
-            || (self.goal == Goal::Proof && side.dossier.count(side.proving_word()) >= OVERLAP)
+    fn can_prove(&self, participant: &Participant) -> bool {
+        participant.tally.receipt().is_some()
+            || self.is_proven_by_acks(participant)
+            || (self.goal == Goal::Proof
+                && participant.tally.count(participant.proving_word()) >= OVERLAP)
     }
 
-    fn is_proven_by_acks(&self, side: &Side) -> bool {
+    fn is_proven_by_acks(&self, participant: &Participant) -> bool {
         self.goal == Goal::Proof
-            && side.dossier.shard == self.header.log_shard()
+            && participant.tally.shard == self.header.log_shard()
             && matches!(self.outcome, Some((_, Evidence::Slow { .. })))
     }
 
-    fn prove(&mut self, turn: &mut Turn) -> Option<Proof> {
+    fn prove(&mut self, context: &mut Context) -> Option<Proof> {
         let (_, evidence) = self.outcome.as_ref()?;
         let header = self.header.clone();
         if let (Evidence::Fast(Justification::Commit(votes)), Goal::Proof) = (evidence, self.goal) {
             let shards = votes.iter().cloned().map(ShardProof::Votes).collect();
             return Some(Proof { header, shards, finality: None });
         }
-        let acked = self.is_proven_by_acks(&self.sides[self.log_side]).then_some(self.log_side);
-        let share = |(place, side): (usize, &mut Side)| match acked == Some(place) {
+        let acked =
+            self.is_proven_by_acks(&self.participants[self.log_place]).then_some(self.log_place);
+        let share = |(place, participant): (usize, &mut Participant)| match acked == Some(place) {
             true => Some(ShardProof::Acked),
-            false => side.share_of_proof(turn.verifier),
+            false => participant.share_of_proof(context.verifier),
         };
         // Every shard is tried, so that all their liars are found out at once.
-        let shares = Vec::from_iter(self.sides.iter_mut().enumerate().map(share));
+        let shares = Vec::from_iter(self.participants.iter_mut().enumerate().map(share));
         let shards: Vec<ShardProof> = shares.into_iter().collect::<Option<_>>()?;
         let sealed = shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
         Some(Proof {
@@ -331,10 +332,10 @@ impl Settle {
 
     /// The proof is checked as a stranger would check it. Made of verified pieces, it can fail only
     /// if shards contradict each other, which takes more faults than are tolerated.
-    fn report(&self, proof: Proof, turn: &mut Turn) -> Done {
-        self.judge_voters(turn);
-        match proof.verify(turn.verifier) {
-            Ok(proof) => self.committed(Some(proof), turn),
+    fn report(&self, proof: Proof, context: &mut Context) -> Done {
+        self.judge_voters(context);
+        match proof.verify(context.verifier) {
+            Ok(proof) => self.committed(Some(proof), context),
             Err(_) => Done::Unknown { header: self.header.clone() },
         }
     }
@@ -343,12 +344,13 @@ impl Settle {
         matches!(self.outcome, Some((_, Evidence::Fast(_))))
     }
 
-    fn committed(&self, proof: Option<Verified<Proof>>, turn: &Turn) -> Done {
+    fn committed(&self, proof: Option<Verified<Proof>>, context: &Context) -> Done {
         let fast = self.was_fast();
         let is_direct = fast || matches!(self.outcome, Some((_, Evidence::Slow { view: 0, .. })));
-        let is_out = |shard| turn.roster.unreachable_at(shard) >= self.started;
+        let is_out = |shard| context.scores.unreachable_at(shard) >= self.started;
         let met_outage = self.header.shards().any(is_out);
-        let was_blocked = self.sides.iter().any(|side| side.obstructed() >= VOUCH);
+        let was_blocked =
+            self.participants.iter().any(|participant| participant.obstructed() >= VOUCH);
         let held_up = !is_direct || met_outage || was_blocked;
         // An ack waits for no other transaction, as a vote may.
         let waits = match self.logged_at {
@@ -356,34 +358,42 @@ impl Settle {
                 vec![(self.header.log_shard(), self.decided_at.since(at))]
             }
             _ if held_up => Vec::new(),
-            _ => self.sides.iter().filter_map(|side| self.wait_for_votes(side)).collect(),
+            _ => self
+                .participants
+                .iter()
+                .filter_map(|participant| self.wait_for_votes(participant))
+                .collect(),
         };
         Done::Committed { proof, fast, held_up, waits }
     }
 
     /// The last two votes do not count: one may be a liar's, and one held up by its accomplice.
-    fn wait_for_votes(&self, side: &Side) -> Option<(ShardId, Duration)> {
-        let mut times = side.seats.map(|heard| heard.voted_at.unwrap_or(Timestamp::NEVER));
+    fn wait_for_votes(&self, participant: &Participant) -> Option<(ShardId, Duration)> {
+        let mut times = participant.seats.map(|heard| heard.voted_at.unwrap_or(Timestamp::NEVER));
         times.sort_unstable();
         let enough_at = Some(times[OVERLAP - 1]).filter(|at| *at != Timestamp::NEVER)?;
-        Some((side.dossier.shard, enough_at.since(self.started?)))
+        Some((participant.tally.shard, enough_at.since(self.started?)))
     }
 
     /// A vote that is still missing was slower than the slow path, so it counts as late.
-    fn judge_voters(&self, turn: &mut Turn) {
+    fn judge_voters(&self, context: &mut Context) {
         if !self.is_author {
             return;
         }
-        let until = self.patience.map_or(turn.now, |(_, until)| until);
-        for side in &self.sides {
-            for (seat, heard) in Seat::all().zip(&side.seats) {
+        let until = self.patience.map_or(context.now, |(_, until)| until);
+        for participant in &self.participants {
+            for (seat, heard) in Seat::all().zip(&participant.seats) {
                 if heard.passed_over {
                     continue;
                 }
-                let (replica, is_good) =
-                    (side.dossier.shard.replica(seat), side.dossier.says(seat, COMMIT_VOTE));
-                turn.roster.voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
-                turn.roster.served(replica, is_good, turn.now);
+                let (replica, is_good) = (
+                    participant.tally.shard.replica(seat),
+                    participant.tally.says(seat, COMMIT_VOTE),
+                );
+                context
+                    .scores
+                    .voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
+                context.scores.served(replica, is_good, context.now);
             }
         }
     }
@@ -395,14 +405,18 @@ impl Settle {
             (None, Some(Refusal::Throttled)) => Some(Reason::Throttled),
             _ => heard.reason,
         };
-        let reasons = self.sides.iter().flat_map(|side| vouched(side.seats.map(reason)));
+        let reasons =
+            self.participants.iter().flat_map(|participant| vouched(participant.seats.map(reason)));
         let refusal = |heard: Heard| {
             heard.refusal.filter(|_| {
                 heard.voted_at.is_none()
                     || matches!(heard.reason, Some(Reason::Abandoned | Reason::Closed))
             })
         };
-        let mut refusals = self.sides.iter().flat_map(|side| vouched(side.seats.map(refusal)));
+        let mut refusals = self
+            .participants
+            .iter()
+            .flat_map(|participant| vouched(participant.seats.map(refusal)));
         Done::Aborted {
             reason: reasons.min_by_key(|reason| !matches!(reason, Reason::Denied(_))),
             refusal: refusals.find(|refusal| *refusal != Refusal::WithinGrace),

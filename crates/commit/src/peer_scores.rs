@@ -128,7 +128,7 @@ impl Shard {
     }
 }
 
-pub(crate) struct Roster {
+pub(crate) struct PeerScores {
     shards: Vec<Shard>,
     /// When each shard that is in doubt is next probed.
     probes: BTreeMap<ShardId, Timestamp>,
@@ -139,13 +139,13 @@ pub(crate) struct Roster {
     random: ChaCha8Rng,
 }
 
-impl Roster {
-    pub fn new(charter: &Charter, seed: u64) -> Roster {
+impl PeerScores {
+    pub fn new(charter: &Charter, seed: u64) -> PeerScores {
         let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
         let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) =
             Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
-        Roster {
+        PeerScores {
             shards: vec![
                 Shard {
                     seats,
