@@ -22,11 +22,8 @@ pub(crate) struct Account {
 
 impl Account {
     /// Whether the party has anything left of its share of the poll numbered `round`.
-    pub fn may_read(&mut self, round: u64) -> bool {
-        if self.round != round {
-            (self.round, self.spent_bytes) = (round, 0);
-        }
-        self.spent_bytes < SHARE_BYTES
+    pub fn may_read(&self, round: u64) -> bool {
+        self.round != round || self.spent_bytes < SHARE_BYTES
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -38,7 +35,10 @@ impl Account {
         self.held_bytes() > ENDPOINT_BYTES / 4_096
     }
 
-    pub fn charge(&mut self, bytes: usize) {
+    pub fn charge(&mut self, round: u64, bytes: usize) {
+        if self.round != round {
+            (self.round, self.spent_bytes) = (round, 0);
+        }
         self.spent_bytes += bytes;
     }
 }

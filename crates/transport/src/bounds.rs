@@ -15,6 +15,9 @@ pub const REPLICA_CONNECTIONS: usize = 4;
 /// Connections whose other end has not yet proved who it is.
 pub const HANDSHAKES: usize = 1_024;
 
+/// The most that either end may send in a handshake. An honest one takes under 2 KB.
+pub const HANDSHAKE_BYTES: usize = 8 << 10;
+
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Bytes waiting to be written to one connection, beyond which messages are dropped.
@@ -35,7 +38,7 @@ pub const ENDPOINT_BYTES: usize = 256 << 20;
 pub const SHARE_BYTES: usize = 1 << 20;
 
 /// What a message costs of that share besides its length, because tiny ones are work too. A TLS
-/// record that ends no message costs the same.
+/// record costs the same, since one of 27 bytes can make us derive a key.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
 /// What a step of a handshake costs of the one share that all handshakes have between them. At

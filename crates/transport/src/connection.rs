@@ -71,13 +71,11 @@ impl Connection {
         frames: &mut Vec<Frame>,
         charge: &mut usize,
     ) -> Result<usize, Fault> {
-        let read = self.stream.read(scratch, |data| {
-            let before = frames.len();
-            let fed = self.inbox.feed(data, frames);
-            // A record that ends no frame is work too, above all if it changes the key.
-            *charge += (frames.len() - before).max(1) * MESSAGE_CHARGE_BYTES;
-            fed.map_err(Fault::Rejecting)
-        });
+        let before = frames.len();
+        let read = self
+            .stream
+            .read(scratch, |data| self.inbox.feed(data, frames).map_err(Fault::Rejecting));
+        *charge += (frames.len() - before + self.stream.take_record_count()) * MESSAGE_CHARGE_BYTES;
         let Some(count) = read? else {
             return self.write_error.take().map_or(Ok(0), |error| Err(error.into()));
         };
@@ -91,19 +89,19 @@ impl Connection {
 
     /// Writes as much as the socket takes of the outbox and then of `staged`, and keeps the rest. A
     /// failure shows as `hung_up`, and in the next reads.
-    pub fn write(&mut self, scratch: &mut [u8], mut staged: &[u8]) {
+    pub fn write(&mut self, mut staged: &[u8]) {
         self.staged_bytes -= staged.len();
         if self.congested || self.write_error.is_some() {
             return self.outbox.append(staged);
         }
         let written;
         if self.outbox.waiting().is_empty() {
-            written = self.stream.write(scratch, &mut staged);
+            written = self.stream.write(&mut staged);
             self.outbox.append(staged);
         } else {
             self.outbox.append(staged);
             let mut rest = self.outbox.waiting();
-            written = self.stream.write(scratch, &mut rest);
+            written = self.stream.write(&mut rest);
             self.outbox.consume(self.outbox.waiting().len() - rest.len());
         }
         match written {
@@ -114,19 +112,17 @@ impl Connection {
     }
 
     /// Tells the other end why it is being closed, if that is its doing and the socket has room.
-    pub fn say_goodbye(&mut self, scratch: &mut [u8], fault: &Fault) {
+    pub fn say_goodbye(&mut self, fault: &Fault) {
         match fault {
             Fault::Rejecting(rejection) if !self.stream.is_handshaking() => {
                 self.outbox.push(&Frame::Goodbye(*rejection));
             }
-            Fault::BadRecord(alert) => {
-                self.outbox = Outbox::default();
-                self.stream.alert(scratch, *alert);
+            // rustls has queued an alert, which says it instead and must be the last word.
+            Fault::Rejecting(_) | Fault::Impostor | Fault::Tls(_) => {
+                self.outbox = Outbox::default()
             }
-            // The handshake has queued an alert, which says it instead.
-            Fault::Rejecting(_) | Fault::Impostor | Fault::Tls(_) => {}
             _ => return,
         }
-        self.write(scratch, &[]);
+        self.write(&[]);
     }
 }

@@ -29,7 +29,7 @@ use crate::handshakes::Handshakes;
 use crate::link::Link;
 use crate::slots::{ConnectionId, Slots};
 use crate::staging::Staging;
-use crate::stream::SCRATCH_BYTES;
+use crate::stream::READ_BYTES;
 use crate::{Credentials, Rejection, TransportError, socket};
 
 const LISTENER: Token = Token(0);
@@ -85,6 +85,7 @@ pub struct Endpoint {
     deferred: BinaryHeap<Reverse<(Instant, ConnectionId)>>,
     /// What the next poll will return.
     events: Vec<Event>,
+    /// Where every socket is read into.
     scratch: Box<[u8]>,
     frames: Vec<Frame>,
     warnings: Warnings,
@@ -115,7 +116,7 @@ impl Endpoint {
             staging: Staging::default(),
             deferred: BinaryHeap::new(),
             events: Vec::new(),
-            scratch: vec![0; SCRATCH_BYTES].into(),
+            scratch: vec![0; READ_BYTES].into(),
             frames: Vec::new(),
             warnings: Warnings::default(),
         })
@@ -230,7 +231,7 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(id) else { return };
         let before = connection.output_bytes();
         connection.deferred_until = None;
-        connection.write(&mut self.scratch, staged);
+        connection.write(staged);
         let written = before - connection.output_bytes();
         self.accounts.of(connection.stage.party()).output_bytes -= written;
         if connection.hung_up && !mem::replace(&mut connection.readable, true) {

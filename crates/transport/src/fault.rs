@@ -53,8 +53,8 @@ pub(crate) enum Fault {
     Impostor,
     #[error("TLS failed: {0}")]
     Tls(rustls::Error),
-    #[error("it broke the rules of TLS: {0:?}")]
-    BadRecord(AlertDescription),
+    #[error("the handshake took too many bytes")]
+    LongHandshake,
     #[error("the handshake took too long")]
     TimedOut,
     #[error("a newer connection took its place")]

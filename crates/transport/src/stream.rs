@@ -1,140 +1,141 @@
-//! A TLS stream over a socket. Between two calls it holds no buffer, unless a record has come in
-//! pieces or the socket is full: the work is done in scratch space that all streams share.
+//! A rustls connection over a non-blocking socket.
 
-use std::io::{self, ErrorKind, Read};
-use std::mem;
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 
 use ledgerline_protocol::PublicKey;
 use mio::net::TcpStream;
-use rustix::net::SendFlags;
-use rustls::AlertDescription;
+use rustix::net::{SendAncillaryBuffer, SendFlags};
 
 use crate::Rejection;
+use crate::bounds::HANDSHAKE_BYTES;
 use crate::fault::Fault;
-use crate::tls::{CONTENT_BYTES, Handshake, RECORD_BYTES, Records, next_record};
+use crate::tls::proven_key;
 
 /// The most that one read takes from a socket.
 pub(crate) const READ_BYTES: usize = 32 << 10;
 
-/// Room for a read behind the beginning of a record, and for four records in one write.
-pub(crate) const SCRATCH_BYTES: usize = 4 * RECORD_BYTES;
-
-enum Tls {
-    Handshake(Box<Handshake>),
-    Records(Records),
-    /// The handshake yielded no keys.
-    Failed,
-}
+/// The least that TLS 1.3 adds to the data in a record: a header, a content type and a tag.
+const RECORD_OVERHEAD_BYTES: isize = 22;
 
 pub(crate) struct Stream {
     pub socket: TcpStream,
-    tls: Tls,
-    /// The beginning of a record.
-    unopened: Vec<u8>,
-    /// Records that the socket has not taken yet: one write's worth.
-    unsent: Vec<u8>,
-    peer: Result<PublicKey, Rejection>,
+    tls: rustls::Connection,
+    /// How much more the other end may send before its handshake must be over.
+    handshake_bytes_left: usize,
+    /// Bytes that came in and yielded no data, less those that `take_record_count` has reported.
+    /// It is negative after half a record was reported, once the rest has yielded its data.
+    overhead_bytes: isize,
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, mut handshake: Handshake) -> Result<Stream, Fault> {
-        let mut unsent = Vec::new();
-        handshake.advance(&[], &mut unsent)?;
-        let tls = Tls::Handshake(Box::new(handshake));
-        Ok(Stream { socket, tls, unopened: Vec::new(), unsent, peer: Err(Rejection::UnknownKey) })
+    pub fn new(socket: TcpStream, tls: rustls::Connection) -> Stream {
+        Stream { socket, tls, handshake_bytes_left: HANDSHAKE_BYTES, overhead_bytes: 0 }
     }
 
     pub fn is_handshaking(&self) -> bool {
-        !matches!(self.tls, Tls::Records(_))
+        self.tls.is_handshaking()
     }
 
     pub fn wants_write(&self) -> bool {
-        !self.unsent.is_empty()
+        self.tls.wants_write()
     }
 
     /// The key that the other end proved to hold in the handshake.
     pub fn peer(&self) -> Result<PublicKey, Rejection> {
-        self.peer
+        proven_key(&self.tls)
     }
 
-    /// Reads once, and returns how many bytes came, if any were there. `take` is called for each
-    /// record that they complete, with its data.
+    /// Reads once into `scratch`, and returns how many bytes came, if any were there. `take` is
+    /// given the data in them, including any that precedes a fault.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
         mut take: impl FnMut(&[u8]) -> Result<(), Fault>,
     ) -> Result<Option<usize>, Fault> {
-        let start = self.unopened.len();
-        let count = match self.socket.read(&mut scratch[start..][..READ_BYTES]) {
+        let count = match self.socket.read(scratch) {
             Ok(0) => return Err(Fault::Closed),
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
             count => count?,
         };
-        scratch[..start].copy_from_slice(&mem::take(&mut self.unopened));
-        let mut bytes = &mut scratch[..start + count];
-        while let Some(record) = next_record(&mut bytes)? {
-            take(self.open(record)?)?;
+        let mut bytes = &scratch[..count];
+        while !bytes.is_empty() {
+            let fed = self.feed(&mut bytes);
+            self.drain(&mut take)?;
+            fed?;
         }
-        self.unopened = bytes.to_vec();
         Ok(Some(count))
     }
 
-    fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<&'a [u8], Fault> {
-        if let Tls::Records(records) = &mut self.tls {
-            return records.open(record);
+    /// Has rustls process the beginning of `bytes`, and cuts that off.
+    fn feed(&mut self, bytes: &mut &[u8]) -> Result<(), Fault> {
+        let limit = if self.is_handshaking() { self.handshake_bytes_left } else { bytes.len() };
+        if limit == 0 {
+            return Err(Fault::LongHandshake);
         }
-        let Tls::Handshake(mut handshake) = mem::replace(&mut self.tls, Tls::Failed) else {
-            return Err(Fault::Closed);
-        };
-        handshake.advance(record, &mut self.unsent)?;
-        self.tls = if handshake.is_over() {
-            self.peer = handshake.peer();
-            Tls::Records(handshake.into_records()?)
+        let count = self.tls.read_tls(&mut bytes.take(limit as u64))?;
+        let processed = self.tls.process_new_packets();
+        if self.is_handshaking() {
+            self.handshake_bytes_left -= count;
         } else {
-            Tls::Handshake(handshake)
-        };
-        Ok(&[])
+            self.overhead_bytes += count as isize;
+        }
+        if processed?.peer_has_closed() { Err(Fault::Closed) } else { Ok(()) }
     }
 
-    /// Writes until the socket is full, which is an error, or nothing is left. What it has taken of
-    /// `data` it cuts off, and that is nothing before the handshake is over.
-    pub fn write(&mut self, scratch: &mut [u8], data: &mut &[u8]) -> io::Result<()> {
-        if self.wants_write() {
-            let unsent = mem::take(&mut self.unsent);
-            self.send(&unsent)?;
-        }
-        while let (Tls::Records(records), [_, ..]) = (&mut self.tls, *data) {
-            let mut filled = 0;
-            while !data.is_empty() && scratch.len() - filled >= RECORD_BYTES {
-                let (content, rest) = data.split_at(data.len().min(CONTENT_BYTES));
-                filled +=
-                    records.seal(content, &mut scratch[filled..]).map_err(io::Error::other)?;
-                *data = rest;
-            }
-            self.send(&scratch[..filled])?;
+    /// Gives `take` all the data that rustls has decrypted.
+    fn drain(&mut self, mut take: impl FnMut(&[u8]) -> Result<(), Fault>) -> Result<(), Fault> {
+        let mut reader = self.tls.reader();
+        while let Ok(data @ [_, ..]) = reader.fill_buf() {
+            let count = data.len();
+            self.overhead_bytes -= count as isize;
+            take(data)?;
+            reader.consume(count);
         }
         Ok(())
     }
 
-    /// Queues the last record of a stream whose other end has broken the rules of TLS.
-    pub fn alert(&mut self, scratch: &mut [u8], alert: AlertDescription) {
-        if let Tls::Records(records) = &mut self.tls
-            && let Ok(filled) = records.seal_alert(alert, scratch)
-        {
-            self.unsent.extend_from_slice(&scratch[..filled]);
-        }
+    /// Counts the records that have come since the last call. rustls does not say, so this divides
+    /// what yielded no data by the least that a record takes. The running total is never too low.
+    pub fn take_record_count(&mut self) -> usize {
+        let records = self.overhead_bytes.max(0) / RECORD_OVERHEAD_BYTES;
+        self.overhead_bytes -= records * RECORD_OVERHEAD_BYTES;
+        records as usize
     }
 
-    fn send(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while !bytes.is_empty() {
-            match rustix::net::send(&self.socket, bytes, SendFlags::NOSIGNAL) {
-                Ok(count) => bytes = &bytes[count..],
-                Err(error) => {
-                    self.unsent = bytes.to_vec();
-                    return Err(error.into());
-                }
+    /// Writes until the socket is full, which is an error, or nothing is left. What it has taken of
+    /// `data` it cuts off, and that is nothing before the handshake is over. rustls takes no more
+    /// than 64 KiB ahead of the socket.
+    pub fn write(&mut self, data: &mut &[u8]) -> io::Result<()> {
+        loop {
+            while self.tls.wants_write() {
+                self.tls.write_tls(&mut WithoutSignal(&self.socket))?;
             }
+            if data.is_empty() || self.is_handshaking() {
+                return Ok(());
+            }
+            let taken = self.tls.writer().write(data)?;
+            if taken == 0 && !self.tls.wants_write() {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            *data = &data[taken..];
         }
+    }
+}
+
+/// Writes to a socket without raising `SIGPIPE`, which a program that embeds the client may not expect.
+struct WithoutSignal<'a>(&'a TcpStream);
+
+impl Write for WithoutSignal<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(bytes)])
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        let mut no_control = SendAncillaryBuffer::default();
+        Ok(rustix::net::sendmsg(self.0, records, &mut no_control, SendFlags::NOSIGNAL)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

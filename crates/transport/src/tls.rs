@@ -1,32 +1,24 @@
 //! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250). The charter is the only authority, so
 //! there are no certificates to issue, parse or let expire.
 
-mod handshake;
-mod records;
-
 use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, SecretKey, WIRE_VERSION};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{
     CertificateDer, PrivatePkcs8KeyDer, ServerName, SubjectPublicKeyInfoDer, UnixTime,
 };
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{
-    AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage, UnbufferedServerConnection,
-};
+use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, ClientConnection, DigitallySignedStruct, DistinguishedName,
-    Error, PeerIncompatible, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ClientConnection, CommonState, DigitallySignedStruct,
+    DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 
-pub(crate) use self::handshake::Handshake;
-use self::handshake::Side;
-pub(crate) use self::records::{CONTENT_BYTES, RECORD_BYTES, Records, next_record};
 use crate::Rejection;
 use crate::fault::Fault;
 use crate::roll::Roll;
@@ -78,7 +70,6 @@ impl Credentials {
                 identity.clone(),
             )));
         dialling.alpn_protocols = protocols.clone();
-        dialling.enable_secret_extraction = true;
         dialling.enable_sni = false;
         // Without resumption, every connection proves its key afresh.
         dialling.resumption = Resumption::disabled();
@@ -88,7 +79,6 @@ impl Credentials {
             .with_client_cert_verifier(check)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
         listening.alpn_protocols = protocols;
-        listening.enable_secret_extraction = true;
         listening.session_storage = Arc::new(NoServerSessionStorage {});
         listening.send_tls13_tickets = 0;
 
@@ -101,20 +91,14 @@ impl Credentials {
     }
 
     /// Begins a handshake that only `replica` can complete.
-    pub(crate) fn call(&self, replica: ReplicaId) -> Result<Handshake, Error> {
-        let tls = UnbufferedClientConnection::new(self.dialling.clone(), name_of(replica))?;
-        Ok(Handshake::new(Side::Dialling(tls)))
-    }
-
-    /// The same, for a connection that is left to rustls throughout and can carry any bytes.
     pub fn dial(&self, replica: ReplicaId) -> Result<ClientConnection, Error> {
-        ClientConnection::new(self.dialling.clone(), name_of(replica))
+        let name = ServerName::try_from(replica.to_string()).expect("it is a valid host name");
+        ClientConnection::new(self.dialling.clone(), name)
     }
 
     /// Begins a handshake that any of the charter's parties can complete.
-    pub(crate) fn answer(&self) -> Result<Handshake, Error> {
-        let tls = UnbufferedServerConnection::new(self.listening.clone())?;
-        Ok(Handshake::new(Side::Accepting(tls)))
+    pub(crate) fn answer(&self) -> Result<ServerConnection, Error> {
+        ServerConnection::new(self.listening.clone())
     }
 
     /// Who is at the other end of a finished handshake.
@@ -124,8 +108,12 @@ impl Credentials {
     }
 }
 
-fn name_of(replica: ReplicaId) -> ServerName<'static> {
-    ServerName::try_from(replica.to_string()).expect("it is a valid host name")
+/// The key that the other end of a finished handshake has proved to hold.
+pub(crate) fn proven_key(tls: &CommonState) -> Result<PublicKey, Rejection> {
+    // TLS itself fails on a wrong protocol, but lets a missing one pass.
+    tls.alpn_protocol().ok_or(Rejection::OtherConsortium)?;
+    let key = tls.peer_certificates().and_then(<[_]>::first);
+    key.and_then(|key| decode_key(key)).ok_or(Rejection::UnknownKey)
 }
 
 fn decode_key(encoded: &[u8]) -> Option<PublicKey> {
@@ -231,6 +219,7 @@ mod tests {
     use ledgerline_protocol::{
         ConsortiumId, MemberId, MemberTerms, ReplicaTerms, Seat, ShardId, ShardTerms, Terms,
     };
+    use rustls::Connection;
 
     use super::*;
 
@@ -240,7 +229,7 @@ mod tests {
     }
 
     /// Shows the public half of key `claimed`, and signs with key `held`.
-    pub fn credentials((claimed, held): (usize, usize)) -> Credentials {
+    fn credentials((claimed, held): (usize, usize)) -> Credentials {
         let name = |number| format!("m{number}");
         let member = |id| MemberTerms { name: name(id), role: "any".into(), key: key(id).public() };
         let replicas = std::array::from_fn(|seat| ReplicaTerms {
@@ -255,30 +244,24 @@ mod tests {
         Credentials::claiming(key(claimed).public(), roll, &key(held)).unwrap()
     }
 
-    pub fn first_replica() -> ReplicaId {
-        ShardId(0).replica(Seat::wrapping(0))
-    }
-
-    /// Gives `handshake` the records in `flight`, and returns its answer.
-    pub fn pass(mut flight: &mut [u8], handshake: &mut Handshake) -> Result<Vec<u8>, Fault> {
-        let mut answer = Vec::new();
-        handshake.advance(&[], &mut answer)?;
-        while let Some(record) = next_record(&mut flight)? {
-            handshake.advance(record, &mut answer)?;
-        }
-        Ok(answer)
+    /// Gives one end all that the other has to say.
+    fn pass(from: &mut Connection, to: &mut Connection) -> Result<(), Error> {
+        let mut flight = Vec::new();
+        from.write_tls(&mut flight).unwrap();
+        assert_eq!(to.read_tls(&mut &flight[..]).unwrap(), flight.len());
+        to.process_new_packets().map(drop)
     }
 
     /// Returns who the first replica takes its caller for.
     fn shake_hands(dialler: (usize, usize), listener: (usize, usize)) -> Result<Party, Fault> {
-        let listener = credentials(listener);
-        let mut ends = [credentials(dialler).call(first_replica())?, listener.answer()?];
-        let mut flight = Vec::new();
-        for turn in [0, 1, 0, 1] {
-            flight = pass(&mut flight, &mut ends[turn])?;
-        }
-        assert!(ends.iter().all(Handshake::is_over));
-        listener.identify(ends[1].peer())
+        let (first, listener) = (ShardId(0).replica(Seat::wrapping(0)), credentials(listener));
+        let mut dialling = credentials(dialler).dial(first)?.into();
+        let mut listening = listener.answer()?.into();
+        pass(&mut dialling, &mut listening)?;
+        pass(&mut listening, &mut dialling)?;
+        pass(&mut dialling, &mut listening)?;
+        assert!(!dialling.is_handshaking() && !listening.is_handshaking());
+        listener.identify(proven_key(&listening))
     }
 
     #[test]

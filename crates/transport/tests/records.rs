@@ -1,4 +1,4 @@
-//! An endpoint's TLS against plain rustls, and against bytes that are not TLS.
+//! An endpoint against a member that cuts, alters and multiplies its TLS records.
 
 mod common;
 
@@ -86,21 +86,62 @@ fn a_conversation_goes_on_across_new_keys() {
     assert_eq!(heard, expected);
 }
 
-#[test]
-fn changing_keys_is_paid_for_from_the_members_share() {
-    let mut server = Node::server();
-    let mut stream = server.raw_member(0);
-    // They are far smaller than a share, and fit into the sockets.
-    for _ in 0..3 * SHARE_BYTES / MESSAGE_CHARGE_BYTES / 2 {
-        stream.conn.refresh_traffic_keys().unwrap();
+/// The most key updates that rustls accepts with no data between them.
+const UPDATES_IN_A_ROW: usize = 32;
+
+/// Sends key updates worth one and a half shares in a single write, behind whatever `stream` still
+/// has to say, and checks that the message after them waits for a later poll.
+fn check_that_key_updates_use_up_the_share(mut server: Node, mut stream: Stream) {
+    // A byte of a message after each run lets the next run in, and costs next to nothing itself.
+    let runs = 3 * SHARE_BYTES / MESSAGE_CHARGE_BYTES / 2 / UPDATES_IN_A_ROW;
+    let filler = framed(&health(0)).repeat(runs.div_ceil(framed(&health(0)).len()));
+    let mut bytes = output_of(&mut stream.conn);
+    for byte in &filler[..runs] {
+        (0..UPDATES_IN_A_ROW).for_each(|_| stream.conn.refresh_traffic_keys().unwrap());
+        stream.conn.writer().write_all(&[*byte]).unwrap();
+        bytes.extend(output_of(&mut stream.conn));
     }
-    stream.conn.set_buffer_limit(None);
-    stream.conn.writer().write_all(&framed(&health(1))).unwrap();
-    stream.sock.write_all(&output_of(&mut stream.conn)).unwrap();
+    stream.conn.writer().write_all(&[&filler[runs..], &framed(&health(1))].concat()).unwrap();
+    bytes.extend(output_of(&mut stream.conn));
+    // They are far smaller than a share, and fit into the sockets.
+    assert!(bytes.len() < SHARE_BYTES / 10);
+    stream.sock.write_all(&bytes).unwrap();
 
     server.turn();
     assert_eq!(server.sender_of(&health(1)), None);
     run(&mut [&mut server], |nodes| nodes[0].sender_of(&health(1)).is_some());
+}
+
+#[test]
+fn changing_keys_is_paid_for_from_the_members_share() {
+    let mut server = Node::server();
+    let mut stream = server.raw_member(0);
+    let mut welcome = prefixed(&Frame::Welcome);
+    server.serve(|| stream.read_exact(&mut welcome)).unwrap();
+    check_that_key_updates_use_up_the_share(server, stream);
+}
+
+#[test]
+fn changing_keys_is_paid_for_also_in_the_read_that_ends_the_handshake() {
+    let mut server = Node::server();
+    let mut stream = unopened(&server);
+    stream.sock.write_all(&output_of(&mut stream.conn)).unwrap();
+    while stream.conn.is_handshaking() {
+        assert_ne!(server.serve(|| stream.conn.read_tls(&mut stream.sock)).unwrap(), 0);
+        stream.conn.process_new_packets().unwrap();
+    }
+    check_that_key_updates_use_up_the_share(server, stream);
+}
+
+#[test]
+fn changing_keys_over_and_over_with_nothing_to_say_ends_the_connection() {
+    let mut server = Node::server();
+    let mut stream = server.raw_member(0);
+    (0..=UPDATES_IN_A_ROW).for_each(|_| stream.conn.refresh_traffic_keys().unwrap());
+    stream.write_all(&framed(&health(1))).unwrap();
+    let ended = server.serve(|| io::copy(&mut stream, &mut io::sink())).unwrap_err();
+    assert_ne!(ended.kind(), ErrorKind::WouldBlock);
+    assert_eq!(server.sender_of(&health(1)), None);
 }
 
 #[test]

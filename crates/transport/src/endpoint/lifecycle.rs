@@ -109,14 +109,14 @@ impl Endpoint {
     ) -> Result<(), Fault> {
         // A host that is near has refused already, and then there is no need to make keys.
         socket.take_error()?.map_or(Ok(()), Err)?;
-        let handshake = match stage {
-            Stage::Dialling(replica) => self.credentials.call(replica)?,
-            _ => self.credentials.answer()?,
+        let tls = match stage {
+            Stage::Dialling(replica) => self.credentials.dial(replica)?.into(),
+            _ => self.credentials.answer()?.into(),
         };
         socket::tune(&socket)?;
         let (id, interest) = (self.connections.next_id(), Interest::READABLE | Interest::WRITABLE);
         self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
-        self.connections.insert(Connection::new(Stream::new(socket, handshake)?, remote, stage));
+        self.connections.insert(Connection::new(Stream::new(socket, tls), remote, stage));
         self.handshakes.begin(id, (stage == Stage::Accepting).then(|| remote.ip()));
         Ok(())
     }
@@ -195,7 +195,7 @@ impl Endpoint {
         } else {
             tracing::debug!(%remote, ?stage, %fault, "closed a connection");
         }
-        connection.say_goodbye(&mut self.scratch, &fault);
+        connection.say_goodbye(&fault);
         if let Stage::Dialling(replica) | Stage::Open(Party::Replica(replica)) = stage {
             if let Fault::Rejected(rejection) = fault {
                 self.events.push(Event::Rejected(replica, rejection));

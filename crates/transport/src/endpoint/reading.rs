@@ -62,17 +62,25 @@ impl Endpoint {
             }
             turn = Turn::CutShort;
 
-            let mut charge = if payer.is_none() { HANDSHAKE_CHARGE_BYTES } else { 0 };
+            let mut charge = 0;
             let read = connection.read(&mut self.scratch, &mut self.frames, &mut charge);
             let count = *read.as_ref().unwrap_or(&0);
             // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
             let has_ended =
                 was_handshaking && (read.is_err() || !connection.stream.is_handshaking());
-            self.accounts.of(payer).charge(if is_client && has_ended {
-                SHARE_BYTES
-            } else {
-                charge
-            });
+            let step = match payer {
+                None if is_client && has_ended => SHARE_BYTES,
+                None => HANDSHAKE_CHARGE_BYTES,
+                Some(_) => 0,
+            };
+            self.accounts.of(payer).charge(self.round, step + charge);
+            // The read that ends a handshake may hold far more, which its sender must pay for too.
+            if was_handshaking
+                && !connection.stream.is_handshaking()
+                && let Ok(sender) = self.credentials.identify(connection.stream.peer())
+            {
+                self.accounts.of(Some(sender)).charge(self.round, charge);
+            }
             let account = self.accounts.of(party);
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
             self.may_be_overfull |= account.is_heavy();
