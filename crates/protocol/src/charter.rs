@@ -6,12 +6,11 @@ mod placing;
 mod terms;
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 pub use self::checking::CharterError;
 pub(crate) use self::checking::is_name;
 pub use self::terms::{MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
-use crate::ed25519::KnownKeys;
 use crate::table::Table;
 use crate::{
     Amendment, ConsortiumId, Epoch, MemberId, Party, PublicKey, ReplicaId, ShardId, Timestamp,
@@ -32,7 +31,6 @@ pub struct Charter {
     members: HashMap<String, MemberId>,
     expelled: Vec<bool>,
     parties: HashMap<PublicKey, Party>,
-    replica_keys: OnceLock<Arc<KnownKeys>>,
 }
 
 impl Charter {
@@ -94,15 +92,6 @@ impl Charter {
 
     pub fn party(&self, key: &PublicKey) -> Option<Party> {
         self.parties.get(key).copied()
-    }
-
-    /// The replicas' keys made ready for verifying, shared by every verifier of this chain.
-    pub(crate) fn replica_keys(&self) -> &Arc<KnownKeys> {
-        self.replica_keys.get_or_init(|| {
-            let keys = self.replicas().map(|replica| self.replica(replica).key);
-            let earlier = self.chain().skip(1).find_map(|charter| charter.replica_keys.get());
-            Arc::new(KnownKeys::new(keys, earlier.map(Arc::as_ref)))
-        })
     }
 
     pub fn epoch_of(&self, ts: Timestamp) -> Epoch {

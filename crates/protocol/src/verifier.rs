@@ -65,9 +65,6 @@ pub struct SignedMessage {
 pub trait Scheme: Send {
     /// Whether every signature is valid. The answer must not depend on how they are grouped.
     fn all_valid(&mut self, messages: &[SignedMessage]) -> bool;
-
-    /// Learns whose keys to expect from now on, which affects only speed.
-    fn follow(&mut self, _charter: &Charter) {}
 }
 
 /// The cache holds the signature's bytes too, or a good root could carry a bad signature into a
@@ -98,8 +95,7 @@ pub struct Verifier {
 impl Verifier {
     /// The `seed` must be secret and random.
     pub fn new(charter: Arc<Charter>, seed: [u8; 32]) -> Verifier {
-        let scheme = Ed25519::for_charter(&charter, seed);
-        Verifier::with_scheme(charter, Box::new(scheme))
+        Verifier::with_scheme(charter, Box::new(Ed25519::new(seed)))
     }
 
     pub fn with_scheme(charter: Arc<Charter>, scheme: Box<dyn Scheme>) -> Verifier {
@@ -123,7 +119,6 @@ impl Verifier {
 
     /// Goes by a longer chain from now on.
     pub fn follow(&mut self, charter: Arc<Charter>) {
-        self.scheme.follow(&charter);
         self.charter = charter;
     }
 

@@ -78,7 +78,7 @@ impl Charter {
         {
             return Err(CharterError::Timing);
         }
-        let (tables, shards, regions, members, parties, replica_keys) = Default::default();
+        let (tables, shards, regions, members, parties) = Default::default();
         let mut charter = Charter {
             terms: terms.clone(),
             begins: terms.begins(),
@@ -89,7 +89,6 @@ impl Charter {
             regions,
             members,
             parties,
-            replica_keys,
         };
         for (number, member) in terms.members.iter().enumerate() {
             charter.add_member(MemberId(number as u16), member)?;

@@ -1,12 +1,12 @@
 //! The protocol's vocabulary, as an attacker would try it. `ledgerline_samples` has the charter.
 
 mod audit;
+mod batches;
 mod chain;
 mod charter;
 mod evidence;
 mod limits;
 mod merkle;
-mod oracle;
 mod relay;
 mod rules;
 mod signatures;

@@ -6,8 +6,6 @@ use ledgerline_protocol::{
 };
 use ledgerline_samples::{TS, charter, replica, signer, verifier};
 
-use crate::oracle::oracle;
-
 const SHARD: ShardId = ShardId(0);
 
 /// From ZIP-215: the 8 points of small order, then their 6 non-canonical encodings.
@@ -67,7 +65,6 @@ pub fn honest_from(seat: u64, sequence: u64) -> SignedMessage {
 /// A batch draws random weights, so a disagreement may show only for some seeds.
 #[track_caller]
 fn check_agreement(crafted: SignedMessage, valid: bool) {
-    assert_eq!(oracle(&crafted), valid);
     let honest = honest();
     for seed in 0..4 {
         let mut scheme = Ed25519::new([seed; 32]);

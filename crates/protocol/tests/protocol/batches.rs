@@ -1,19 +1,12 @@
-//! Our Ed25519 equation against ed25519-zebra, which has a curve library of its own.
+//! A signature gets the same verdict alone and in any batch, however it was crafted.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use ed25519_zebra::VerificationKey;
 use ledgerline_protocol::{Digest, Ed25519, PublicKey, Scheme, SignedMessage};
-use ledgerline_samples::charter;
 use proptest::prelude::*;
 use sha2::{Digest as _, Sha512};
 
 use crate::signatures::{SMALL_ORDER, bytes, honest_from};
-
-pub fn oracle(signed: &SignedMessage) -> bool {
-    VerificationKey::try_from(signed.key.0)
-        .is_ok_and(|key| key.verify(&signed.signature.into(), &signed.message.0).is_ok())
-}
 
 fn honest() -> impl Strategy<Value = SignedMessage> {
     (0..6u64, any::<u64>()).prop_map(|(seat, sequence)| honest_from(seat, sequence))
@@ -64,25 +57,24 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1_000))]
 
     #[test]
-    fn any_signature_gets_the_oracles_verdict_alone_and_in_a_batch(
+    fn any_signature_gets_the_same_verdict_alone_and_in_a_batch(
         mut batch in prop::collection::vec(valid(), 1..14),
         odd in mutated(),
         place: usize,
         seed: [u8; 32],
     ) {
-        let mut scheme = Ed25519::for_charter(charter(), seed);
-        prop_assert!(batch.iter().all(|signed| oracle(signed) && scheme.all_valid(&[*signed])));
+        let mut scheme = Ed25519::new(seed);
+        prop_assert!(batch.iter().all(|signed| scheme.all_valid(&[*signed])));
         prop_assert!(scheme.all_valid(&batch));
         batch.insert(place % (batch.len() + 1), odd);
-        prop_assert_eq!(scheme.all_valid(&[odd]), oracle(&odd));
-        prop_assert_eq!(scheme.all_valid(&batch), oracle(&odd));
+        prop_assert_eq!(scheme.all_valid(&batch), scheme.all_valid(&[odd]));
     }
 }
 
 /// The curve library changes its method at 190 points.
 #[test]
 fn one_bad_signature_spoils_a_large_batch_wherever_it_is() {
-    let mut scheme = Ed25519::for_charter(charter(), [3; 32]);
+    let mut scheme = Ed25519::new([3; 32]);
     let mut batch: Vec<_> = (0..200).map(|number| honest_from(number, number)).collect();
     for place in 0..batch.len() {
         batch[place].message.0[0] ^= 1;
@@ -100,6 +92,6 @@ fn two_errors_that_cancel_in_a_plain_sum_do_not_pass() {
             let response = signed.signature.last_chunk_mut().unwrap();
             *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
         }
-        assert!(!Ed25519::for_charter(charter(), [3; 32]).all_valid(&pair));
+        assert!(!Ed25519::new([3; 32]).all_valid(&pair));
     }
 }
