@@ -1,0 +1,76 @@
+//! Breadth-first search of every state that a model can reach.
+
+use std::fmt::{self, Debug};
+use std::hash::Hash;
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+
+pub trait Model {
+    type State: Clone + Eq + Hash;
+    type Step: Debug;
+
+    fn start(&self) -> Self::State;
+
+    /// Everything that can happen next, each with the state that it leads to.
+    fn steps(&self, state: &Self::State) -> Vec<(Self::Step, Self::State)>;
+
+    /// The promise that a state breaks, if any.
+    fn broken(&self, state: &Self::State) -> Option<&'static str>;
+
+    /// One state to stand for all that differ only in ways that cannot matter, such as which
+    /// replica is which.
+    fn representative(&self, state: Self::State) -> Self::State {
+        state
+    }
+}
+
+/// A shortest run that breaks a promise.
+pub struct Counterexample {
+    pub broken: &'static str,
+    pub steps: Vec<String>,
+}
+
+impl fmt::Display for Counterexample {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}, after:", self.broken)?;
+        self.steps.iter().try_for_each(|step| writeln!(formatter, "    {step}"))
+    }
+}
+
+/// Each state that was found, in order, with the index of the one that led to it.
+type Found<State> = IndexMap<State, usize, FixedState>;
+
+/// Returns how many states there are, if none of them breaks a promise.
+pub fn search<M: Model>(model: &M) -> Result<usize, Counterexample> {
+    let mut found = Found::default();
+    found.insert(model.representative(model.start()), 0);
+    let mut index = 0;
+    while let Some((state, _)) = found.get_index(index) {
+        if let Some(broken) = model.broken(state) {
+            return Err(Counterexample { broken, steps: retrace(model, &found, index) });
+        }
+        for (_, next) in model.steps(state) {
+            found.entry(model.representative(next)).or_insert(index);
+        }
+        index += 1;
+    }
+    Ok(found.len())
+}
+
+/// Follows real states and not their representatives, so that a replica keeps its number.
+fn retrace<M: Model>(model: &M, found: &Found<M::State>, last: usize) -> Vec<String> {
+    let back = std::iter::successors(Some(last), |index| Some(found[*index]));
+    let path: Vec<usize> = back.take_while(|index| *index > 0).collect();
+    let mut state = model.start();
+    let follow = |index: usize| {
+        let leads_there = |(_, next): &(M::Step, M::State)| {
+            found.get_index_of(&model.representative(next.clone())) == Some(index)
+        };
+        let (step, next) =
+            model.steps(&state).into_iter().find(leads_there).expect("the search took this step");
+        state = next;
+        format!("{step:?}")
+    };
+    path.into_iter().rev().map(follow).collect()
+}
