@@ -16,6 +16,7 @@ from ledgerline.errors import (
     Denied,
     Error,
     InvalidProof,
+    KeyReused,
     Unavailable,
     Unknown,
 )
@@ -32,6 +33,7 @@ __all__ = [
     "Error",
     "Feed",
     "InvalidProof",
+    "KeyReused",
     "Proof",
     "Saved",
     "Snapshot",

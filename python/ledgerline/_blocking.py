@@ -83,14 +83,18 @@ class Client(BaseClient):
         function: Callable[[Transaction], T],
         *,
         idempotency_key: bytes | str | None = None,
+        request: bytes | str | None = None,
         timeout: float | None = None,
     ) -> Saved[T]:
         """Runs `function` as a strictly serializable transaction, and returns once it is saved.
 
         After a conflict or a passing outage it is run again, for up to `timeout` seconds (5), but
         never while an earlier attempt might commit. If it raises, nothing is written.
+
+        `request` says what the idempotency key stands for: the function's arguments, say. If the
+        function reads nothing it may be left out, and is then what the function writes.
         """
-        with Attempts[T](self, idempotency_key, timeout) as attempts:
+        with Attempts[T](self, idempotency_key, request, timeout) as attempts:
             while isinstance(step := attempts.call.wait(), _native.Transaction):
                 try:
                     attempts.value = _finished(function(Transaction(attempts.begin(step))))
@@ -111,6 +115,7 @@ class Client(BaseClient):
         return self.transact(
             lambda transaction: transaction.run(operation),
             idempotency_key=idempotency_key,
+            request=operation.request,
             timeout=timeout,
         )
 

@@ -53,10 +53,14 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
     value: T
 
     def __init__(
-        self, client: BaseClient, idempotency_key: bytes | str | None, timeout: float | None
+        self,
+        client: BaseClient,
+        idempotency_key: bytes | str | None,
+        request: bytes | str | None,
+        timeout: float | None,
     ) -> None:
-        key = None if idempotency_key is None else _as_bytes(idempotency_key)
-        self.call = client._native.transact(key, timeout)
+        key, stated = (None if it is None else _as_bytes(it) for it in (idempotency_key, request))
+        self.call = client._native.transact(key, stated, timeout)
         self._count = 0
         self._attempt: _native.Transaction | None = None
         self._error: Exception | None = None

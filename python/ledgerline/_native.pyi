@@ -85,6 +85,10 @@ class Change:
 class Operation(Generic[_T]):
     """Something for `Client.save` or `Transaction.run` to do."""
 
+    @property
+    def request(self) -> bytes | None:
+        """What an idempotency key stands for. `None` if it reads nothing, and so needs none."""
+
     def __class_getitem__(cls, key: Any) -> GenericAlias: ...
 
 @final
@@ -206,7 +210,7 @@ class Client:
     def get(self, key: str) -> Call[bytes | None]: ...
     def counter(self, key: str) -> Call[int]: ...
     def transact(
-        self, idempotency_key: bytes | None, timeout: float | None
+        self, idempotency_key: bytes | None, request: bytes | None, timeout: float | None
     ) -> Call[Transaction | Proof | None]: ...
     def snapshot(self) -> Call[Snapshot]: ...
     def outcome(self, header: bytes, as_receipt: bool) -> Call[Proof | None]: ...

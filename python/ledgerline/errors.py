@@ -42,10 +42,18 @@ class AlreadyExists(Error):
 
 
 class AlreadySaved(Error):
-    """An earlier transaction with the same idempotency key is saved.
+    """An earlier transaction with the same idempotency key and request is saved.
 
     Its `proof` is missing only if the replicas no longer keep it, or did not supply it in time.
     """
+
+    def __init__(self, message: str, proof: Proof | None) -> None:
+        super().__init__(message, proof)
+        self.proof = proof
+
+
+class KeyReused(Error):
+    """The idempotency key has been used for a different request. `proof` is of that one."""
 
     def __init__(self, message: str, proof: Proof | None) -> None:
         super().__init__(message, proof)

@@ -47,8 +47,13 @@ impl Client {
         Call::new(self.runtime, async move { Ok(client.counter(key).await?) })
     }
 
-    fn transact(&self, idempotency_key: Option<Vec<u8>>, timeout: Option<f64>) -> PyResult<Call> {
-        let mut options = Options { idempotency_key, ..Options::default() };
+    fn transact(
+        &self,
+        idempotency_key: Option<Vec<u8>>,
+        request: Option<Vec<u8>>,
+        timeout: Option<f64>,
+    ) -> PyResult<Call> {
+        let mut options = Options { idempotency_key, request, ..Options::default() };
         if let Some(seconds) = timeout {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);

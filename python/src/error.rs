@@ -15,6 +15,7 @@ pub mod exceptions {
     pyo3::import_exception!(ledgerline.errors, Denied);
     pyo3::import_exception!(ledgerline.errors, HarborError);
     pyo3::import_exception!(ledgerline.errors, InvalidProof);
+    pyo3::import_exception!(ledgerline.errors, KeyReused);
     pyo3::import_exception!(ledgerline.errors, Unavailable);
     pyo3::import_exception!(ledgerline.errors, Unknown);
 }
@@ -45,10 +46,13 @@ impl From<Error> for Failure {
             Error::AlreadySaved { proof } => {
                 AlreadySaved::new_err((message, proof.map(|proof| Proof::from(*proof))))
             }
+            Error::KeyReused { proof } => {
+                KeyReused::new_err((message, proof.map(|proof| Proof::from(*proof))))
+            }
             Error::Unavailable(_) | Error::Setup(_) => Unavailable::new_err(message),
             Error::Unknown { header, .. } => Unknown::new_err((message, encode(&header))),
             Error::CursorExpired => CursorExpired::new_err(message),
-            Error::BadCursor => PyValueError::new_err(message),
+            Error::BadCursor | Error::RequestUnstated => PyValueError::new_err(message),
         })
     }
 }

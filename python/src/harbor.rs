@@ -14,28 +14,42 @@ use crate::error::{Failure, invalid};
 type Running = BoxFuture<'static, Result<Reply, Failure>>;
 
 #[pyclass(module = "ledgerline.harbor", frozen, generic)]
-pub struct Operation(Box<dyn Fn(Transaction) -> Running + Send + Sync>);
+pub struct Operation {
+    run: Box<dyn Fn(Transaction) -> Running + Send + Sync>,
+    request: Option<Vec<u8>>,
+}
+
+#[pymethods]
+impl Operation {
+    #[getter]
+    fn request(&self) -> Option<&[u8]> {
+        self.request.as_deref()
+    }
+}
 
 impl Operation {
     fn new<O>(operation: O, reply: fn(O::Output) -> Reply) -> Operation
     where
         O: rust::Operation + Clone + Send + 'static,
     {
-        Operation(Box::new(move |transaction| {
+        let request = Some(operation.request());
+        let run = Box::new(move |transaction| {
             let operation = operation.clone();
             async move { Ok(reply(operation.run(&transaction).await?)) }.boxed()
-        }))
+        });
+        Operation { run, request }
     }
 
     fn writing(write: impl Fn(&Transaction) + Send + Sync + 'static) -> Operation {
-        Operation(Box::new(move |transaction| {
+        let run = Box::new(move |transaction| {
             write(&transaction);
             async { Ok(Reply::of(None::<bool>)) }.boxed()
-        }))
+        });
+        Operation { run, request: None }
     }
 
     pub fn run(&self, transaction: Transaction) -> Running {
-        self.0(transaction)
+        (self.run)(transaction)
     }
 }
 

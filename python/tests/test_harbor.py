@@ -8,7 +8,7 @@ from clusters import PATIENCE, REPOSITORY, Cluster
 from fhir.resources.R4B.claim import Claim
 from fhir.resources.R4B.claimresponse import ClaimResponse
 
-from ledgerline import AlreadyExists, Client, Denied, harbor
+from ledgerline import AlreadyExists, AlreadySaved, Client, Denied, KeyReused, harbor
 from ledgerline.harbor import ClaimId, HarborError, fhir
 
 EXAMPLES = REPOSITORY / "python/examples"
@@ -45,9 +45,11 @@ def parties(cluster: Cluster, name: str) -> Parties:
 
 
 @pytest.fixture
-def resource() -> Any:
+def resource(name: str) -> Any:
     """A visit for 135.57 and a scan for 1850.00."""
-    return json.loads((EXAMPLES / "claims.ndjson").read_text().splitlines()[0])
+    resource = json.loads((EXAMPLES / "claims.ndjson").read_text().splitlines()[0])
+    resource["identifier"][0]["value"] = name
+    return resource
 
 
 def valid(response: fhir.ClaimResponse) -> Any:
@@ -74,7 +76,11 @@ def test_a_plain_claim_is_settled_and_passed_on(
         parties.insurer.save(harbor.pay(claim))
     ruling = parties.insurer.save(harbor.adjudicate(claim)).value
     assert (ruling.approved, ruling.insurer_owes, ruling.patient_owes) == (True, 800_00, 400_00)
-    assert parties.insurer.save(harbor.pay(claim)).value == 800_00
+    assert parties.insurer.save(harbor.pay(claim), idempotency_key=name).value == 800_00
+    with pytest.raises(AlreadySaved):
+        parties.insurer.save(harbor.pay(claim), idempotency_key=name)
+    with pytest.raises(KeyReused):
+        parties.insurer.save(harbor.adjudicate(claim), idempotency_key=name)
     cluster.client("m6").save(harbor.enrol(region="r1", patient=name, payer="m6"))
     passed = parties.insurer.save(harbor.coordinate(claim, region="r1", patient=name, payer="m6"))
     assert passed.value == 400_00
@@ -87,6 +93,8 @@ def test_a_fhir_claim_is_billed_once_and_paid_once(
     assert parties.hospital.save(bill.submit()).value == 1335_57
     with pytest.raises(AlreadyExists):
         parties.hospital.save(parties.bill({**resource, "id": "renumbered"}).submit())
+    with pytest.raises(HarborError, match="different Claim with this identifier"):
+        parties.hospital.save(parties.bill({**resource, "created": "2027-02-02"}).submit())
     assert valid(parties.hospital.save(fhir.inquire(bill.claim)).value).outcome == "queued"
     with pytest.raises(Denied):
         parties.hospital.save(fhir.adjudicate(bill.claim))

@@ -32,7 +32,7 @@ def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
 
     try:
         with pytest.raises(Unknown) as unknown:
-            client.transact(increment_and_freeze, idempotency_key="once")
+            client.transact(increment_and_freeze, idempotency_key="once", request="+1")
         with pytest.raises(Unavailable):
             client.get(key)
     finally:
@@ -42,7 +42,7 @@ def test_an_unknown_is_not_run_again_and_is_told_apart_from_unavailable(
     was_saved = eventually(lambda: client.outcome(unknown.value.header) is not None, Unknown)
     assert eventually(lambda: [client.get(key)], Unavailable) == [b"1" if was_saved else None]
     try:
-        client.transact(increment, idempotency_key="once", timeout=PATIENCE)
+        client.transact(increment, idempotency_key="once", request="+1", timeout=PATIENCE)
         assert not was_saved
     except AlreadySaved:
         assert was_saved

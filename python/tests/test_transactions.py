@@ -129,10 +129,14 @@ def test_a_taken_key_is_named(client: Client, name: str) -> None:
 
 def test_an_idempotency_key_holds_across_clients(cluster: Cluster, name: str) -> None:
     key = f"rec/r0/{name}/count"
-    saved = cluster.client("m53").transact(lambda it: increment(it, key), idempotency_key=name)
-    again = cluster.client("m53")
+    first, again = cluster.client("m53"), cluster.client("m53")
+    with pytest.raises(ValueError, match="needs a `request`"):
+        first.transact(lambda it: increment(it, key), idempotency_key=name)
+    saved = first.transact(lambda it: increment(it, key), idempotency_key=name, request="+1")
+    with pytest.raises(ledgerline.KeyReused):
+        again.transact(lambda it: increment(it, key), idempotency_key=name, request="+2")
     with pytest.raises(ledgerline.AlreadySaved) as raised:
-        again.transact(lambda it: increment(it, key), idempotency_key=name.encode())
+        again.transact(lambda it: increment(it, key), idempotency_key=name.encode(), request="+1")
     assert raised.value.proof and raised.value.proof.id == saved.proof.id
     assert again.get(key) == b"1"
 

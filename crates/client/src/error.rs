@@ -20,10 +20,18 @@ pub enum Error {
     #[error("not saved: a record that it creates already exists")]
     AlreadyExists { key: Key },
 
-    /// An earlier transaction with the same idempotency key is saved. Its proof is missing only if
-    /// the replicas no longer keep it, or did not supply it in time.
+    /// An earlier transaction with the same idempotency key and request is saved. Its proof is
+    /// missing only if the replicas no longer keep it, or did not supply it in time.
     #[error("an earlier transaction with this idempotency key is already saved")]
     AlreadySaved { proof: Option<Box<Verified<Proof>>> },
+
+    /// The proof is of the earlier transaction, and can be missing for the same reasons.
+    #[error("not saved: its idempotency key has been used for a different request")]
+    KeyReused { proof: Option<Box<Verified<Proof>>> },
+
+    /// See [`Options::request`](crate::Options::request).
+    #[error("a transaction that reads needs a `request` beside its idempotency key")]
+    RequestUnstated,
 
     /// It is safe to try again later.
     #[error("unavailable: {0}")]

@@ -14,7 +14,8 @@
 //!         }
 //!         Ok(())
 //!     };
-//!     match client.transact_with(Options::idempotent(invoice), transfer).await {
+//!     let options = Options::idempotent(invoice).with_request("pay m7 120");
+//!     match client.transact_with(options, transfer).await {
 //!         Ok(saved) => println!("saved as {}", saved.proof.header.id()),
 //!         Err(Error::AlreadySaved { .. }) => println!("an earlier run has paid it"),
 //!         Err(error) => return Err(error),
@@ -33,6 +34,7 @@ mod cursor;
 mod driver;
 mod error;
 mod feed;
+mod idempotency;
 mod queues;
 mod read_cache;
 mod read_write_set;
@@ -52,9 +54,9 @@ pub use cursor::Cursor;
 pub use error::{Error, Outage};
 pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
-    Change, Charter, Entry, Epoch, Header, Health, Key, KeyRange, Kind, MemberId, Proof, Proposal,
-    Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission, TableTerms, Timestamp,
-    TransactionId, Value, Verified, Violation, limits,
+    Change, Charter, Entry, Epoch, Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind,
+    MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission,
+    TableTerms, Timestamp, TransactionId, Value, Verified, Violation, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use reading::Stretch;

@@ -17,8 +17,12 @@ use crate::{Client, Error, Outage, Transaction};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Options {
     /// Of all of a member's transactions with the same key, at most one is ever saved, whichever
-    /// clients run them and however they crash. The others end in [`Error::AlreadySaved`].
+    /// clients run them and however they crash. The others end in [`Error::AlreadySaved`] if they
+    /// have the same `request`, and in [`Error::KeyReused`] if not.
     pub idempotency_key: Option<Vec<u8>>,
+    /// What the idempotency key stands for, in any form: the closure's arguments, say. It may be
+    /// left out if the closure reads nothing, and is then what the closure writes.
+    pub request: Option<Vec<u8>>,
     /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 20%,
     /// or after a conflict in the last 40%.
     pub timeout: Duration,
@@ -28,13 +32,17 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { idempotency_key: None, timeout: TIMEOUT, skip_local_checks: false }
+        Options { idempotency_key: None, request: None, timeout: TIMEOUT, skip_local_checks: false }
     }
 }
 
 impl Options {
     pub fn idempotent(key: impl Into<Vec<u8>>) -> Options {
         Options { idempotency_key: Some(key.into()), ..Options::default() }
+    }
+
+    pub fn with_request(self, request: impl Into<Vec<u8>>) -> Options {
+        Options { request: Some(request.into()), ..self }
     }
 }
 
@@ -92,7 +100,7 @@ impl Client {
             let pass = run.enter().await?;
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
-            let rw_set = std::mem::take(&mut *transaction.rw_set());
+            let rw_set = run.end(&transaction, result.is_ok());
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(saved) => return Ok(saved.with(value, run.attempts())),

@@ -86,8 +86,8 @@ impl Write {
 /// The transaction is committed for good.
 #[derive(Serialize, ToSchema)]
 pub struct Saved {
-    /// Whether it was an earlier request with this `Idempotency-Key` that saved it. If so, this
-    /// request's body was ignored.
+    /// Whether it was an earlier request with this `Idempotency-Key` and these writes that
+    /// saved it.
     repeated: bool,
     /// Missing only from a repeat whose proof the replicas no longer keep, or were slow to supply.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -126,7 +126,8 @@ impl From<Error> for Failure {
 /// It is saved only if every key in `reads` and every range in `scans` still has the version named.
 #[utoipa::path(post, path = "/v1/commit", tag = "Writing", request_body = Commit,
     params(("Idempotency-Key" = Option<String>, Header, nullable = false, description =
-        "Of all of this member's commits with the same key, at most one is ever saved")),
+        "Of all of this member's commits with the same key, at most one is ever saved. \
+         One with other writes is refused")),
     responses((status = OK, description = "It is saved", body = Saved)))]
 pub async fn commit(
     shared: State,
@@ -136,7 +137,9 @@ pub async fn commit(
     at_most(limits::PART_KEYS, "reads", &commit.reads)?;
     at_most(limits::PART_SCANS, "scans", &commit.scans)?;
     at_most(limits::PART_KEYS, "writes", &commit.writes)?;
-    let options = Options { idempotency_key: idempotency_key(&headers)?, ..Options::default() };
+    let options = idempotency_key(&headers)?.map_or_else(Options::default, |key| {
+        Options::idempotent(key).with_request(shared.client.request_to(|it| commit.write(it)))
+    });
     let charter = shared.client.charter();
     let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
     match shared.meter.time(saving).await {
@@ -174,8 +177,12 @@ impl Commit {
         let reads = try_join_all(self.reads.iter().map(|read| check_read(&transaction, read)));
         let scans = try_join_all(self.scans.iter().map(|scan| check_scan(&transaction, scan)));
         tokio::try_join!(reads, scans)?;
-        self.writes.iter().for_each(|write| write.apply(&transaction));
+        self.write(&transaction);
         Ok(())
+    }
+
+    fn write(&self, transaction: &Transaction) {
+        self.writes.iter().for_each(|write| write.apply(transaction));
     }
 }
 

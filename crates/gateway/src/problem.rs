@@ -41,6 +41,7 @@ macro_rules! problem_types {
 problem_types! {
     Conflict "conflict" CONFLICT "Not saved: read again, and then commit again",
     AlreadyExists "already-exists" CONFLICT "Not saved: a record that it creates already exists",
+    KeyReused "key-reused" UNPROCESSABLE_ENTITY "Not saved: its Idempotency-Key stands for other writes",
     Denied "denied" FORBIDDEN "It breaks a limit or a table's rules",
     Unavailable "unavailable" SERVICE_UNAVAILABLE "Nothing was done: try again later",
     Unknown "unknown" GATEWAY_TIMEOUT "It may have been saved: ask for its outcome",
@@ -70,7 +71,8 @@ pub struct Problem {
     /// The key that has changed or is taken, or the prefix of the scan that has changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<String>,
-    /// With an unknown outcome: what to send to `/v1/outcome`.
+    /// What to send to `/v1/outcome`: of the transaction whose outcome is unknown, or of the earlier
+    /// one that has used the `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
     header: Option<Base64>,
 }
@@ -97,7 +99,13 @@ impl From<Error> for Problem {
             Error::Conflict => of_type(ProblemType::Conflict),
             Error::AlreadyExists { key } => of_type(ProblemType::AlreadyExists).about(key),
             Error::AlreadySaved { .. } => of_type(ProblemType::AlreadyExists),
-            Error::Denied(_) | Error::Stranger => of_type(ProblemType::Denied),
+            Error::KeyReused { proof } => {
+                let header = proof.as_ref().map(|proof| Base64::of(&proof.header));
+                Problem { header, ..of_type(ProblemType::KeyReused) }
+            }
+            Error::Denied(_) | Error::Stranger | Error::RequestUnstated => {
+                of_type(ProblemType::Denied)
+            }
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }

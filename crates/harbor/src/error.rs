@@ -22,4 +22,6 @@ pub enum Error {
     ClaimDenied,
     #[error("a claim's secondary insurer must differ from its primary one")]
     SameInsurer,
+    #[error("not saved: a different Claim with this identifier has been submitted")]
+    IdentifierReused,
 }

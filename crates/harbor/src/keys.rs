@@ -1,9 +1,10 @@
 //! What Harbor's records are called. Insurers, hospitals and regions go by their charter names.
 
+use borsh::BorshSerialize;
 use ledgerline_client::Key;
 
 /// A patient's plan with one insurer.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct CoverageId {
     pub region: String,
     pub patient: String,
@@ -39,7 +40,7 @@ impl ContractId {
 }
 
 /// One hospital's bill to one insurer.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct ClaimId {
     pub region: String,
     pub patient: String,

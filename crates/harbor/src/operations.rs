@@ -1,6 +1,7 @@
 //! The four things that happen to a claim. Each makes all its reads at once, so it takes one round
 //! trip to read and then the commit.
 
+use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Client, Key, Saved, Transaction};
 
@@ -9,8 +10,15 @@ use crate::{
     Link, Payment, Procedure, Record, Response, Ruling, Stage, Status, account_key,
 };
 
-pub trait Operation: Sync {
+pub trait Operation: Sync + BorshSerialize {
+    const NAME: &str;
+
     type Output: Send;
+
+    /// What an idempotency key stands for, if it is given with this operation.
+    fn request(&self) -> Vec<u8> {
+        borsh::to_vec(&(Self::NAME, self)).expect("encoding into memory cannot fail")
+    }
 
     /// Makes the reads and writes in `transaction`, and leaves committing it to the caller.
     fn run(
@@ -28,7 +36,7 @@ pub trait Operation: Sync {
 }
 
 /// The hospital bills the insurer, and learns how much the contract allows.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Submit {
     pub claim: ClaimId,
     pub procedure: Procedure,
@@ -38,6 +46,8 @@ pub struct Submit {
 }
 
 impl Operation for Submit {
+    const NAME: &str = "submit";
+
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
@@ -61,7 +71,7 @@ impl Operation for Submit {
 }
 
 /// The insurer prices a claim, or denies it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Adjudicate {
     pub claim: ClaimId,
     pub document: Vec<u8>,
@@ -69,6 +79,8 @@ pub struct Adjudicate {
 }
 
 impl Operation for Adjudicate {
+    const NAME: &str = "adjudicate";
+
     type Output = Ruling;
 
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
@@ -101,13 +113,15 @@ impl Operation for Adjudicate {
 }
 
 /// The insurer pays the hospital what its response says.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Pay {
     pub claim: ClaimId,
     pub note: Vec<u8>,
 }
 
 impl Operation for Pay {
+    const NAME: &str = "pay";
+
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
@@ -134,7 +148,7 @@ impl Operation for Pay {
 ///
 /// It falls to the primary insurer because no other may read the response or debit its account.
 /// The secondary one sees the link and the fee, and never the claim.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Coordinate {
     pub claim: ClaimId,
     pub secondary: CoverageId,
@@ -142,6 +156,8 @@ pub struct Coordinate {
 }
 
 impl Operation for Coordinate {
+    const NAME: &str = "coordinate";
+
     type Output = Link;
 
     async fn run(&self, transaction: &Transaction) -> Result<Link, Error> {

@@ -70,7 +70,7 @@ impl Made {
             Error::Conflict => Answer::Conflict,
             Error::Denied(_) => Answer::Denied,
             Error::AlreadyExists { key } => Answer::Taken(key.to_string()),
-            Error::AlreadySaved { proof } => {
+            Error::AlreadySaved { proof } | Error::KeyReused { proof } => {
                 self.call.repeats = proof.map(|proof| stamp(&proof.header));
                 Answer::AlreadySaved
             }
@@ -192,6 +192,7 @@ async fn transact(
 ) -> Result<(), Error> {
     let options = Options {
         idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
+        request: None,
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
         skip_local_checks: matches!(plan.purpose, Purpose::Forbidden | Purpose::Probe),
     };

@@ -227,6 +227,7 @@ pub enum Answer {
     Conflict,
     Denied,
     Taken(String),
+    /// Its idempotency key is spent, whether on this request or on another.
     AlreadySaved,
     Refused(String),
     Unknown,

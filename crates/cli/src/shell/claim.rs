@@ -143,7 +143,8 @@ impl Clerk<'_> {
             writes(&transaction);
             std::future::ready(Ok(()))
         };
-        let saved = self.saving.save(self.member, work, Ok).await;
+        let request = self.member.client.request_to(&writes);
+        let saved = self.saving.save(self.member, request, work, Ok).await;
         saved.map_err(|error| self.member.explain(error, [key.as_str()]))
     }
 
@@ -156,7 +157,7 @@ impl Clerk<'_> {
         let operation = &operation;
         let work = |transaction| async move { operation.run(&transaction).await.map_err(advised) };
         let tell = |output| if self.member.json { Ok(()) } else { say(words(output)) };
-        let saved = self.saving.save(self.member, work, tell).await;
+        let saved = self.saving.save(self.member, operation.request(), work, tell).await;
         saved.map_err(|error| self.member.explain(error, [key.as_str()]))
     }
 }
@@ -173,6 +174,9 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::Missing(_) => (Exit::NotFound, "A claim is submitted, adjudicated, and then paid."),
         Error::WrongStage { .. } | Error::ClaimDenied => {
             (Exit::Conflict, "`ledgerline claim show` says how far it has got.")
+        }
+        Error::IdentifierReused => {
+            (Exit::Conflict, "The first one stands. A correction needs an identifier of its own.")
         }
         _ => (Exit::Other, ""),
     };

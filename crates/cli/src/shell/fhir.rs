@@ -55,7 +55,7 @@ async fn submit(member: &Member, file: &Path, directory: &Path) -> anyhow::Resul
         let key = bill.id().claim_key();
         let is_new = match save(member, &bill).await {
             Ok(_) => true,
-            Err(Error::Ledger(AlreadyExists { .. })) => false,
+            Err(Error::Ledger(AlreadyExists { key: taken })) if taken == key => false,
             Err(error) => {
                 let error = advised(error).context(printable(key.as_str()));
                 return Err(member.explain(error, ["claim"]));

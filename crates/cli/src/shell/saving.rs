@@ -15,7 +15,8 @@ use super::output::{say, say_json};
 
 #[derive(clap::Args)]
 pub struct Saving {
-    /// Of all this member's commands with the same text here, at most one is ever saved.
+    /// Of all this member's commands with the same text here, at most one is ever saved. One that
+    /// asks for something else fails.
     // An empty one is what a script passes when its variable is unset.
     #[arg(long, global = true, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     idempotency_key: Option<String>,
@@ -26,15 +27,17 @@ pub struct Saving {
 }
 
 impl Saving {
-    /// Saves `work`, has `tell` print what it returned, and prints that it is saved.
+    /// Saves `work`, has `tell` print what it returned, and prints that it is saved. The `request`
+    /// is what an idempotency key stands for.
     pub async fn save<T, Work: Future<Output = anyhow::Result<T>>>(
         &self,
         member: &Member,
+        request: Vec<u8>,
         work: impl FnMut(Transaction) -> Work,
         tell: impl FnOnce(T) -> std::io::Result<()>,
     ) -> anyhow::Result<()> {
         let idempotency_key = self.idempotency_key.clone().map(String::into_bytes);
-        let options = Options { idempotency_key, ..member.options() };
+        let options = Options { idempotency_key, ..member.options() }.with_request(request);
         let reported = match member.client.transact_with(options, work).await {
             Ok(saved) => {
                 // The files come first, and do not depend on anyone reading what is printed.

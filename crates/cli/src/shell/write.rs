@@ -114,13 +114,14 @@ fn parse(words: &[String]) -> Result<Vec<Step>, String> {
 
 async fn save(member: &Member, saving: &Saving, steps: &[Step]) -> anyhow::Result<()> {
     let work = |transaction| perform(transaction, steps);
-    let saved = saving.save(member, work, |found| say_entries(member, &found)).await;
+    let request = member.client.request_to(|it| steps.iter().for_each(|step| write(it, step)));
+    let saved = saving.save(member, request, work, |found| say_entries(member, &found)).await;
     saved.map_err(|error| member.explain(error, steps.iter().map(|(key, _)| key.as_str())))
 }
 
 async fn perform(transaction: Transaction, steps: &[Step]) -> anyhow::Result<Vec<(Key, Entry)>> {
     let mut found = Vec::new();
-    for (key, action) in steps {
+    for step @ (key, action) in steps {
         match action {
             Action::Get => found.push((key.clone(), transaction.entry(key.clone()).await?)),
             Action::Expect(expected) => {
@@ -129,11 +130,18 @@ async fn perform(transaction: Transaction, steps: &[Step]) -> anyhow::Result<Vec
                     return Err(changed.advise("Nothing was written. Read it again.").into());
                 }
             }
-            Action::Put(value) => transaction.put(key, value.clone()),
-            Action::Create(value) => transaction.create(key, value.clone()),
-            Action::Delete => transaction.delete(key),
-            Action::Add(amount) => transaction.add(key, *amount),
+            _ => write(&transaction, step),
         }
     }
     Ok(found)
+}
+
+fn write(transaction: &Transaction, (key, action): &Step) {
+    match action {
+        Action::Get | Action::Expect(_) => {}
+        Action::Put(value) => transaction.put(key, value.clone()),
+        Action::Create(value) => transaction.create(key, value.clone()),
+        Action::Delete => transaction.delete(key),
+        Action::Add(amount) => transaction.add(key, *amount),
+    }
 }

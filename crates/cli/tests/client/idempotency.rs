@@ -74,7 +74,8 @@ async fn a_repeat_is_recognized_even_if_the_first_run_makes_its_closure_fail() {
         anyhow::ensure!(!paid, "it is paid already");
         Ok(())
     };
-    let options = Options { timeout: PATIENCE, ..Options::idempotent("claim 1") };
+    let options =
+        Options { timeout: PATIENCE, ..Options::idempotent("claim 1").with_request("settle") };
     client.transact_with(options.clone(), settle).await.unwrap();
     let error = client.transact_with(options, settle).await.unwrap_err();
     assert!(matches!(error.downcast_ref(), Some(Error::AlreadySaved { .. })), "{error}");
@@ -89,8 +90,36 @@ async fn a_repeat_is_recognized_even_if_the_first_run_makes_it_break_a_rule() {
         transaction.put("once/r0/g/deed", "mine");
         Ok::<_, Error>(())
     };
-    let options = Options { timeout: PATIENCE, ..Options::idempotent("deed 1") };
+    let options =
+        Options { timeout: PATIENCE, ..Options::idempotent("deed 1").with_request("mine") };
     client.transact_with(options.clone(), register).await.unwrap();
     let error = client.transact_with(options, register).await.unwrap_err();
     assert!(matches!(error, Error::AlreadySaved { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_key_that_comes_with_another_request_is_refused() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let options = |key| Options { timeout: PATIENCE, ..Options::idempotent(key) };
+    let first = pay(&client, "invoice").await.unwrap();
+    let other = write(&client, options("invoice"), |it| it.put("rec/r0/g/1", "x")).await;
+    let Err(Error::KeyReused { proof: Some(proof) }) = other else { panic!("{other:?}") };
+    assert_eq!(proof.header, first.proof.header);
+
+    // What this writes differs from one run to the next, so it must say what it is for.
+    let append = async |options| {
+        let append = |transaction: Transaction| async move {
+            let before = transaction.get("rec/r0/g/1").await?.unwrap_or("".into());
+            transaction.put("rec/r0/g/1", [&before[..], b"x"].concat());
+            Ok::<_, Error>(())
+        };
+        client.transact_with(options, append).await.err()
+    };
+    let asking = |request| options("note").with_request(request);
+    assert_eq!(append(options("note")).await, Some(Error::RequestUnstated));
+    assert_eq!(append(asking("one")).await, None);
+    assert!(matches!(append(asking("one")).await, Some(Error::AlreadySaved { .. })));
+    assert!(matches!(append(asking("two")).await, Some(Error::KeyReused { .. })));
+    assert_eq!(client.get("rec/r0/g/1").await, Ok(Some("x".into())));
 }

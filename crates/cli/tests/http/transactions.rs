@@ -67,6 +67,17 @@ fn a_repeat_is_not_a_conflict_though_its_first_run_changed_what_it_read() {
 }
 
 #[test]
+fn an_idempotency_key_is_refused_with_other_writes() {
+    let cluster = cluster_with_liars();
+    let gateway = Gateway::start(&cluster);
+    let first = commit(&gateway, "a", &json!({"writes": [put("rec/r1/g/x", "one")]}));
+    let other = commit(&gateway, "a", &json!({"writes": [put("rec/r1/g/x", "two")]}));
+    assert_eq!(other["type"], "urn:ledgerline:key-reused");
+    assert_eq!(other["header"], first["transaction"]["header"]);
+    assert_eq!(patiently(|| gateway.get("/v1/get?key=rec/r1/g/x"))["value"]["text"], "one");
+}
+
+#[test]
 fn a_page_guards_the_stretch_that_it_covered_and_no_more() {
     let cluster = cluster_with_liars();
     let gateway = Gateway::start(&cluster);

@@ -6,7 +6,7 @@ use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
     Contradiction, Decision, Draft, MemberId, Signer, Stamp, Statement, Write, encode,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::Desk;
 use crate::common::direct::Direct;
@@ -40,6 +40,57 @@ fn each_mistake_has_its_exit_code_and_says_what_to_do() {
         desk.fails(words, code, advice);
     }
     desk.fails("get rec/r0/g/2", 3, "holds nothing");
+}
+
+#[test]
+fn an_idempotency_key_stands_for_one_request() {
+    let desk = Desk::with_liars();
+    let bed = |patient| format!("txn expect rec/r0/g/1 absent put rec/r0/g/1 {patient}");
+    let fee = |dollars| format!("claim contract m7 1={dollars}");
+    let bill =
+        |dollars| format!("claim submit claim/r0/p/m7/m0/1 --procedure 1 --billed {dollars}");
+    desk.said("claim enrol r0 p");
+    for (key, first, other) in [
+        ("bed", bed("ada"), bed("bob")),
+        ("fee", fee(5), fee(6)),
+        ("bill --as m7", bill(5), bill(6)),
+    ] {
+        let [first, other] = [first, other].map(|it| format!("{it} --idempotency-key {key}"));
+        desk.said(&first);
+        desk.fails(&other, 4, "for a different request");
+        assert!(desk.said(&first).starts_with("Already saved"));
+    }
+}
+
+#[test]
+fn a_known_claim_identifier_is_refused_with_other_content() {
+    let desk = Desk::with_liars();
+    for words in ["claim contract m7 1=500", "claim enrol r0 ada", "claim enrol r1 bob"] {
+        desk.said(words);
+    }
+    let directory = json!({
+        "currency": "USD", "members": {"h": "m7", "i": "m0"}, "procedures": {"scan": 1},
+        "patients": {"ada": {"region": "r0", "id": "ada"}, "bob": {"region": "r1", "id": "bob"}},
+    });
+    desk.write("directory", directory.to_string());
+    let claim = |patient: &str, dollars: u32| {
+        let scan = json!({"coding": [{"code": "scan"}]});
+        json!({
+            "resourceType": "Claim", "id": "1", "status": "active", "use": "claim", "type": {},
+            "patient": {"reference": patient},
+            "provider": {"reference": "h"}, "insurer": {"reference": "i"},
+            "item": [{"sequence": 1, "productOrService": scan, "net": {"value": dollars}}],
+        })
+    };
+    let submit = "fhir submit claim --directory directory --as m7";
+    desk.write("claim", claim("ada", 100).to_string());
+    desk.said(submit);
+    for corrected in [claim("ada", 90), claim("bob", 100)] {
+        desk.write("claim", corrected.to_string());
+        desk.fails(submit, 4, "different Claim with this identifier");
+    }
+    desk.write("claim", format!("{:#}", claim("ada", 100)));
+    assert!(desk.said(submit).contains("already submitted"));
 }
 
 #[test]

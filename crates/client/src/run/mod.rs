@@ -5,13 +5,12 @@ mod retry;
 use std::collections::BTreeMap;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{
-    Draft, Entry, Hasher, IDEMPOTENCY_TABLE, Key, Timestamp, Version, Violation, Write, limits,
-};
+use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Version, Violation, Write, limits};
 
 use self::retry::Deadlines;
 use crate::admission::{Admission, Pass};
 use crate::driver::{Lane, now};
+use crate::idempotency::Idempotency;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
@@ -28,8 +27,7 @@ pub(crate) struct Run<'a> {
     /// Until when it may read and send: one of the `deadlines`.
     deadline: Timestamp,
     checks: bool,
-    /// The record whose creation makes the transaction idempotent.
-    request: Option<Key>,
+    idempotency: Option<Idempotency>,
     attempts: u32,
     /// When the latest attempt began.
     began: Timestamp,
@@ -52,17 +50,13 @@ pub(crate) struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn new(client: &'a Client, options: &Options) -> Run<'a> {
-        let request = options.idempotency_key.as_ref().map(|key| {
-            let hash = Hasher::new("idempotency key").with(key).finish();
-            Key::from(format!("{IDEMPOTENCY_TABLE}/{}/{hash}", client.name()))
-        });
         let deadlines = Deadlines::within(options.timeout);
         Run {
             client,
             deadlines,
             deadline: deadlines.sending,
             checks: !options.skip_local_checks,
-            request,
+            idempotency: Idempotency::of(options, client.name()),
             attempts: 0,
             began: now(),
             conflicts: 0,
@@ -106,10 +100,19 @@ impl<'a> Run<'a> {
         (self.attempts, self.began) = (self.attempts + 1, now());
         let transaction = Transaction::new(self.client.clone(), self.reading());
         transaction.rw_set().taken = std::mem::take(&mut self.taken);
-        if let Some(request) = &self.request {
-            transaction.create(request, []);
+        if let Some(idempotency) = &self.idempotency {
+            transaction.create(&idempotency.record, []);
         }
         transaction
+    }
+
+    /// Takes what an attempt has read and written, and whether its closure `succeeded`.
+    pub fn end(&self, transaction: &Transaction, succeeded: bool) -> ReadWriteSet {
+        let mut rw_set = std::mem::take(&mut *transaction.rw_set());
+        if let Some(idempotency) = &self.idempotency {
+            idempotency.fill_in(&mut rw_set, succeeded);
+        }
+        rw_set
     }
 
     pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
@@ -143,7 +146,7 @@ impl<'a> Run<'a> {
             return Err(error.clone().into());
         }
         let mut draft = rw_set.reads();
-        draft.reads.extend(self.request.clone().map(|request| (request, Version::Absent)));
+        draft.reads.extend(self.idempotency.iter().map(|it| (it.record.clone(), Version::Absent)));
         if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
     }
 

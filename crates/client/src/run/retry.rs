@@ -168,12 +168,18 @@ impl Run<'_> {
         let (mut unreadable, mut all_known) = (None, true);
         for (key, entry) in keys.iter().zip(join_all(reads).await) {
             match entry {
-                Ok(Entry::Record { stamp, .. }) if self.request.as_ref() == Some(key) => {
+                Ok(Entry::Record { stamp, value })
+                    if let Some(idempotency) = &self.idempotency
+                        && idempotency.record == *key =>
+                {
                     let search = self.client.provenance(key, stamp);
                     let found =
                         tokio::time::timeout(self.deadlines.outcome.since(now()), search).await;
                     let proof = found.ok().and_then(Result::ok).map(Box::new);
-                    return Err(Error::AlreadySaved { proof });
+                    return Err(match idempotency.is_repeat(rw_set, value) {
+                        true => Error::AlreadySaved { proof },
+                        false => Error::KeyReused { proof },
+                    });
                 }
                 Ok(Entry::Absent) => {}
                 Ok(entry) => drop(self.taken.insert(key.clone(), entry)),

@@ -1,8 +1,10 @@
 //! The hospital's side: from a Claim resource to Harbor's lines.
 
+use borsh::BorshSerialize;
 use futures::future::try_join_all;
-use ledgerline_client::Transaction;
+use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
 use serde::de::IgnoredAny;
+use serde_json::{Map, Value, json};
 use sha2::{Digest, Sha256};
 
 use super::resource::Resource;
@@ -18,10 +20,15 @@ const ID_SPACING: u64 = 256;
 /// Ids stay below 2^53, so that they survive every JSON reader.
 const ID_BITS: u32 = 53;
 
-/// A Claim resource, mapped and ready to submit. Submitting it again ends in `AlreadyExists`.
-#[derive(Clone, Debug)]
+/// A Claim resource, mapped and ready to submit. Submitting it again ends in `AlreadyExists`, and
+/// submitting another with its identifier in [`Error::IdentifierReused`].
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Bill {
     pub(super) lines: Vec<Submit>,
+    /// The digest of its identifier.
+    name: [u8; 32],
+    /// The digest of what it says, and of what the directory made of that.
+    content: [u8; 32],
 }
 
 /// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.
@@ -47,6 +54,10 @@ pub enum Flaw {
     Nameless,
     #[error("its {0} is not in the directory")]
     Unlisted(&'static str),
+    #[error("its {0} has identifiers that stand for more than one in the directory")]
+    Ambiguous(&'static str),
+    #[error("its {0} must refer to exactly one contained resource, which has an identifier")]
+    Contained(&'static str),
     #[error("the productOrService of item {0} is not in the directory")]
     UnlistedCode(u16),
 }
@@ -85,25 +96,34 @@ impl Bill {
             return Err(Flaw::Currency(other.to_owned()));
         }
         let Patient { region, id: patient } = directory.patient(&resource.patient)?;
+        let name = Sha256::digest(resource.name().ok_or(Flaw::Nameless)?).into();
         let first = ClaimId {
             region,
             patient,
             provider: directory.member("provider", &resource.provider)?,
             payer: directory.member("insurer", &resource.insurer)?,
-            id: first_id(&resource.name().ok_or(Flaw::Nameless)?),
+            id: first_id(&name),
         };
-        let mut document = document.as_bytes().to_vec();
+        let mut unplaced = document.as_bytes().to_vec();
         let line = |(item, claim)| {
             Ok(Submit {
                 claim,
                 procedure: directory.procedure(item)?,
                 billed: item.billed()?,
-                document: std::mem::take(&mut document),
+                document: std::mem::take(&mut unplaced),
                 note: Vec::new(),
             })
         };
         let lines = resource.item.iter().zip(line_ids(&first)).map(line);
-        Ok(Bill { lines: lines.collect::<Result<_, Flaw>>()? })
+        let lines: Vec<Submit> = lines.collect::<Result<_, Flaw>>()?;
+        Ok(Bill { name, content: content_of(document, &lines)?, lines })
+    }
+
+    /// Where the hospital notes the content that it has submitted under this identifier. The claim's
+    /// own key would not do, since it changes with the patient and the insurer.
+    fn note_key(&self) -> Key {
+        let (hospital, name) = (&self.id().provider, hex::encode(self.name));
+        format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into()
     }
 
     /// Of its first line. The same identifier always gives the same id.
@@ -113,17 +133,37 @@ impl Bill {
 }
 
 impl Operation for Bill {
+    const NAME: &str = "bill";
+
     /// The cents that the contract allows for all its items.
     type Output = u64;
 
     async fn run(&self, transaction: &Transaction) -> Result<u64, Error> {
+        let key = self.id().claim_key();
+        match &transaction.get_many([self.note_key(), key.clone()]).await?[..] {
+            [None, None] => transaction.create(self.note_key(), self.content.to_vec()),
+            [Some(noted), _] if noted[..] == self.content => {
+                return Err(ledgerline_client::Error::AlreadyExists { key }.into());
+            }
+            _ => return Err(Error::IdentifierReused),
+        }
         let allowed = try_join_all(self.lines.iter().map(|line| line.run(transaction))).await?;
         Ok(allowed.into_iter().map(u64::from).sum())
     }
 }
 
-fn first_id(name: &str) -> u64 {
-    let id = u64::from_be_bytes(Sha256::digest(name).as_chunks().0[0]) >> (u64::BITS - ID_BITS);
+/// Leaves out what changes when a Claim is exported again: its layout, and a server's `id` and `meta`.
+fn content_of(document: &str, lines: &[Submit]) -> Result<[u8; 32], Flaw> {
+    let mut said: Map<String, Value> = serde_json::from_str(document)?;
+    said.retain(|field, _| field != "id" && field != "meta");
+    let mapped = |line: &Submit| json!([line.claim.claim_key().as_str(), line.procedure]);
+    let mut content = json!([said, lines.iter().map(mapped).collect::<Value>()]);
+    content.sort_all_objects();
+    Ok(Sha256::digest(content.to_string()).into())
+}
+
+fn first_id(name: &[u8; 32]) -> u64 {
+    let id = u64::from_be_bytes(name.as_chunks().0[0]) >> (u64::BITS - ID_BITS);
     id - id % ID_SPACING
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::Transaction;
@@ -14,14 +15,14 @@ use crate::operations::{find, require};
 use crate::{Adjudicate, Claim, ClaimId, Error, Operation, Pay, Payment, Response, Ruling};
 
 /// Does one thing to all the lines of a Claim resource, and says where it then stands.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize)]
 pub struct Settle {
     /// Of the first line.
     pub claim: ClaimId,
     pub action: Action,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub enum Action {
     /// Changes nothing. Either party may.
     Inquire,
@@ -32,6 +33,8 @@ pub enum Action {
 }
 
 impl Operation for Settle {
+    const NAME: &str = "settle";
+
     type Output = ClaimResponse;
 
     async fn run(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {

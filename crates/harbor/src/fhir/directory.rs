@@ -37,22 +37,25 @@ impl Directory {
     }
 
     pub(super) fn member(&self, role: &'static str, reference: &Reference) -> Result<String, Flaw> {
-        look_up(&self.members, reference.names()).ok_or(Flaw::Unlisted(role))
+        look_up(&self.members, role, reference)
     }
 
     pub(super) fn patient(&self, reference: &Reference) -> Result<Patient, Flaw> {
-        look_up(&self.patients, reference.names()).ok_or(Flaw::Unlisted("patient"))
+        look_up(&self.patients, "patient", reference)
     }
 
     pub(super) fn procedure(&self, item: &Item) -> Result<Procedure, Flaw> {
-        let found = look_up(&self.procedures, item.product_or_service.names());
-        found.ok_or(Flaw::UnlistedCode(item.sequence.get()))
+        let found = item.product_or_service.names().find_map(|name| self.procedures.get(&name));
+        found.copied().ok_or(Flaw::UnlistedCode(item.sequence.get()))
     }
 }
 
-fn look_up<T: Clone>(
+fn look_up<T: Clone + PartialEq>(
     table: &BTreeMap<String, T>,
-    mut names: impl Iterator<Item = String>,
-) -> Option<T> {
-    names.find_map(|name| table.get(&name).cloned())
+    role: &'static str,
+    reference: &Reference,
+) -> Result<T, Flaw> {
+    let mut found = reference.names().filter_map(|name| table.get(&name));
+    let first = found.next().ok_or(Flaw::Unlisted(role))?;
+    found.all(|other| other == first).then(|| first.clone()).ok_or(Flaw::Ambiguous(role))
 }

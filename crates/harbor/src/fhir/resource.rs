@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use super::{Flaw, ITEMS};
 use crate::Cents;
@@ -18,6 +19,8 @@ pub(super) struct Resource {
     pub id: Option<String>,
     #[serde(default)]
     pub identifier: Vec<Identifier>,
+    #[serde(default)]
+    contained: Vec<Value>,
     status: String,
     #[serde(rename = "use")]
     purpose: String,
@@ -51,12 +54,15 @@ pub(super) struct Identifier {
     value: Option<String>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(super) struct Reference {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub identifier: Option<Identifier>,
+    /// The other identifiers of a contained resource.
+    #[serde(skip)]
+    pub aliases: Vec<Identifier>,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -97,7 +103,10 @@ impl Resource {
         if resource_type != "Claim" {
             return Err(Flaw::OtherResource(resource_type));
         }
-        let resource: Resource = serde_json::from_slice(document)?;
+        let mut resource: Resource = serde_json::from_slice(document)?;
+        resource.patient.resolve("patient", &resource.contained)?;
+        resource.provider.resolve("provider", &resource.contained)?;
+        resource.insurer.resolve("insurer", &resource.contained)?;
         resource.check().map(|()| resource)
     }
 
@@ -162,9 +171,26 @@ impl Identifier {
 }
 
 impl Reference {
+    /// Turns a reference to a contained resource into one by identifier. The text `#patient-1` means
+    /// nothing outside its own Claim: in the next one it is someone else.
+    fn resolve(&mut self, role: &'static str, contained: &[Value]) -> Result<(), Flaw> {
+        let Some(id) = self.reference.as_ref().and_then(|it| it.strip_prefix('#')) else {
+            return Ok(());
+        };
+        let [target] = contained.iter().filter(|it| it["id"] == id).collect::<Vec<_>>()[..] else {
+            return Err(Flaw::Contained(role));
+        };
+        let own = Option::<Vec<Identifier>>::deserialize(&target["identifier"])?;
+        let all = self.identifier.take().into_iter().chain(own.unwrap_or_default());
+        let mut usable = all.filter(|identifier| identifier.value.is_some());
+        let identifier = Some(usable.next().ok_or(Flaw::Contained(role))?);
+        *self = Reference { reference: None, identifier, aliases: usable.collect() };
+        Ok(())
+    }
+
     pub fn names(&self) -> impl Iterator<Item = String> {
-        let identifier = self.identifier.as_ref().and_then(Identifier::token);
-        self.reference.clone().into_iter().chain(identifier)
+        let identifiers = self.identifier.iter().chain(&self.aliases);
+        self.reference.clone().into_iter().chain(identifiers.filter_map(Identifier::token))
     }
 }
 

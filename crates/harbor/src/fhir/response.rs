@@ -40,6 +40,7 @@ impl ClaimResponse {
         let request = Reference {
             reference: claim.id.as_ref().map(|id| format!("Claim/{id}")),
             identifier: claim.identifier.first().cloned(),
+            ..Reference::default()
         };
         let items = claim.item.iter().zip(lines).map(|(item, line)| {
             let adjudication = amounts(std::slice::from_ref(line), currency);

@@ -11,7 +11,12 @@ fn directory() -> Directory {
     let directory = json!({
         "currency": "USD",
         "members": { "Organization/1": "m5", "urn:payers|77": "m0" },
-        "patients": { "Patient/1": { "region": "r0", "id": "p9" } },
+        "patients": {
+            "Patient/1": { "region": "r0", "id": "p9" },
+            "#patient-1": { "region": "r0", "id": "anyone" },
+            "urn:mrn|1": { "region": "r0", "id": "ada" },
+            "urn:mrn|2": { "region": "r0", "id": "bob" },
+        },
         "procedures": { "urn:codes|exam": 1, "xray": 2 },
     });
     Directory::from_json(&directory.to_string()).unwrap()
@@ -100,6 +105,47 @@ fn a_resource_whose_meaning_is_in_doubt_is_rejected() {
         let message = changed(pointer, value).expect_err(pointer).to_string();
         assert!(message.contains(expected), "{pointer}: {message}");
     }
+}
+
+/// A Claim for a contained patient, who has these medical record numbers.
+fn containing(numbers: &[&str]) -> Value {
+    let identifiers: Value =
+        numbers.iter().map(|number| json!({ "system": "urn:mrn", "value": number })).collect();
+    let mut claim = claim();
+    claim["patient"] = json!({ "reference": "#patient-1" });
+    claim["contained"] = json!([
+        { "resourceType": "Device", "id": "other", "identifier": { "value": "not a list" } },
+        { "resourceType": "Patient", "id": "patient-1", "identifier": identifiers },
+    ]);
+    claim
+}
+
+#[test]
+fn contained_patients_are_told_apart_by_their_identifiers_or_refused() {
+    let patient = |claim: Value| match Bill::new(&claim.to_string(), &directory()) {
+        Ok(bill) => bill.id().patient.clone(),
+        Err(flaw) => flaw.to_string(),
+    };
+    assert_eq!(patient(containing(&["1"])), "ada");
+    assert_eq!(patient(containing(&["unlisted", "2"])), "bob");
+    assert!(patient(containing(&["3"])).contains("not in the directory"));
+    assert!(patient(containing(&["1", "2"])).contains("more than one"));
+    assert!(patient(containing(&[])).contains("contained"));
+    for id in ["patient-1", "patient-2"] {
+        // Both resources have the id, or neither has.
+        let mut claim = containing(&["1"]);
+        (claim["contained"][0]["id"], claim["contained"][1]["id"]) = (json!(id), json!(id));
+        assert!(patient(claim).contains("contained"));
+    }
+}
+
+#[test]
+fn a_response_names_a_contained_patient_by_identifier() {
+    let document = containing(&["2"]).to_string();
+    let resource = Resource::parse(document.as_bytes()).unwrap();
+    let bill = Bill::new(&document, &directory()).unwrap();
+    let response = ClaimResponse::new(bill.id(), &resource, &[], SystemTime::UNIX_EPOCH).0;
+    assert_eq!(response["patient"], json!({ "identifier": { "system": "urn:mrn", "value": "2" } }));
 }
 
 #[test]

@@ -165,9 +165,11 @@ impl Generator {
                 | Error::BadCursor
                 | Error::Stranger
                 | Error::Setup(_) => Outcome::Unavailable,
-                Error::Denied(_) | Error::AlreadyExists { .. } | Error::AlreadySaved { .. } => {
-                    Outcome::Denied
-                }
+                Error::Denied(_)
+                | Error::AlreadyExists { .. }
+                | Error::AlreadySaved { .. }
+                | Error::KeyReused { .. }
+                | Error::RequestUnstated => Outcome::Denied,
             },
             Err(harbor::Error::Missing(_) | harbor::Error::WrongStage { .. }) => Outcome::Orphaned,
             Err(_) => Outcome::Denied,

@@ -77,7 +77,7 @@ def make(plan, id):
         reply = {"answer": {"Refused": str(error)}}
     except ledgerline.AlreadyExists as error:
         reply = {"answer": {"Taken": error.key}}
-    except ledgerline.AlreadySaved as error:
+    except (ledgerline.AlreadySaved, ledgerline.KeyReused) as error:
         reply = {"answer": "AlreadySaved", "header": error.proof and error.proof.header.hex()}
     except ledgerline.Unknown as error:
         reply = {"answer": "Unknown", "header": error.header.hex()}

@@ -68,6 +68,12 @@ impl Gateway {
         made.call.answer = match (kind.unwrap_or_default(), problem.status) {
             ("conflict", 409) => Answer::Conflict,
             ("already-exists", 409) => Answer::Taken(text(&problem.body["key"])?.into()),
+            ("key-reused", 422) => {
+                if let Some(header) = problem.body.get("header") {
+                    made.call.repeats = Some(calls::stamp(&decode(header)?));
+                }
+                Answer::AlreadySaved
+            }
             ("denied", 403) => Answer::Denied,
             ("unauthorized", 401) if plan.purpose == Purpose::Trespass => Answer::Denied,
             ("unavailable", 503) => Answer::Refused(problem.to_string()),
