@@ -85,6 +85,7 @@ class Client(BaseClient):
         idempotency_key: bytes | str | None = None,
         request: bytes | str | None = None,
         timeout: float | None = None,
+        batch_on: str | None = None,
     ) -> Saved[T]:
         """Runs `function` as a strictly serializable transaction, and returns once it is saved.
 
@@ -93,8 +94,11 @@ class Client(BaseClient):
 
         `request` says what the idempotency key stands for: the function's arguments, say. If the
         function reads nothing it may be left out, and is then what the function writes.
+
+        With `batch_on`, it may commit as one transaction with the other calls that this client has
+        queued for that key. They run in turn, and share a proof whose parts show all their writes.
         """
-        with Attempts[T](self, idempotency_key, request, timeout) as attempts:
+        with Attempts[T](self, idempotency_key, request, timeout, batch_on) as attempts:
             while isinstance(step := attempts.call.wait(), _native.Transaction):
                 try:
                     attempts.value = _finished(function(Transaction(attempts.begin(step))))
@@ -111,12 +115,13 @@ class Client(BaseClient):
         idempotency_key: bytes | str | None = None,
         timeout: float | None = None,
     ) -> Saved[T]:
-        """Runs one of Harbor's operations as a transaction of its own."""
+        """Runs one of Harbor's operations. Adjudications for one patient may share a batch."""
         return self.transact(
             lambda transaction: transaction.run(operation),
             idempotency_key=idempotency_key,
             request=operation.request,
             timeout=timeout,
+            batch_on=operation.batch_on,
         )
 
     def get(self, key: str) -> bytes | None:

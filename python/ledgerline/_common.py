@@ -28,6 +28,8 @@ class Saved(Generic[T]):
     proof: Proof
     attempts: int
     """How many times its function ran."""
+    calls: int
+    """How many calls share the transaction: 1, unless it is a batch."""
 
 
 def _as_bytes(value: bytes | str) -> bytes:
@@ -58,9 +60,10 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         idempotency_key: bytes | str | None,
         request: bytes | str | None,
         timeout: float | None,
+        batch_on: str | None,
     ) -> None:
         key, stated = (None if it is None else _as_bytes(it) for it in (idempotency_key, request))
-        self.call = client._native.transact(key, stated, timeout)
+        self.call = client._native.transact(key, stated, timeout, batch_on)
         self._count = 0
         self._attempt: _native.Transaction | None = None
         self._error: Exception | None = None
@@ -76,11 +79,12 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         self._error = error
         self._attempt.end(error is None)
 
-    def result(self, proof: Proof | None) -> Saved[T]:
-        if proof is None:
+    def result(self, saved: tuple[Proof, int] | None) -> Saved[T]:
+        if saved is None:
             assert self._error is not None
             raise self._error
-        return Saved(self.value, proof, self._count)
+        proof, calls = saved
+        return Saved(self.value, proof, self._count, calls)
 
     def __exit__(self, _: object, error: object, traceback: TracebackType | None) -> None:
         self.call.close()

@@ -52,8 +52,10 @@ impl Client {
         idempotency_key: Option<Vec<u8>>,
         request: Option<Vec<u8>>,
         timeout: Option<f64>,
+        batch_on: Option<String>,
     ) -> PyResult<Call> {
-        let mut options = Options { idempotency_key, request, ..Options::default() };
+        let batch_on = batch_on.map(Key::from);
+        let mut options = Options { idempotency_key, request, batch_on, ..Options::default() };
         if let Some(seconds) = timeout {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);

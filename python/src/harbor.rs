@@ -17,6 +17,8 @@ type Running = BoxFuture<'static, Result<Reply, Failure>>;
 pub struct Operation {
     run: Box<dyn Fn(Transaction) -> Running + Send + Sync>,
     request: Option<Vec<u8>>,
+    #[pyo3(get)]
+    batch_on: Option<String>,
 }
 
 #[pymethods]
@@ -32,12 +34,13 @@ impl Operation {
     where
         O: rust::Operation + Clone + Send + 'static,
     {
+        let batch_on = operation.batch_on().map(|key| key.to_string());
         let request = Some(operation.request());
         let run = Box::new(move |transaction| {
             let operation = operation.clone();
             async move { Ok(reply(operation.run(&transaction).await?)) }.boxed()
         });
-        Operation { run, request }
+        Operation { run, request, batch_on }
     }
 
     fn writing(write: impl Fn(&Transaction) + Send + Sync + 'static) -> Operation {
@@ -45,7 +48,7 @@ impl Operation {
             write(&transaction);
             async { Ok(Reply::of(None::<bool>)) }.boxed()
         });
-        Operation { run, request: None }
+        Operation { run, request: None, batch_on: None }
     }
 
     pub fn run(&self, transaction: Transaction) -> Running {

@@ -28,8 +28,8 @@ impl From<rust::Error> for Stop {
     }
 }
 
-/// Yields a [`Transaction`] for each attempt, and then the [`Proof`], or `None` if the last
-/// attempt's exception stands. Python never decides whether to try again.
+/// Yields a [`Transaction`] for each attempt, and then the [`Proof`] with the number of calls that
+/// share it, or `None` if the last attempt's exception stands. Python never decides whether to try again.
 pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Call {
     let (lender, mut attempts) = mpsc::channel(1);
     let lend = move |transaction| {
@@ -43,7 +43,9 @@ pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Cal
     };
     let run = async move {
         match client.transact_with(options, lend).await {
-            Ok(saved) => Ok(Reply::of(Proof::with_parts(saved.proof, saved.submission))),
+            Ok(saved) => {
+                Ok(Reply::of((Proof::with_parts(saved.proof, saved.submission), saved.calls)))
+            }
             Err(Stop::Raised) => Ok(Reply::of(None::<Proof>)),
             Err(Stop::Ledger(error)) => Err(Failure::from(error)),
         }

@@ -81,6 +81,12 @@ pub enum Outage {
     Stopped,
 }
 
+impl Error {
+    pub(crate) fn unknown(submission: Submission) -> Error {
+        Error::Unknown { header: submission.header.clone(), submission: Some(submission) }
+    }
+}
+
 impl From<Violation> for Error {
     fn from(violation: Violation) -> Error {
         Error::Denied(violation)

@@ -36,7 +36,7 @@ impl Idempotency {
     /// So only if it reads nothing can its writes stand for the request.
     pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool) {
         rw_set.writes.remove(&self.record);
-        let has_read = !rw_set.seen.is_empty() || !rw_set.scans.is_empty();
+        let has_read = rw_set.has_read();
         if succeeded && has_read && self.stated.is_none() {
             rw_set.failed_write.get_or_insert(Error::RequestUnstated);
         }

@@ -28,6 +28,7 @@
 
 mod admission;
 mod audit;
+mod batch;
 mod chain;
 mod client;
 mod cursor;
@@ -56,7 +57,7 @@ pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
     Change, Charter, Entry, Epoch, Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind,
     MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission,
-    TableTerms, Timestamp, TransactionId, Value, Verified, Violation, limits,
+    TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use reading::Stretch;

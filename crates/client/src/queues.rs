@@ -1,16 +1,19 @@
 //! Taking turns at a record that many of one client's transactions want to update.
 //!
 //! Of all the updates that read one version, at most one can commit. So the client's others queue
-//! behind it, and the replicas see one contender from each client.
+//! behind it, and the replicas see one contender from each client. A turn serves one call, or passes
+//! through several that gather in a batch.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ledgerline_protocol::{Key, Timestamp, Version};
-use tokio::sync::{Mutex as Turn, OwnedMutexGuard};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{Mutex as TurnLock, OwnedMutexGuard};
+use tokio::time::timeout;
 
+use crate::driver::now;
+use crate::run::Gathering;
 use crate::{Error, Outage};
 
 /// After a lost race a queue rests for a random time. One loss is no sign of a crowd, so the first
@@ -22,15 +25,22 @@ const REST_GROWTH: u32 = 8;
 const REST_LAST: Duration = Duration::from_secs(2);
 
 /// A key has a queue only while someone is in it.
-#[derive(Default)]
-pub(crate) struct Queues(Mutex<HashMap<Key, Queue>>);
+#[derive(Clone, Default)]
+pub(crate) struct Queues(Arc<Mutex<HashMap<Key, Queue>>>);
 
 #[derive(Default)]
 struct Queue {
-    tickets: usize,
-    turn: Arc<Turn<Luck>>,
+    places: usize,
+    turn: Arc<TurnLock<Turn>>,
     /// What the first in line is waiting out for all of them, if anything.
     outage: Option<Outage>,
+}
+
+/// What passes from each holder of the turn to the next.
+#[derive(Default)]
+struct Turn {
+    luck: Luck,
+    gathering: Option<Gathering>,
 }
 
 /// How the queue has fared against other clients since it last won.
@@ -44,11 +54,17 @@ struct Luck {
     rests_until: Timestamp,
 }
 
-/// One transaction's claim to a turn at one key, which is given up by dropping it.
-pub(crate) struct Ticket<'a> {
-    queues: &'a Queues,
+/// A place in the queue of one key, which is given up by dropping it.
+pub(crate) struct Place {
+    queues: Queues,
     key: Key,
-    turn: Option<OwnedMutexGuard<Luck>>,
+    turn: Arc<TurnLock<Turn>>,
+}
+
+/// The first place in a queue.
+pub(crate) struct Ticket {
+    turn: OwnedMutexGuard<Turn>,
+    place: Place,
 }
 
 impl Queues {
@@ -56,99 +72,113 @@ impl Queues {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    pub fn is_busy(&self, key: &Key) -> bool {
+        self.lock().contains_key(key)
+    }
+
     /// Becomes first in the queue of each of `keys`, if no one is in any of them.
-    pub fn take_front<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Vec<Ticket<'_>>> {
+    pub fn take_front<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<Vec<Ticket>> {
         let take = |key: &Key| {
-            let turn = self.join(key).try_lock_owned().ok();
-            Some(Ticket { queues: self, key: key.clone(), turn })
-                .filter(|ticket| ticket.turn.is_some())
+            let place = self.join(key);
+            let turn = place.turn.clone().try_lock_owned().ok()?;
+            Some(Ticket { turn, place }).filter(|ticket| !ticket.has_followers())
         };
         keys.map(take).collect()
     }
 
-    /// Waits until it is first in the queue of each of `keys`. They must be sorted, and the caller
-    /// must hold no other ticket, so that waits form no cycle.
-    pub async fn reach_front(
-        &self,
-        keys: Vec<Key>,
-        patience: Duration,
-    ) -> Result<Vec<Ticket<'_>>, Error> {
-        let (mut tickets, give_up) = (Vec::new(), Instant::now() + patience);
-        for key in keys {
-            let turn = self.join(&key);
-            let mut ticket = Ticket { queues: self, key, turn: None };
-            let Ok(turn) = timeout_at(give_up, turn.lock_owned()).await else {
-                let outage = self.lock()[&ticket.key].outage;
-                return Err(outage.map_or(Error::Conflict, Error::Unavailable));
-            };
-            ticket.turn = Some(turn);
-            tickets.push(ticket);
-        }
-        Ok(tickets)
+    /// Waits until it is first in the queue of `key`. Whoever needs several turns must take them in
+    /// the order of their keys, so that waits form no cycle.
+    pub async fn wait(&self, key: &Key, until: Timestamp) -> Result<Ticket, Error> {
+        timeout(until.since(now()), self.join(key).reach_front()).await.map_err(|_| {
+            let outage = self.lock().get(key).and_then(|queue| queue.outage);
+            outage.map_or(Error::Conflict, Error::Unavailable)
+        })
     }
 
-    fn join(&self, key: &Key) -> Arc<Turn<Luck>> {
+    pub fn join(&self, key: &Key) -> Place {
         let mut queues = self.lock();
         let queue = queues.entry(key.clone()).or_default();
-        queue.tickets += 1;
-        queue.turn.clone()
+        queue.places += 1;
+        Place { queues: self.clone(), key: key.clone(), turn: queue.turn.clone() }
     }
 }
 
-impl Ticket<'_> {
+impl Place {
+    pub async fn reach_front(self) -> Ticket {
+        Ticket { turn: self.turn.clone().lock_owned().await, place: self }
+    }
+}
+
+impl Ticket {
     pub fn key(&self) -> &Key {
-        &self.key
+        &self.place.key
+    }
+
+    pub fn gathering(&self) -> Option<&Gathering> {
+        self.turn.gathering.as_ref()
+    }
+
+    pub fn take_gathering(&mut self) -> Option<Gathering> {
+        self.turn.gathering.take()
+    }
+
+    /// Leaves an open batch for the next holder of the turn.
+    pub fn gather(&mut self, gathering: Gathering) {
+        self.turn.gathering = Some(gathering);
     }
 
     /// Tells those who give up behind it why they could not be served.
     pub fn waits_out(&self, outage: Option<Outage>) {
-        self.queues.lock().entry(self.key.clone()).and_modify(|queue| queue.outage = outage);
+        let mut queues = self.place.queues.lock();
+        queues.entry(self.key().clone()).and_modify(|queue| queue.outage = outage);
     }
 
     pub fn won(&mut self) {
         self.waits_out(None);
-        if let Some(luck) = &mut self.turn {
-            **luck = Luck { is_contested: luck.is_contested, ..Luck::default() };
-        }
+        self.turn.luck = Luck { is_contested: self.turn.luck.is_contested, ..Luck::default() };
     }
 
-    /// An attempt that `began` then and had `read` this version was aborted. If the last had read the
-    /// same, then some other key is to blame, and resting would help no one.
-    pub fn lost(&mut self, read: Version, began: Timestamp) {
+    /// An attempt that `began` then and had `read` this version was aborted. Says whether another
+    /// client is known to be changing the key. If the last attempt had read the same, then some other
+    /// key is to blame, and resting would help no one.
+    pub fn lost(&mut self, read: Version, began: Timestamp) -> bool {
         self.waits_out(None);
-        let Some(luck) = &mut self.turn else { return };
-        luck.longest_rest = match luck.lost_with.replace(read) {
-            Some(last) if last != read => {
-                luck.is_contested = true;
-                (luck.longest_rest * REST_GROWTH).clamp(REST_CONTESTED, REST_LAST)
-            }
-            _ => REST_FIRST,
+        let luck = &mut self.turn.luck;
+        let was_raced = luck.lost_with.replace(read).is_some_and(|last| last != read);
+        luck.is_contested |= was_raced;
+        luck.longest_rest = match was_raced {
+            true => (luck.longest_rest * REST_GROWTH).clamp(REST_CONTESTED, REST_LAST),
+            false => REST_FIRST,
         };
         luck.rests_until = began + luck.longest_rest.mul_f64(rand::random());
+        was_raced
     }
 
     /// Whether it has lost the last race that it was in.
     pub fn is_beaten(&self) -> bool {
-        self.turn.as_ref().is_some_and(|luck| luck.lost_with.is_some())
+        self.turn.luck.lost_with.is_some()
     }
 
     pub fn rests_until(&self) -> Timestamp {
-        self.turn.as_ref().map(|luck| luck.rests_until).unwrap_or_default()
+        self.turn.luck.rests_until
+    }
+
+    pub fn has_followers(&self) -> bool {
+        self.place.queues.lock()[self.key()].places > 1
     }
 
     /// Whether others are waiting for the key, in this client or in others.
     pub fn is_awaited(&self) -> bool {
-        self.turn.as_ref().is_some_and(|luck| luck.is_contested)
-            || self.queues.lock()[&self.key].tickets > 1
+        self.turn.luck.is_contested || self.has_followers()
     }
 }
 
-impl Drop for Ticket<'_> {
+impl Drop for Place {
     fn drop(&mut self) {
         let mut queues = self.queues.lock();
-        let queue = queues.get_mut(&self.key).expect("a queue outlives its tickets");
-        queue.tickets -= 1;
-        if queue.tickets == 0 {
+        let queue = queues.get_mut(&self.key).expect("a queue outlives its places");
+        queue.places -= 1;
+        if queue.places == 0 {
             queues.remove(&self.key);
         }
     }
@@ -168,7 +198,7 @@ mod tests {
         let longest_rest = |ticket: &mut Ticket, version| {
             let read = Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
             ticket.lost(read, now);
-            ticket.turn.as_ref().unwrap().longest_rest.as_millis()
+            ticket.turn.luck.longest_rest.as_millis()
         };
         assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
         assert!(ticket.is_beaten() && !ticket.is_awaited());
@@ -184,15 +214,10 @@ mod tests {
     #[tokio::test]
     async fn turns_come_in_order_and_an_empty_queue_is_forgotten() {
         let queues = Queues::default();
-        let wait = |keys: &[&str]| {
-            Box::pin(queues.reach_front(
-                keys.iter().copied().map(Key::from).collect(),
-                Duration::from_secs(60),
-            ))
-        };
-        let first = wait(&["b"]).await.unwrap();
-        let (mut impatient, mut second, mut third) =
-            (wait(&["b"]), wait(&["a", "b"]), wait(&["b"]));
+        let (key, until) = (Key::from("a"), now() + Duration::from_secs(60));
+        let wait = || Box::pin(queues.wait(&key, until));
+        let first = wait().await.unwrap();
+        let (mut impatient, mut second, mut third) = (wait(), wait(), wait());
         assert!(poll!(&mut impatient).is_pending() && poll!(&mut second).is_pending());
         assert!(poll!(&mut third).is_pending());
         assert!(queues.take_front([Key::from("c"), Key::from("a")].iter()).is_none());

@@ -1,13 +1,18 @@
 //! The read and write set of one attempt at a transaction.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use ledgerline_protocol::{Draft, Entry, Key, Scan, Value, Version, Violation, Write};
+use ledgerline_protocol::{
+    Digest, Draft, Entry, Key, Row, Scan, Stamp, Value, Version, Violation, Write,
+};
 
+use crate::reading::total_of;
 use crate::{Error, Stretch};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ReadWriteSet {
+    /// What it has read of the committed state.
     pub seen: BTreeMap<Key, Entry>,
     /// Which of those were cached, and not read.
     pub recalled: Vec<Key>,
@@ -17,6 +22,12 @@ pub(crate) struct ReadWriteSet {
     pub assumed_absent: Vec<Key>,
     /// Keys that an earlier attempt's assumption was wrong about, with what they held.
     pub taken: BTreeMap<Key, Entry>,
+    /// What it may take in place of a read, if it comes to read these keys.
+    pub known: BTreeMap<Key, Entry>,
+    /// The calls before it in its batch, for as long as it runs.
+    pub earlier: Option<Arc<ReadWriteSet>>,
+    /// What it has read of their writes.
+    pub inherited: BTreeMap<Key, Entry>,
     /// Why a write, which has no result of its own, cannot be made.
     pub failed_write: Option<Error>,
     /// Why a read failed. The closure may have wrapped that error in one of its own.
@@ -25,15 +36,24 @@ pub(crate) struct ReadWriteSet {
 
 impl ReadWriteSet {
     /// The reads alone: a transaction that commits if they are all still true.
-    pub fn reads(&self) -> Draft {
-        let reads = self.seen.iter().map(|(key, entry)| (key.clone(), entry.version())).collect();
-        Draft { reads, writes: BTreeMap::new(), scans: self.scans.clone() }
+    pub fn reads(&self) -> ReadWriteSet {
+        let (seen, scans) = (self.seen.clone(), self.scans.clone());
+        ReadWriteSet { seen, scans, inherited: self.inherited.clone(), ..ReadWriteSet::default() }
+    }
+
+    pub fn has_read(&self) -> bool {
+        !(self.seen.is_empty() && self.scans.is_empty() && self.inherited.is_empty())
+    }
+
+    /// The versions that it relies on, whether it has read them or assumed them.
+    pub fn versions(&self) -> impl Iterator<Item = (&Key, Version)> {
+        let assumed = self.assumed_absent.iter().map(|key| (key, Version::Absent));
+        self.seen.iter().map(|(key, entry)| (key, entry.version())).chain(assumed)
     }
 
     pub fn draft(&self) -> Draft {
-        let mut draft = Draft { writes: self.writes.clone(), ..self.reads() };
-        draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
-        draft
+        let reads = self.versions().map(|(key, version)| (key.clone(), version)).collect();
+        Draft { reads, writes: self.writes.clone(), scans: self.scans.clone() }
     }
 
     /// The keys that it both read and writes, in order.
@@ -55,14 +75,39 @@ impl ReadWriteSet {
         }
     }
 
+    /// What `key` held when this call began, if that is known without the cache or the replicas.
+    pub fn find(&mut self, key: &Key) -> Option<Entry> {
+        let earlier = self.earlier.as_deref();
+        let inherited = match earlier.and_then(|earlier| earlier.writes.get(key)) {
+            Some(Write::Put(value)) => {
+                Entry::Record { stamp: Stamp::default(), value: value.clone() }
+            }
+            Some(Write::Delete) => Entry::Absent,
+            Some(Write::Add(_)) | None => {
+                let seen = self.seen.get(key).or(earlier.and_then(|earlier| earlier.seen.get(key)));
+                let entry = seen.or(self.known.get(key))?.clone();
+                return Some(self.see(key.clone(), entry));
+            }
+        };
+        self.inherited.insert(key.clone(), inherited.clone());
+        Some(inherited)
+    }
+
     /// Takes in a read. If two of one key ran together, both callers get the one that is validated.
     pub fn see(&mut self, key: Key, entry: Entry) -> Entry {
         let entry = self.seen.entry(key.clone()).or_insert(entry).clone();
         // A part names one version of a key, so a commit would check the assumption and not this.
         if entry != Entry::Absent && self.assumed_absent.contains(&key) {
-            self.failed_write.get_or_insert(Error::AlreadyExists { key });
+            self.failed_write.get_or_insert(Error::AlreadyExists { key: key.clone() });
         }
-        entry
+        let Some(Write::Add(amount)) = self.earlier.as_ref().and_then(|it| it.writes.get(&key))
+        else {
+            return entry;
+        };
+        let total = total_of(&entry).saturating_add((*amount).into());
+        let inherited = Entry::Counter { total, adds: Digest::default() };
+        self.inherited.insert(key, inherited.clone());
+        inherited
     }
 
     /// Whether `key` can be created, as far as is known without asking.
@@ -77,6 +122,25 @@ impl ReadWriteSet {
             self.assumed_absent.push(key.clone());
         }
         self.seen.get(key).is_none_or(|entry| *entry == Entry::Absent)
+    }
+
+    /// Lays the writes of the calls before it over at most `limit` rows that were scanned.
+    pub fn inherit(&self, mut stretch: Stretch, limit: usize) -> Stretch {
+        let Some(earlier) = &self.earlier else { return stretch };
+        let Stretch { range, rows, more } = &mut stretch;
+        rows.retain(|row| !earlier.writes.contains_key(&row.key));
+        rows.extend(earlier.writes.iter().filter_map(|(key, write)| match write {
+            Write::Put(value) if range.contains(key.as_str()) => {
+                Some(Row { key: key.clone(), stamp: Stamp::default(), value: value.clone() })
+            }
+            _ => None,
+        }));
+        rows.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        if rows.len() > limit {
+            rows.truncate(limit);
+            (range.through, *more) = (rows.last().map(|last| last.key.clone()), true);
+        }
+        stretch
     }
 
     /// Lays this transaction's writes over what was scanned.

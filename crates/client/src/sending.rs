@@ -54,14 +54,11 @@ impl Client {
                 for (shard, took) in waits.into_iter().filter(|_| matches!(lane, Lane::Ordinary)) {
                     self.admission_to(shard).observe([shard].into_iter(), took);
                 }
-                let saved = Saved { value: (), proof, submission, attempts: 1, fast };
+                let saved = Saved { value: (), proof, submission, attempts: 1, calls: 1, fast };
                 Ok((saved, (!held_up).then(|| sent_at.elapsed())))
             }
             Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
-            _ => {
-                let header = submission.header.clone();
-                Err(Error::Unknown { header, submission: Some(submission) }.into())
-            }
+            _ => Err(Error::unknown(submission).into()),
         }
     }
 }

@@ -4,6 +4,7 @@ use ledgerline_protocol::{Reason, Refusal, Violation};
 
 use crate::{Error, Outage};
 
+#[derive(Clone)]
 pub(crate) struct Setback {
     pub error: Error,
     /// What the replicas said, if they agreed.
@@ -17,10 +18,23 @@ pub(crate) enum Source {
     Votes,
     /// It lost to another of this client's transactions, and was never sent.
     Sibling,
+    /// Its batch was aborted, and the next that it joins is to have at most `room` calls.
+    Batch {
+        room: usize,
+    },
     Other,
 }
 
 impl Setback {
+    pub fn sibling() -> Setback {
+        Setback { error: Error::Conflict, reason: None, source: Source::Sibling }
+    }
+
+    /// Whether it befell a whole batch, and so may be the fault of another call.
+    pub fn is_shared(&self) -> bool {
+        matches!(self.source, Source::Batch { .. })
+    }
+
     pub fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
         let error = match (reason, refusal) {
             // The replicas that said so are also telling us of the new charter.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Proof, Submission, Verified};
+use ledgerline_protocol::{Key, Proof, Submission, Verified};
 
 use crate::client::TIMEOUT;
 use crate::driver::{Lane, now};
@@ -26,13 +26,26 @@ pub struct Options {
     /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 20%,
     /// or after a conflict in the last 40%.
     pub timeout: Duration,
+    /// Lets it commit as one transaction with the other calls that this client has queued for this
+    /// key, so that the key is no longer limited to one update for each commit.
+    ///
+    /// The calls run in turn, and each sees the writes of those before it. Each gets its own result
+    /// once the batch is saved, with the batch's proof and parts, which show the others' writes too.
+    /// If none is queued, it goes by itself at once.
+    pub batch_on: Option<Key>,
     /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
     pub skip_local_checks: bool,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { idempotency_key: None, request: None, timeout: TIMEOUT, skip_local_checks: false }
+        Options {
+            idempotency_key: None,
+            request: None,
+            timeout: TIMEOUT,
+            batch_on: None,
+            skip_local_checks: false,
+        }
     }
 }
 
@@ -43,6 +56,10 @@ impl Options {
 
     pub fn with_request(self, request: impl Into<Vec<u8>>) -> Options {
         Options { request: Some(request.into()), ..self }
+    }
+
+    pub fn batched(key: impl Into<Key>) -> Options {
+        Options { batch_on: Some(key.into()), ..Options::default() }
     }
 }
 
@@ -56,6 +73,8 @@ pub struct Saved<T> {
     pub submission: Submission,
     /// How many times the closure ran.
     pub attempts: u32,
+    /// How many calls share the transaction: 1, unless it is a [batch](Options::batch_on).
+    pub calls: usize,
     /// Whether the votes alone decided it, in one round trip.
     pub fast: bool,
 }
@@ -85,7 +104,7 @@ impl Client {
         self.transact_with(Options::default(), work).await
     }
 
-    /// Like [`transact`](Self::transact), with an idempotency key or another timeout.
+    /// Like [`transact`](Self::transact), with an idempotency key, another timeout, or in a batch.
     pub async fn transact_with<T, E, Work>(
         &self,
         options: Options,
@@ -97,19 +116,21 @@ impl Client {
     {
         let mut run = Run::new(self, &options);
         loop {
-            let pass = run.enter().await?;
+            run.enter().await?;
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
             let rw_set = run.end(&transaction, result.is_ok());
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(saved) => return Ok(saved.with(value, run.attempts())),
-                    Err(denial @ Setback { error: Error::Denied(_), .. }) => {
+                    Err(denial @ Setback { error: Error::Denied(_), .. })
+                        if !denial.is_shared() =>
+                    {
                         run.confirm(&rw_set).await.err().unwrap_or(denial)
                     }
                     Err(setback) => setback,
                 },
-                (result, failed_write) => match run.confirm(&rw_set).await {
+                (result, failed_write) => match run.fail(&rw_set).await {
                     Ok(()) => {
                         let error = failed_write.map(E::from).or(result.err());
                         return Err(error.expect("the closure or a write has failed"));
@@ -117,7 +138,6 @@ impl Client {
                     Err(setback) => setback,
                 },
             };
-            drop(pass);
             run.recover(setback, &rw_set).await?;
         }
     }
@@ -134,7 +154,7 @@ impl Client {
     {
         let transaction = Transaction::new(self.clone(), Reading::within(TIMEOUT, Breadth::Narrow));
         let value = work(transaction.clone()).await?;
-        let rw_set = std::mem::take(&mut *transaction.rw_set());
+        let rw_set = transaction.end();
         if let Some(error) = rw_set.failed_write {
             return Err(error.into());
         }
@@ -161,6 +181,7 @@ impl Client {
 
 impl Saved<()> {
     fn with<T>(self, value: T, attempts: u32) -> Saved<T> {
-        Saved { value, attempts, proof: self.proof, submission: self.submission, fast: self.fast }
+        let Saved { proof, submission, calls, fast, .. } = self;
+        Saved { value, proof, submission, attempts, calls, fast }
     }
 }

@@ -14,6 +14,9 @@ use crate::{Client, Error, Stretch};
 /// Reads return committed data, overlaid with the transaction's own writes, and reading a key again
 /// gives the same answer. That they all held at one moment is checked only at the end, so an attempt
 /// that is going to be run again may see a state that never was. Writes stay here until the end.
+///
+/// In a [batch](crate::Options::batch_on), reads also show the writes of the calls before this one.
+/// Those have no version yet, and bear a stamp of 0.
 #[derive(Clone)]
 pub struct Transaction(Arc<Shared>);
 
@@ -30,6 +33,11 @@ impl Transaction {
 
     pub(crate) fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
         self.0.rw_set.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Takes all that the attempt has done. It lets go of its batch, which then need not be copied.
+    pub(crate) fn end(&self) -> ReadWriteSet {
+        ReadWriteSet { earlier: None, ..std::mem::take(&mut *self.rw_set()) }
     }
 
     /// The client that is running this transaction.
@@ -91,11 +99,11 @@ impl Transaction {
     pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
         let stretch = self.note(self.0.client.read_stretch(range, limit, self.0.reading).await)?;
         let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
-        let scans = &mut self.rw_set().scans;
-        if !scans.contains(&scan) {
-            scans.push(scan);
+        let mut rw_set = self.rw_set();
+        if !rw_set.scans.contains(&scan) {
+            rw_set.scans.push(scan);
         }
-        Ok(stretch)
+        Ok(rw_set.inherit(stretch, limit.max(1)))
     }
 
     /// Writes a record, whatever the key holds.
@@ -127,10 +135,20 @@ impl Transaction {
         self.rw_set().seen.clone().into_iter().collect()
     }
 
+    /// The keys that it has read as the calls before it in its batch left them, and what they held.
+    pub fn inherited(&self) -> Vec<(Key, Entry)> {
+        self.rw_set().inherited.clone().into_iter().collect()
+    }
+
+    /// What this attempt has written so far.
+    pub fn writes(&self) -> Vec<(Key, Write)> {
+        self.rw_set().writes.clone().into_iter().collect()
+    }
+
     /// What `key` held before this transaction, with its version.
     pub async fn entry(&self, key: Key) -> Result<Entry, Error> {
-        if let Some(entry) = self.rw_set().seen.get(&key) {
-            return Ok(entry.clone());
+        if let Some(entry) = self.rw_set().find(&key) {
+            return Ok(entry);
         }
         let cache = self.0.client.read_cache();
         let recalled = match self.0.reading.recall {

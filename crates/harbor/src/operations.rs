@@ -3,7 +3,7 @@
 
 use borsh::BorshSerialize;
 use futures::try_join;
-use ledgerline_client::{Client, Key, Saved, Transaction};
+use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::{
     CROSSOVER_FEE, Cents, Claim, ClaimId, Coverage, CoverageId, Deductible, Error, FeeSchedule,
@@ -26,12 +26,19 @@ pub trait Operation: Sync + BorshSerialize {
         transaction: &Transaction,
     ) -> impl Future<Output = Result<Self::Output, Error>> + Send;
 
-    /// Runs as a transaction of its own, again after each conflict, until there is a proof.
+    /// The key at which it may [share a transaction](Options::batch_on) with others that are queued.
+    fn batch_on(&self) -> Option<Key> {
+        None
+    }
+
+    /// Runs it, again after each conflict, until there is a proof.
     fn save(
         &self,
         client: &Client,
     ) -> impl Future<Output = Result<Saved<Self::Output>, Error>> + Send {
-        client.transact(move |transaction| async move { self.run(&transaction).await })
+        let options = Options { batch_on: self.batch_on(), ..Options::default() };
+        client
+            .transact_with(options, move |transaction| async move { self.run(&transaction).await })
     }
 }
 
@@ -82,6 +89,11 @@ impl Operation for Adjudicate {
     const NAME: &str = "adjudicate";
 
     type Output = Ruling;
+
+    /// Every one of a patient's claims updates the deductible.
+    fn batch_on(&self) -> Option<Key> {
+        Some(self.claim.coverage().deductible_key())
+    }
 
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
         let id = &self.claim;

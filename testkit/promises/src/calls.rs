@@ -191,6 +191,7 @@ async fn transact(
     attempts: &Mutex<Vec<Attempt>>,
 ) -> Result<(), Error> {
     let options = Options {
+        batch_on: None,
         idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
         request: None,
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },

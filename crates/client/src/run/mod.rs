@@ -1,20 +1,23 @@
 //! The attempts at one transaction: how each reads, and how it is put to the vote.
 
+mod batching;
 mod retry;
 
 use std::collections::BTreeMap;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Version, Violation, Write, limits};
+use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Violation, Write, limits};
 
+pub(crate) use self::batching::Gathering;
 use self::retry::Deadlines;
 use crate::admission::{Admission, Pass};
+use crate::batch::{MOST_CALLS, Progress};
 use crate::driver::{Lane, now};
 use crate::idempotency::Idempotency;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
-use crate::setback::{Setback, Source};
+use crate::setback::Setback;
 use crate::{Client, Error, Options, Outage, Saved, Transaction};
 
 /// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
@@ -45,7 +48,16 @@ pub(crate) struct Run<'a> {
     /// Why it has run out of time, if it does so before its next attempt is sent.
     delayed_by: Outage,
     /// Since a conflict, it is first among this client's transactions that update these keys.
-    tickets: Vec<Ticket<'a>>,
+    tickets: Vec<Ticket>,
+    /// The latest attempt's admission.
+    pass: Option<Pass<'a>>,
+    batch_on: Option<Key>,
+    /// The most calls that it will be one of in a transaction.
+    room: usize,
+    /// If it has prepared for its turn in a batch: the keys that it found absent, which no cache holds.
+    found_absent: Option<Vec<Key>>,
+    /// If it is not a call, but a batch of them.
+    sends: Option<Progress>,
 }
 
 impl<'a> Run<'a> {
@@ -67,6 +79,11 @@ impl<'a> Run<'a> {
             taken: BTreeMap::new(),
             delayed_by: Outage::TimedOut,
             tickets: Vec::new(),
+            pass: None,
+            batch_on: options.batch_on.clone(),
+            room: if options.batch_on.is_some() { MOST_CALLS } else { 1 },
+            found_absent: None,
+            sends: None,
         }
     }
 
@@ -76,17 +93,23 @@ impl<'a> Run<'a> {
 
     fn reading(&self) -> Reading {
         let breadth = if self.reads_widely { Breadth::Wide } else { Breadth::Narrow };
+        let is_beaten = self.tickets.iter().any(Ticket::is_beaten) && self.open_batch().is_none();
         let recall = match &self.tickets[..] {
+            _ if is_beaten => Recall::Nothing,
+            _ if self.found_absent.is_some() => Recall::Everything,
             _ if self.reads_widely || self.met_outage => Recall::Nothing,
             [] => Recall::Trusted,
-            tickets if tickets.iter().any(Ticket::is_beaten) => Recall::Nothing,
             _ => Recall::Everything,
         };
         Reading { breadth, at: None, deadline: self.deadline, recall }
     }
 
-    pub async fn enter(&self) -> Result<Pass<'a>, Error> {
-        self.wait_for(self.client.admission()).await
+    /// Waits to be admitted, unless it only joins a batch, which asks nothing more of the replicas.
+    pub async fn enter(&mut self) -> Result<(), Error> {
+        if self.open_batch().is_none() {
+            self.pass = Some(self.wait_for(self.client.admission()).await?);
+        }
+        Ok(())
     }
 
     async fn wait_for(&self, admission: &'a Admission) -> Result<Pass<'a>, Error> {
@@ -99,7 +122,12 @@ impl<'a> Run<'a> {
     pub fn begin(&mut self) -> Transaction {
         (self.attempts, self.began) = (self.attempts + 1, now());
         let transaction = Transaction::new(self.client.clone(), self.reading());
-        transaction.rw_set().taken = std::mem::take(&mut self.taken);
+        *transaction.rw_set() = ReadWriteSet {
+            taken: std::mem::take(&mut self.taken),
+            known: self.known(),
+            earlier: self.open_batch().map(|batch| batch.rw_set.clone()),
+            ..ReadWriteSet::default()
+        };
         if let Some(idempotency) = &self.idempotency {
             transaction.create(&idempotency.record, []);
         }
@@ -108,7 +136,7 @@ impl<'a> Run<'a> {
 
     /// Takes what an attempt has read and written, and whether its closure `succeeded`.
     pub fn end(&self, transaction: &Transaction, succeeded: bool) -> ReadWriteSet {
-        let mut rw_set = std::mem::take(&mut *transaction.rw_set());
+        let mut rw_set = transaction.end();
         if let Some(idempotency) = &self.idempotency {
             idempotency.fill_in(&mut rw_set, succeeded);
         }
@@ -116,16 +144,39 @@ impl<'a> Run<'a> {
     }
 
     pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
+        self.take_turn(rw_set)?;
+        match self.join(rw_set).await {
+            Some(outcome) => outcome,
+            None => self.save_alone(rw_set).await,
+        }
+    }
+
+    /// Makes sure that it is first among this client's transactions at the keys that it updates.
+    fn take_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
         if now() >= self.deadline {
             return Err(Error::from(self.delayed_by).into());
         }
-        let lost = || Setback { error: Error::Conflict, reason: None, source: Source::Sibling };
         if self.tickets.is_empty() {
-            self.tickets = self.client.queues().take_front(rw_set.updates()).ok_or_else(lost)?;
+            let tickets = self.client.queues().take_front(self.queues_at(rw_set).iter());
+            self.tickets = tickets.ok_or_else(Setback::sibling)?;
         }
+        Ok(())
+    }
+
+    /// The keys at which it takes turns, in order.
+    fn queues_at(&self, rw_set: &ReadWriteSet) -> Vec<Key> {
+        match &self.batch_on {
+            Some(key) => vec![key.clone()],
+            None => rw_set.updates().cloned().collect(),
+        }
+    }
+
+    async fn save_alone(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
+        assert!(self.open_batch().is_none(), "what ran on top of a batch cannot go without it");
         let cache = self.client.read_cache();
-        if !self.reads_widely && rw_set.seen.iter().any(|(key, it)| cache.outdates(key, it)) {
-            return Err(lost());
+        let may_be_outdated = !self.reads_widely || self.batch_on.is_some();
+        if may_be_outdated && rw_set.seen.iter().any(|(key, it)| cache.outdates(key, it)) {
+            return Err(Setback::sibling());
         }
         let saved = self.vote(rw_set.draft()).await?;
         self.tickets.iter_mut().for_each(Ticket::won);
@@ -140,14 +191,32 @@ impl<'a> Run<'a> {
         Ok(saved)
     }
 
+    /// Like [`confirm`](Self::confirm), but in its turn if it asked for a batch. What it read is then
+    /// voted on with the batch, and its failure stands only if that is saved.
+    pub async fn fail(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
+        let reads = self.reads_behind_failure(rw_set)?;
+        if self.batch_on.is_some() && reads.has_read() {
+            self.take_turn(rw_set)?;
+            if let Some(outcome) = self.join(&reads).await {
+                return outcome.map(drop);
+            }
+        }
+        self.confirm(rw_set).await
+    }
+
     /// Checks that an attempt which failed had seen a true state, and was not a repeat.
     pub async fn confirm(&self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
+        let draft = self.reads_behind_failure(rw_set)?.draft();
+        if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
+    }
+
+    fn reads_behind_failure(&self, rw_set: &ReadWriteSet) -> Result<ReadWriteSet, Setback> {
         if let Some(error @ (Error::Conflict | Error::Unavailable(_))) = &rw_set.failed_read {
             return Err(error.clone().into());
         }
-        let mut draft = rw_set.reads();
-        draft.reads.extend(self.idempotency.iter().map(|it| (it.record.clone(), Version::Absent)));
-        if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
+        let mut reads = rw_set.reads();
+        reads.seen.extend(self.idempotency.iter().map(|it| (it.record.clone(), Entry::Absent)));
+        Ok(reads)
     }
 
     /// Whether it only reads a record that others change. An early timestamp is more easily
@@ -167,6 +236,7 @@ impl<'a> Run<'a> {
         let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);
         let writes_nothing = draft.writes.is_empty();
         let read_at = self.should_precede_writers(&draft).then_some(self.began);
+        let batch = self.sends.clone();
         let build = move |session: &Session, now| {
             let aim = match read_at {
                 Some(read_at) => session.aim_back(now, read_at),
@@ -178,7 +248,8 @@ impl<'a> Run<'a> {
             } else if submission.parts.iter().any(|(_, part)| part.bytes() > SENDABLE_BYTES) {
                 return Err(Violation::TooLarge.into());
             }
-            Ok(submission)
+            let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
+            if is_given_up { Err(Error::Conflict) } else { Ok(submission) }
         };
         let is_awaited = self.tickets.iter().any(Ticket::is_awaited);
         let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };

@@ -6,6 +6,7 @@ use futures::future::join_all;
 use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
 
 use super::Run;
+use super::batching::make_room;
 use crate::driver::now;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
@@ -24,7 +25,7 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy)]
 pub(super) struct Deadlines {
     /// For a retry after the replicas have aborted it. A contested attempt can wait long.
-    contested: Timestamp,
+    pub contested: Timestamp,
     /// For the first attempt, and for a retry after an outage.
     pub sending: Timestamp,
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
@@ -38,17 +39,33 @@ impl Deadlines {
         let after = |share| began + timeout.mul_f64(share);
         Deadlines { contested: after(0.6), sending: after(0.8), outcome: after(0.9) }
     }
+
+    /// Whichever ends later.
+    pub fn max(self, other: Deadlines) -> Deadlines {
+        if other.outcome > self.outcome { other } else { self }
+    }
 }
 
 impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { error, reason, source } = setback;
-        self.stale = if reason == Some(Reason::StaleRead) { self.stale + 1 } else { 0 };
+        self.pass = None;
+        self.stale = match (source, reason) {
+            (Source::Votes, Some(Reason::StaleRead)) => self.stale + 1,
+            (Source::Sibling, _) => self.stale,
+            _ => 0,
+        };
+        if let Source::Batch { room } = source {
+            return self.regroup(room, reason);
+        }
         self.delayed_by = if let Error::Unavailable(why) = error { why } else { Outage::TimedOut };
         let least = match error {
             Error::Conflict if source == Source::Sibling => {
                 self.conflicts += 1;
+                if self.batch_on.is_some() {
+                    self.prepare_for_turn(rw_set).await?;
+                }
                 return self.queue_up(rw_set).await;
             }
             Error::Conflict => {
@@ -105,6 +122,13 @@ impl Run<'_> {
         if self.taken.is_empty() {
             self.deadline = self.deadlines.contested;
         }
+        // The fault may lie with a key of its own, so it reads afresh outside its turn.
+        if self.batch_on.is_some() {
+            self.tickets.retain(|ticket| !ticket.has_followers());
+            if self.tickets.is_empty() {
+                return Ok(());
+            }
+        }
         self.queue_up(rw_set).await
     }
 
@@ -133,7 +157,7 @@ impl Run<'_> {
                 rw_set.scans.is_empty() && keys.all(|key| shard_of(key) == shard_of(ticket.key()))
             }
         };
-        if self.tickets.iter().all(is_shared) {
+        if self.open_batch().is_none() && self.tickets.iter().all(is_shared) {
             self.tickets.iter().for_each(|ticket| ticket.waits_out(Some(outage)));
         } else {
             self.tickets.clear();
@@ -142,9 +166,10 @@ impl Run<'_> {
 
     async fn queue_up(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
         if self.tickets.is_empty() {
-            let (keys, patience) =
-                (rw_set.updates().cloned().collect(), self.deadline.since(now()));
-            self.tickets = self.client.queues().reach_front(keys, patience).await?;
+            for key in self.queues_at(rw_set) {
+                let ticket = self.client.queues().wait(&key, self.deadline).await?;
+                self.tickets.push(make_room(self.client, ticket, self.room, self.deadline).await?);
+            }
         }
         let rests_until = self.tickets.iter().map(Ticket::rests_until).max().unwrap_or_default();
         if rests_until >= self.deadline {
@@ -162,6 +187,21 @@ impl Run<'_> {
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
     /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
     async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let unreadable = self.look_up_assumptions(rw_set).await?;
+        // A member may be allowed to create what it may not read. Then the key is taken if replicas
+        // keep finding a read stale, and nothing else that was read is.
+        match unreadable.filter(|_| self.stale >= 2 && self.taken.is_empty()) {
+            Some(key) if self.confirm(rw_set).await.is_ok() => Err(Error::AlreadyExists { key }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Reads the keys that were assumed absent, and notes those that are taken. Returns the first
+    /// that it may not read, if there is no doubt about any other.
+    pub(super) async fn look_up_assumptions(
+        &mut self,
+        rw_set: &ReadWriteSet,
+    ) -> Result<Option<Key>, Error> {
         let keys = &rw_set.assumed_absent;
         let reading = self.reading();
         let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
@@ -187,13 +227,6 @@ impl Run<'_> {
                 Err(_) => all_known = false,
             }
         }
-        // A member may be allowed to create what it may not read. Then the key is taken if replicas
-        // keep finding a read stale, and nothing else that was read is.
-        match unreadable.filter(|_| all_known && self.stale >= 2 && self.taken.is_empty()) {
-            Some(key) if self.confirm(rw_set).await.is_ok() => {
-                Err(Error::AlreadyExists { key: key.clone() })
-            }
-            _ => Ok(()),
-        }
+        Ok(unreadable.filter(|_| all_known).cloned())
     }
 }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use borsh::BorshSerialize;
 use futures::future::try_join_all;
 use futures::try_join;
-use ledgerline_client::Transaction;
+use ledgerline_client::{Key, Transaction};
 
 use super::ClaimResponse;
 use super::bill::line_ids;
@@ -36,6 +36,10 @@ impl Operation for Settle {
     const NAME: &str = "settle";
 
     type Output = ClaimResponse;
+
+    fn batch_on(&self) -> Option<Key> {
+        (self.action == Action::Adjudicate).then(|| self.claim.coverage().deductible_key())
+    }
 
     async fn run(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {
         let Claim { document, .. } = require(transaction, self.claim.claim_key()).await?;

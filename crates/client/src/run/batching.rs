@@ -1,0 +1,201 @@
+//! A call's part in a batch: joining it, having it sent, and going on if it is not saved.
+//!
+//! A call that finds others queued at its key has already run once, beside them, which has fetched
+//! what it reads. So in its turn it runs from memory, adds itself to the open batch, and passes the
+//! turn on. The batch has a ticket too, behind all who were waiting when it opened, and is sent in
+//! that turn, or in the turn of the first call that cannot join it.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
+
+use super::Run;
+use super::retry::Deadlines;
+use crate::batch::Batch;
+use crate::driver::now;
+use crate::queues::Ticket;
+use crate::read_write_set::ReadWriteSet;
+use crate::setback::{Setback, Source};
+use crate::{Client, Error, Options, Outage, Saved};
+
+/// A batch that has not been sent, with how its calls need it to be.
+pub(crate) struct Gathering {
+    batch: Batch,
+    /// Of the call that has longest to live, so that an impatient one cannot cut the others short.
+    deadlines: Deadlines,
+    overtaken: u32,
+}
+
+impl Run<'_> {
+    /// The batch that is open at the key whose turn this call holds.
+    pub(super) fn open_batch(&self) -> Option<&Batch> {
+        self.tickets.first()?.gathering().map(|gathering| &gathering.batch)
+    }
+
+    /// Whether it holds the turn at its key, and there is anyone to share a transaction with.
+    fn has_company(&self) -> bool {
+        self.room > 1
+            && (self.open_batch().is_some() || self.tickets.iter().any(Ticket::has_followers))
+    }
+
+    /// What an attempt need not ask the replicas, beyond what the cache will tell it.
+    pub(super) fn known(&mut self) -> BTreeMap<Key, Entry> {
+        let (cache, absent) = (self.client.read_cache(), self.found_absent.take());
+        let Some(key) = &self.batch_on else { return BTreeMap::new() };
+        // Outside its turn the key is always being written, and any recent value will do.
+        if self.tickets.is_empty() && self.client.queues().is_busy(key) {
+            return BTreeMap::from_iter(cache.last_seen(key).map(|entry| (key.clone(), entry)));
+        }
+        let absent = absent.into_iter().flatten().filter(|it| it != key);
+        absent.filter(|it| cache.stamp(it).is_none()).map(|it| (it, Entry::Absent)).collect()
+    }
+
+    /// Finds out before its turn all that it can, since the whole batch would wait for it then. A
+    /// repeat, or a create of a key that is taken, would even abort the batch.
+    pub(super) async fn prepare_for_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
+        let absent = rw_set.seen.iter().filter(|(_, entry)| **entry == Entry::Absent);
+        self.found_absent = Some(absent.map(|(key, _)| key.clone()).collect());
+        if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write {
+            self.taken.extend(rw_set.seen.get(key).map(|entry| (key.clone(), entry.clone())));
+        }
+        self.look_up_assumptions(rw_set).await.map(drop)
+    }
+
+    /// Adds an attempt to the batch, and waits for the outcome. `None` if it is to go by itself.
+    pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Saved<()>, Setback>> {
+        if !self.has_company() {
+            return None;
+        }
+        // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
+        let bytes = self.weigh(call);
+        self.room = if bytes.is_some() { self.room } else { 1 };
+        let (ticket, opened) = (self.tickets.first_mut()?, self.deadlines);
+        let open = ticket.take_gathering();
+        let opens = open.is_none();
+        let mut gathering =
+            open.unwrap_or(Gathering { batch: Batch::new(), deadlines: opened, overtaken: 0 });
+        let seat = bytes.and_then(|bytes| gathering.batch.take(call, bytes, self.room));
+        let Some(seat) = seat else {
+            if opens {
+                return None;
+            }
+            ticket.gather(gathering);
+            let sent = send_ahead(self.client, self.tickets.pop()?, self.deadline).await;
+            let setback = sent.map(|ticket| self.tickets.push(ticket));
+            return Some(Err(setback.map_or_else(Setback::from, |()| Setback::sibling())));
+        };
+        gathering.deadlines = gathering.deadlines.max(self.deadlines);
+        gathering.overtaken = gathering.overtaken.max(self.overtaken);
+        if opens {
+            send_in_turn(self.client, ticket.key(), &gathering.batch);
+        }
+        ticket.gather(gathering);
+        self.tickets.clear();
+        // If its time runs out from here on, the replicas are to blame, and not the queue.
+        (self.pass, self.conflicts) = (None, 0);
+        let outcome = seat.outcome(self.deadlines.outcome.since(now())).await;
+        Some(outcome.map_err(|setback| self.own_share_of(setback, call)))
+    }
+
+    /// The bytes that `call` would send by itself, if it keeps the rules.
+    fn weigh(&self, call: &ReadWriteSet) -> Option<usize> {
+        let draft = call.draft();
+        if draft.is_empty() {
+            return call.has_read().then_some(0);
+        }
+        let submission = self.client.build(&draft, now()).ok()?;
+        submission.check(self.client.charter()).ok()?;
+        Some(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
+    }
+
+    /// What the batch's setback means for one of its calls.
+    fn own_share_of(&mut self, setback: Setback, call: &ReadWriteSet) -> Setback {
+        let charter = self.client.charter();
+        match setback.error {
+            Error::Unknown { .. } if call.writes.is_empty() => Error::from(Outage::TimedOut).into(),
+            Error::Unavailable(Outage::NoQuorum(shard)) => {
+                let is_there = |key: &Key| charter.locate(key).is_ok_and(|it| it.shard == shard);
+                if self.batch_on.as_ref().is_some_and(is_there) {
+                    setback
+                } else if call.draft().shards(charter).is_ok_and(|own| own.contains(&shard)) {
+                    self.room = 1;
+                    setback
+                } else {
+                    Setback::sibling()
+                }
+            }
+            _ => setback,
+        }
+    }
+
+    /// Goes on after its batch was aborted. It reads afresh, which mends a stale read. Replicas do
+    /// not say whose key was at fault, so the batch is also halved, until any culprit is alone.
+    pub(super) fn regroup(&mut self, room: usize, reason: Option<Reason>) -> Result<(), Error> {
+        (self.conflicts, self.reads_widely, self.met_outage) = (self.conflicts + 1, true, false);
+        self.overtaken += u32::from(reason == Some(Reason::Overtaken));
+        self.room = self.room.min(room);
+        self.deadline = self.deadlines.contested;
+        if now() < self.deadline { Ok(()) } else { Err(Error::Conflict) }
+    }
+}
+
+/// Puts `batch` in the queue of `key`. It is a task of its own, so that no caller can take it along
+/// by giving up.
+fn send_in_turn(client: &Client, key: &Key, batch: &Batch) {
+    let (client, ticket) = (client.clone(), client.queues().join(key));
+    let progress = batch.progress.clone();
+    tokio::spawn(async move {
+        let ticket = ticket.reach_front().await;
+        if ticket.gathering().is_some_and(|open| open.batch.progress.is(&progress)) {
+            send(client, ticket).await;
+        }
+    });
+}
+
+/// Clears the way for a call that is to be one of at most `room`, if the open batch cannot take it.
+pub(super) async fn make_room(
+    client: &Client,
+    ticket: Ticket,
+    room: usize,
+    until: Timestamp,
+) -> Result<Ticket, Error> {
+    match ticket.gathering() {
+        Some(open) if !open.batch.has_room(room) => send_ahead(client, ticket, until).await,
+        _ => Ok(ticket),
+    }
+}
+
+/// Lends the turn to the open batch, and has it back when that is over.
+async fn send_ahead(client: &Client, ticket: Ticket, until: Timestamp) -> Result<Ticket, Error> {
+    let sending = tokio::spawn(send(client.clone(), ticket));
+    let sent = tokio::time::timeout(until.since(now()), sending).await;
+    sent.map_err(|_| Error::Conflict)?.map_err(|_| Outage::Stopped.into())
+}
+
+/// Puts the open batch to the vote as any transaction is, and tells its calls the outcome.
+async fn send(client: Client, mut ticket: Ticket) -> Ticket {
+    let open = ticket.take_gathering().filter(|open| open.batch.progress.is_open());
+    let Some(Gathering { batch, deadlines, overtaken }) = open else { return ticket };
+    let mut run = Run {
+        deadlines,
+        deadline: deadlines.sending,
+        overtaken,
+        tickets: vec![ticket],
+        sends: Some(batch.progress.clone()),
+        ..Run::new(&client, &Options::default())
+    };
+    let outcome = run.save_alone(&batch.rw_set).await;
+    let mut ticket = run.tickets.pop().expect("it keeps its turn until it has the outcome");
+    let mut blame = |setback: Setback| match (setback.source, &setback.error) {
+        (Source::Votes, Error::Conflict) | (_, Error::Denied(_)) => {
+            let read = batch.rw_set.seen.get(ticket.key()).map(Entry::version);
+            // If another client has changed the key, no call is at fault.
+            let was_raced = read.is_some_and(|read| ticket.lost(read, run.began));
+            let room = if was_raced { usize::MAX } else { batch.calls.div_ceil(2) };
+            Setback { source: Source::Batch { room }, ..setback }
+        }
+        _ => setback,
+    };
+    batch.progress.end(outcome.map(|it| Saved { calls: batch.calls, ..it }).map_err(&mut blame));
+    ticket
+}
