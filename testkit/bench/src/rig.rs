@@ -133,7 +133,8 @@ impl Rig {
         if is_running {
             return Ok(());
         }
-        for replica in self.honest().filter(|_| options.faults.contains(&FaultKind::Partition)) {
+        for replica in self.honest().filter(|_| options.faults.iter().any(|it| it.needs_a_switch()))
+        {
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;
             let words = ["bench-replica", "--switch", &switch.to_string_lossy()];

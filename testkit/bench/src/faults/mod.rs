@@ -102,7 +102,7 @@ impl<'a> Injector<'a> {
         match fault.kind {
             FaultKind::RestartAll => self.rig.charter.replicas().collect(),
             FaultKind::QuorumLoss => fault.victims.into(),
-            FaultKind::KillEach | FaultKind::PauseEach => {
+            kind if kind.strikes_one_of_each_shard() => {
                 let honest_in = |shard: ShardId| {
                     let mut candidates = fault.victims.iter().map(|it| shard.replica(it.seat));
                     candidates.find(|replica| !self.rig.is_liar(*replica))
@@ -114,11 +114,11 @@ impl<'a> Injector<'a> {
     }
 
     async fn strike(&self, fault: &Fault, injected: &mut Injected) -> Result<()> {
-        let (cluster, [victim, second]) = (&self.rig.cluster, fault.victims);
+        let (cluster, [victim, second, third]) = (&self.rig.cluster, fault.victims);
         let folder = cluster.borrow().data_dir(victim);
         let mut random = Xoshiro256PlusPlus::seed_from_u64(fault.seed);
         let kill = || cluster.borrow_mut().kill_together(&self.struck(fault));
-        if matches!(fault.kind, FaultKind::KillEach | FaultKind::PauseEach) {
+        if fault.kind.strikes_one_of_each_shard() {
             injected.what = "a replica of every shard".into();
         }
         match fault.kind {
@@ -131,11 +131,9 @@ impl<'a> Injector<'a> {
             FaultKind::Partition => {
                 let cut = Cut::ALL[random.random_range(0..Cut::ALL.len())];
                 injected.what = format!("{victim} from {}", cut.name());
-                let switch = rig::switch(&cluster.borrow(), victim);
-                fs::write(&switch, cut.name())?;
-                sleep(fault.length).await;
-                return Ok(fs::write(&switch, "")?);
+                return self.switch_for_a_while(fault, cut.name()).await;
             }
+            FaultKind::SlowEach => return self.switch_for_a_while(fault, severable::SLOW).await,
             FaultKind::Kill | FaultKind::KillEach => {
                 kill()?;
                 sleep(fault.length).await;
@@ -146,7 +144,7 @@ impl<'a> Injector<'a> {
                 sleep(fault.length).await;
             }
             FaultKind::QuorumLoss => {
-                injected.what = format!("{victim} and {second}");
+                injected.what = format!("{victim}, {second} and {third}");
                 kill()?;
                 let others = self.others_go_on(victim.shard, fault.length);
                 injected.other_shards_went_on = Some(tokio::join!(others, sleep(fault.length)).0);
@@ -171,6 +169,16 @@ impl<'a> Injector<'a> {
         }
         let restart = |replica| cluster.borrow_mut().restart(replica);
         Ok(self.struck(fault).into_iter().try_for_each(restart)?)
+    }
+
+    async fn switch_for_a_while(&self, fault: &Fault, setting: &str) -> Result<()> {
+        let set = |setting| {
+            let switch = |replica| rig::switch(&self.rig.cluster.borrow(), replica);
+            self.struck(fault).into_iter().try_for_each(|it| fs::write(switch(it), setting))
+        };
+        set(setting)?;
+        sleep(fault.length).await;
+        Ok(set("")?)
     }
 
     async fn restart_in_turn(&self) -> Result<()> {

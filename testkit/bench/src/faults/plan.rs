@@ -30,12 +30,14 @@ pub enum FaultKind {
     Corrupt,
     /// Kill every replica at once, and start them again.
     RestartAll,
-    /// Kill two replicas of one shard, and start them again.
+    /// Kill three replicas of one shard, and start them again.
     QuorumLoss,
     /// Kill one replica in every shard at once, and start them again.
     KillEach,
     /// Freeze one replica in every shard at once, for a while.
     PauseEach,
+    /// Delay by 200 ms all that one replica in every shard sends, for a while.
+    SlowEach,
     /// Restart every replica, one seat of every shard at a time, as for an upgrade.
     RollingRestart,
     /// Make every kind of change to the charter, ending with the replacement of every liar.
@@ -43,9 +45,18 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Whether it works by a [`Severable`](super::Severable) around each honest replica.
+    pub(crate) fn needs_a_switch(self) -> bool {
+        matches!(self, FaultKind::Partition | FaultKind::SlowEach)
+    }
+
+    pub(crate) fn strikes_one_of_each_shard(self) -> bool {
+        matches!(self, FaultKind::KillEach | FaultKind::PauseEach | FaultKind::SlowEach)
+    }
+
     pub(crate) fn strikes_every_shard(self) -> bool {
         use FaultKind::*;
-        matches!(self, RestartAll | KillEach | PauseEach | RollingRestart | Amend)
+        self.strikes_one_of_each_shard() || matches!(self, RestartAll | RollingRestart | Amend)
     }
 }
 
@@ -60,7 +71,7 @@ pub(crate) struct Fault {
     pub kind: FaultKind,
     pub due_us: u64,
     /// Honest replicas of one shard. Most faults need only the first.
-    pub victims: [ReplicaId; 2],
+    pub victims: [ReplicaId; 3],
     /// How long it lasts, or for a rollback how old the copy is.
     pub length: Duration,
     /// Decides its details.
@@ -94,7 +105,7 @@ pub(crate) fn plan(
         Fault {
             kind,
             due_us: first_us + (turn * span_us + random.random_range(0..=span_us / 2)) / count,
-            victims: [honest[0], honest[1]],
+            victims: [honest[0], honest[1], honest[2]],
             length: Duration::from_millis(random.random_range(length_ms)),
             seed: random.random(),
         }
@@ -118,10 +129,10 @@ mod tests {
             let faults = drawn(kinds, seconds, seed);
             assert!(kinds.iter().all(|kind| faults.iter().any(|fault| fault.kind == *kind)));
             assert!(faults.is_sorted_by_key(|fault| fault.due_us));
-            for Fault { due_us, victims: [first, second], .. } in faults {
+            for Fault { due_us, victims: [first, second, third], .. } in faults {
                 assert!(due_us < seconds * 750_000);
                 assert!(first != second && first.shard == second.shard);
-                assert!(first.seat.index() != 2 && second.seat.index() != 2);
+                assert!([first, second, third].iter().all(|it| it.seat.index() != 2));
             }
         }
     }

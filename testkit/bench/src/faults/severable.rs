@@ -1,5 +1,6 @@
-//! Partitions on loopback, without privileges: a wrapper that loses an honest replica's traffic.
+//! Partitions on loopback, without privileges: a wrapper that loses or delays an honest replica's traffic.
 
+use std::collections::VecDeque;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,6 +9,10 @@ use ledgerline_protocol::{Address, Message, ReplicaId, Timestamp};
 use ledgerline_server::Intercept;
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// The setting of the switch that delays all that the replica sends, and by how much.
+pub(super) const SLOW: &str = "slow";
+const DELAY: Duration = Duration::from_millis(200);
 
 /// Whom a replica is cut off from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,18 +40,22 @@ pub struct Severable {
     me: ReplicaId,
     switch: PathBuf,
     cut: Option<Cut>,
+    is_slow: bool,
+    delayed: VecDeque<(Timestamp, (Address, Message))>,
     next_look: Timestamp,
 }
 
 impl Severable {
     pub fn new(me: ReplicaId, switch: PathBuf) -> Severable {
-        Severable { me, switch, cut: None, next_look: Timestamp::default() }
+        let (cut, is_slow, delayed, next_look) = Default::default();
+        Severable { me, switch, cut, is_slow, delayed, next_look }
     }
 
     fn reaches(&mut self, now: Timestamp, other: Address) -> bool {
         if now >= self.next_look {
             let text = fs::read_to_string(&self.switch).unwrap_or_default();
             self.cut = Cut::ALL.into_iter().find(|cut| cut.name() == text);
+            self.is_slow = text == SLOW;
             self.next_look = now + LOOK_EVERY;
         }
         match other {
@@ -68,11 +77,20 @@ impl Intercept for Severable {
         mut messages: Vec<(Address, Message)>,
     ) -> Vec<(Address, Message)> {
         messages.retain(|(to, _)| self.reaches(now, *to));
+        if self.is_slow || !self.delayed.is_empty() {
+            // Once the delay has ended, nothing overtakes what it still holds.
+            let due = if self.is_slow { now + DELAY } else { now };
+            let to_others = messages.extract_if(.., |(to, _)| *to != Address::Replica(self.me));
+            self.delayed.extend(to_others.map(|message| (due, message)));
+            while let Some((_, message)) = self.delayed.pop_front_if(|(due, _)| *due <= now) {
+                messages.push(message);
+            }
+        }
         messages
     }
 
     fn next_wake(&self) -> Timestamp {
-        Timestamp::NEVER
+        self.delayed.front().map_or(Timestamp::NEVER, |(due, _)| *due)
     }
 }
 
@@ -103,5 +121,11 @@ mod tests {
                 others.map(|to| severable.outbound(now, vec![(to, message.clone())]).len() == 1);
             assert_eq!((heard, told), (reached, reached));
         }
+
+        fs::write(switch.path(), SLOW).unwrap();
+        now = now + LOOK_EVERY;
+        assert_eq!(severable.outbound(now, vec![(member, message.clone())]), []);
+        assert_eq!(severable.next_wake(), now + DELAY);
+        assert_eq!(severable.outbound(now + DELAY, Vec::new()), [(member, message)]);
     }
 }
