@@ -4,6 +4,7 @@
     scripts/matrix.py                                  # 16 shards at 5,000 a second
     scripts/matrix.py forge kill-each --rate 20000     # only these rows
     scripts/matrix.py --shards 2 --rate 500            # on a small machine
+    scripts/matrix.py --peak 17000                     # instead, attacks and overload, sized by the peak
 
 docs/benchmark.md says what each row must show.
 """
@@ -17,10 +18,14 @@ from pathlib import Path
 
 LIARS = "none silent slow abort equivocate stale forge bad-signatures bad-macs root-per-vote mixed"
 
+ATTACKS = "flood flood-across freeze junk defect part-time"
+
 LONGEST_TO_END_MS = 5_000
 SERVICE_BACK_MS = 10_000
 SLOWEST_SECOND_MS = 1_000
 SAVED_SHARE = 0.999
+P99_MS = 250
+OLDEST_SEAL_S = 6
 
 # What the benchmark gives as the latency of a transaction that was never saved.
 NEVER_MS = 1e9
@@ -34,11 +39,16 @@ def is_safe(result):
 def all_end(result):
     if result["longest_to_end_ms"] > LONGEST_TO_END_MS:
         yield f"one took {result['longest_to_end_ms']:.0f} ms to end"
+    if result["unknown_with_quorum"]:
+        yield f"{result['unknown_with_quorum']} ended as unknown, though every shard had its quorum"
 
 
-def nearly_all_are_saved(result):
-    if result["saved_share"] < SAVED_SHARE:
-        yield f"too few were saved: {result['outcomes']}"
+def saves(share):
+    def demand(result):
+        if result["saved_share"] < share:
+            yield f"too few were saved: {result['outcomes']}"
+
+    return demand
 
 
 def no_second_is_slow(result):
@@ -55,9 +65,44 @@ def service_comes_back(result):
             yield f"other shards stopped during {fault['kind']}"
 
 
+def seals_come_back(result):
+    for fault in result["faults"]:
+        if (fault["sealing_after_ms"] or 0) > SERVICE_BACK_MS:
+            yield f"seals were back {fault['sealing_after_ms']:.0f} ms after {fault['kind']}"
+
+
+def withstands(result):
+    if result["p99_ms"] >= P99_MS:
+        yield f"p99 was {milliseconds(result['p99_ms'])}"
+    if result["seal_age_max_s"] > OLDEST_SEAL_S:
+        yield f"the newest seal was {result['seal_age_max_s']:.1f} s old"
+    for probe in ["victim_write", "large_write"]:
+        if result[probe]["max_ms"] > LONGEST_TO_END_MS:
+            yield f"{probe}: {result[probe]['outcomes']}"
+
+
+def rows_at(peak):
+    """Like `rows`, for promise 4 at loads that are shares of this machine's peak."""
+    siege = {"rate": peak // 2, "hostile-members": 102, "hostile-percent": 30, "probes": None}
+    for attack in ATTACKS.split():
+        yield attack, 20, {**siege, "misbehave": attack}, [all_end, saves(0.9), withstands]
+    yield "together", 20, siege, [all_end, saves(0.9), withstands]
+    bursts = {**siege, "misbehave": "flood,flood-across,defect", "hostile-burst": 8_000}
+    yield "bursts", 20, bursts, [all_end, saves(0.9), withstands]
+    zipf = {"shards": 3, "members": 256, "rate": 1_450, "traffic": "zipf-stalls"}
+    yield "zipf-stalls", 20, zipf, [all_end, saves(0.995)]
+    for traffic in ["warm", "stranded"]:
+        flags = {"shards": 4, "members": 20, "rate": 500, "traffic": traffic, "faults": "lose-region"}
+        yield traffic, 70, flags, [all_end, saves(SAVED_SHARE)]
+    yield "overload", 15, {"rate": 2 * peak}, [all_end]
+    yield "overload-skewed", 15, {"rate": 2 * peak, "traffic": "skewed"}, [all_end]
+    flags = {"rate": peak * 4 // 5, "faults": "restart-all"}
+    yield "restart-loaded", 25, flags, [all_end, service_comes_back, seals_come_back]
+
+
 def rows():
     """Each row's name, length in seconds, flags, and what it must show besides safety."""
-    with_quorum = [all_end, nearly_all_are_saved, no_second_is_slow]
+    with_quorum = [all_end, saves(SAVED_SHARE), no_second_is_slow]
     for liar in LIARS.split():
         yield liar, 10, {"liars": liar, "hostile-percent": 6}, with_quorum
     yield "outages", 15, {"faults": "kill,pause,partition"}, with_quorum
@@ -87,7 +132,7 @@ def clocks():
 
 def bench(binary, flags):
     """The benchmark's result, or None and why there is none."""
-    words = [str(word) for flag, value in flags.items() for word in (f"--{flag}", value)]
+    words = [str(word) for flag, value in flags.items() for word in (f"--{flag}", value) if word is not None]
     began, used_before = clocks()
     run = subprocess.run([binary, "bench", "--json", *words], capture_output=True, text=True)
     ended, used = clocks()
@@ -112,6 +157,8 @@ COLUMNS = {
     "p99 ms": lambda result: milliseconds(result["p99_ms"]),
     "worst s": lambda result: milliseconds(max(result["p99_ms_each_second"])),
     "end ms": lambda result: milliseconds(result["longest_to_end_ms"]),
+    "seal s": lambda result: f"{result['seal_age_max_s']:.1f}",
+    "held %": lambda result: f"{100 * result['hostile_held_share']:.0f}",
     "cpu us": lambda result: f"{result['cpu_us_per_tx']:.0f}",
     "verified": lambda result: f"{result['verifications_per_tx']:.1f}",
     "faults": lambda result: result["faults_injected"],
@@ -127,13 +174,15 @@ def show(name, cells, verdict):
 
 def arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("rows", nargs="*", help=" ".join(name for name, *_ in rows()))
+    parser.add_argument("rows", nargs="*", help=" ".join(name for name, *_ in [*rows(), *rows_at(0)]))
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--rate", type=int, default=5_000)
+    parser.add_argument("--peak", type=int, help="the rate that `ledgerline bench --find-rate` found")
     parser.add_argument("--binary", default=Path(__file__).parent.parent / "target/release/ledgerline")
     parser.add_argument("--keep", type=Path, help="a folder for each row's JSON")
     options = parser.parse_args()
-    if unknown := set(options.rows) - {name for name, *_ in rows()}:
+    options.table = list(rows_at(options.peak) if options.peak else rows())
+    if unknown := set(options.rows) - {name for name, *_ in options.table}:
         parser.error(f"no such row: {', '.join(sorted(unknown))}")
     return options
 
@@ -141,7 +190,7 @@ def arguments():
 def main():
     options, missed = arguments(), False
     show("", COLUMNS, "")
-    for name, seconds, flags, demands in rows():
+    for name, seconds, flags, demands in options.table:
         if options.rows and name not in options.rows:
             continue
         flags = {"shards": options.shards, "rate": options.rate, "seconds": seconds, **flags}

@@ -15,7 +15,7 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 /// Keys that outside tools depend on.
-const KEYS: [&str; 13] = [
+const KEYS: [&str; 14] = [
     "offered_per_s",
     "saved_per_s",
     "saved_share",
@@ -25,6 +25,7 @@ const KEYS: [&str; 13] = [
     "fast_path_share",
     "cpu_us_per_tx",
     "verifications_per_tx",
+    "hostile_held_share",
     "replica_rss_mb_max",
     "faults_injected",
     "violations",
@@ -96,6 +97,7 @@ fn harbor_stays_correct_beside_a_liar_and_hostile_members() {
     let report = clean_run(&tempdir().unwrap(), flags);
     assert_eq!((&report["liars"], &report["hostile_members"]), (&1.into(), &2.into()));
     assert!(number(&report["events"], "finisher_started") > 0.0, "{report}");
+    assert!(number(&report, "hostile_held_share") > 0.0, "{report}");
 }
 
 #[track_caller]
@@ -127,6 +129,7 @@ fn service_returns_after_the_quorum_was_lost() {
     for fault in ["restart-all", "quorum-loss"] {
         let report = survives(fault);
         assert!(report["faults"][0]["service_back_after_ms"].is_number(), "{report}");
+        assert!(report["faults"][0]["sealing_after_ms"].is_number(), "{report}");
     }
 }
 

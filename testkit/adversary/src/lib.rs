@@ -5,10 +5,12 @@
 
 mod hostile;
 mod liar;
+mod raid;
 mod recent;
 
 pub use hostile::{Hostile, Misbehaviour};
 pub use liar::{Liar, LiarKind};
+pub use raid::{Campaign, Raid, Raider, Volley, open_key};
 
 /// A name that is not one of those listed.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

@@ -20,6 +20,15 @@ pub(crate) struct Facts {
     pub finals: Vec<Reading>,
     /// Signatures that the clients verified while the clock ran.
     pub verifications: u64,
+    pub attacks: Attacks,
+}
+
+/// Hostile members' transactions, less those that they finish promptly to keep their good name.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Attacks {
+    pub sent: u64,
+    /// Those that came to hold a key.
+    pub held: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

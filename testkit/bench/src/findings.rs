@@ -3,7 +3,7 @@
 //! Each host of a run writes its findings to a file. Merged, they are what one host would have
 //! found, and are audited and reported by the same code.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::path::Path;
@@ -14,7 +14,7 @@ use ledgerline_protocol::{Charter, ConsortiumId, Epoch, ReplicaId};
 
 use crate::facts::Facts;
 use crate::faults::Injected;
-use crate::job::Member;
+use crate::job::{Apart, Member};
 use crate::monitor::Totals;
 use crate::slice::Slice;
 
@@ -28,6 +28,7 @@ pub(crate) struct Setting {
     pub start_at: Option<u64>,
     pub duration_us: u64,
     pub hostile: BTreeSet<Member>,
+    pub apart: BTreeMap<u64, Apart>,
     pub liars: BTreeSet<ReplicaId>,
 }
 

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::mem::discriminant;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::fast::FixedState;
-use ledgerline_adversary::Misbehaviour;
+use ledgerline_adversary::{Misbehaviour, Raid};
 use ledgerline_history::Operation;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,39 @@ pub(crate) struct Job {
     pub loads: Vec<(Member, Load)>,
     /// In order of `due_us`.
     pub arrivals: Vec<Arrival>,
+    pub raids: Vec<Raiding>,
+    /// By their ids, the arrivals that are left out of the main figures. No generator needs these.
+    #[serde(skip)]
+    pub apart: BTreeMap<u64, Apart>,
+    /// The replicas that lie, by name.
+    pub liars: Vec<String>,
+}
+
+/// Why an arrival is reported apart. In snake case, each is a key of the results.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Apart {
+    /// It updates the one hot record.
+    HotRecord,
+    /// It touches a key that is stranded.
+    Stranded,
+    /// It writes the key that raids are aimed at.
+    VictimWrite,
+    /// It writes a value of the largest size, to the shard that raids are aimed at.
+    LargeWrite,
+}
+
+/// One member's part in a raid, from the start of the run.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Raiding {
+    pub member: Member,
+    pub raid: Raid,
+    pub targets: Vec<String>,
+    pub per_s: f64,
+    pub burst: u64,
+    pub until_us: u64,
 }
 
 /// Something that is written before the clock starts.
@@ -87,13 +121,14 @@ impl Job {
     /// The members that misbehave at least once.
     pub fn hostile(&self) -> BTreeSet<Member> {
         let misbehaving = self.arrivals.iter().filter(|arrival| arrival.misbehave.is_some());
-        misbehaving.map(|arrival| arrival.member).collect()
+        let raiders = self.raids.iter().map(|raiding| raiding.member);
+        misbehaving.map(|arrival| arrival.member).chain(raiders).collect()
     }
 
     /// Tells whether two hosts have drawn the same job.
     pub fn digest(&self) -> u64 {
         let mut hasher = FixedState::default().build_hasher();
-        (self.largest_bytes, self.loads.len()).hash(&mut hasher);
+        (self.largest_bytes, self.loads.len(), self.raids.len()).hash(&mut hasher);
         for arrival in &self.arrivals {
             let misbehave = arrival.misbehave.as_ref().map(discriminant);
             (arrival.due_us, arrival.member, arrival.affinity(), misbehave).hash(&mut hasher);
@@ -110,6 +145,7 @@ impl Job {
             names: self.names.clone(),
             seed: self.seed.rotate_left(32) ^ number,
             largest_bytes: self.largest_bytes,
+            liars: self.liars.clone(),
             ..Job::default()
         };
         let mut slices: Vec<Job> = (0..count as u64).map(empty).collect();
@@ -128,6 +164,9 @@ impl Job {
         }
         for arrival in self.arrivals {
             slices[home(arrival.member, arrival.affinity())].arrivals.push(arrival);
+        }
+        for (turn, raiding) in self.raids.into_iter().enumerate() {
+            slices[turn % count].raids.push(raiding);
         }
         slices
     }

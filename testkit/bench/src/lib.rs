@@ -6,6 +6,7 @@
 //! Across hosts, each does the same for its `slice`, and their `findings` are merged first.
 
 mod audit;
+mod backlog;
 mod clock;
 mod facts;
 mod faults;

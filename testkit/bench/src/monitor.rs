@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
+use ledgerline_adversary::open_key;
 use ledgerline_client::{Client, Error, Transaction};
 use ledgerline_cluster::Usage;
-use ledgerline_protocol::{Epoch, Health, Key, MemberId, Phase, ReplicaId, ShardId};
+use ledgerline_protocol::{Epoch, Health, MemberId, Phase, ReplicaId, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::wall_clock;
@@ -39,6 +40,24 @@ pub(crate) struct Totals {
     pub counts: BTreeMap<Count, u64>,
     /// Like the replicas' CPU and writes, it is known only of those on this machine.
     pub replica_rss_bytes: Option<u64>,
+    /// The highest readings of each second.
+    pub gauges: Vec<Gauges>,
+}
+
+/// What must not grow under a steady load, each at the honest replica or shard where it is largest.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gauges {
+    pub rss_bytes: u64,
+    pub transactions: u64,
+    pub newest_seal_age_ms: u64,
+}
+
+impl Gauges {
+    fn raise_to(&mut self, other: Gauges) {
+        self.rss_bytes = self.rss_bytes.max(other.rss_bytes);
+        self.transactions = self.transactions.max(other.transactions);
+        self.newest_seal_age_ms = self.newest_seal_age_ms.max(other.newest_seal_age_ms);
+    }
 }
 
 impl Totals {
@@ -54,6 +73,12 @@ impl Totals {
             *ours = if is_own { ours.saturating_add(theirs) } else { theirs.max(*ours) };
         }
         self.replica_rss_bytes = self.replica_rss_bytes.max(other.replica_rss_bytes);
+        other.gauges.into_iter().enumerate().for_each(|(second, it)| self.gauge(second, it));
+    }
+
+    fn gauge(&mut self, second: usize, reading: Gauges) {
+        self.gauges.resize(self.gauges.len().max(second + 1), Gauges::default());
+        self.gauges[second].raise_to(reading);
     }
 }
 
@@ -62,6 +87,10 @@ impl Totals {
 struct Meter {
     last: BTreeMap<(u32, Count), u64>,
     totals: Totals,
+    /// The newest that any honest replica of each shard has shown. A shard too busy to answer ages.
+    sealed: BTreeMap<ShardId, Epoch>,
+    /// As each honest replica last said.
+    transactions: BTreeMap<ReplicaId, u64>,
 }
 
 impl Meter {
@@ -95,63 +124,77 @@ impl<'a> Monitor<'a> {
 
     /// Keeps the totals up to date, so that little is lost with a replica that is killed.
     pub async fn watch(&self, generators: &[u32]) {
+        let began = Instant::now();
         let sampling = async {
             loop {
                 sleep(SAMPLE_EVERY).await;
-                self.sample(generators);
+                let rss_bytes = self.sample(generators);
+                let mut meter = self.meter.borrow_mut();
+                let oldest = meter.sealed.values().min().copied().unwrap_or_default();
+                let age = wall_clock().since(self.rig.charter.end_of(oldest));
+                let transactions = meter.transactions.values().max().copied().unwrap_or(0);
+                let newest_seal_age_ms = age.as_millis() as u64;
+                let reading = Gauges { rss_bytes, transactions, newest_seal_age_ms };
+                meter.totals.gauge(began.elapsed().as_secs() as usize, reading);
             }
         };
-        let surveying = async {
+        let surveying = self.rig.charter.replicas().zip(0..).map(async |(replica, place)| {
             loop {
-                tokio::join!(sleep(SURVEY_EVERY), self.survey());
+                tokio::join!(sleep(SAMPLE_EVERY), self.ask(replica, place));
             }
-        };
-        tokio::select! { () = sampling => {}, () = surveying => {} }
+        });
+        tokio::select! { () = sampling => {}, _ = join_all(surveying) => {} }
     }
 
     pub fn take(&self) -> Totals {
         std::mem::take(&mut self.meter.borrow_mut().totals)
     }
 
-    /// Asks the operating system about every process.
-    pub fn sample(&self, generators: &[u32]) {
+    /// Asks the operating system about every process, and returns the size of the largest replica.
+    pub fn sample(&self, generators: &[u32]) -> u64 {
         let (cluster, mut meter) = (self.rig.cluster.borrow(), self.meter.borrow_mut());
         let usage = |process| Some((process, Usage::of(process)?));
         let local = |replica| usage(cluster.pid(replica).filter(|_| !self.rig.remote)?);
+        let mut largest = None;
         for (process, usage) in self.rig.charter.replicas().filter_map(local) {
             meter.observe(process, Count::ReplicaCpuUs, usage.cpu.as_micros() as u64);
             meter.observe(process, Count::WrittenBytes, usage.written_bytes);
-            meter.totals.replica_rss_bytes =
-                meter.totals.replica_rss_bytes.max(Some(usage.rss_bytes));
+            largest = largest.max(Some(usage.rss_bytes));
         }
+        meter.totals.replica_rss_bytes = meter.totals.replica_rss_bytes.max(largest);
         for (process, usage) in generators.iter().copied().filter_map(usage) {
             meter.observe(process, Count::GeneratorCpuUs, usage.cpu.as_micros() as u64);
         }
+        largest.unwrap_or(0)
     }
 
     /// Asks every replica about itself, and returns how far behind the slowest honest one's seals are.
     pub async fn survey(&self) -> Duration {
-        let lags =
-            join_all(self.rig.charter.replicas().zip(0..).map(|(replica, place)| async move {
-                // Of a process on another host, a restart shows only as counts that have fallen.
-                let pid = self.rig.cluster.borrow().pid(replica);
-                let process = if self.rig.remote { place } else { pid? };
-                let health = self.health(replica).await?;
-                let mut meter = self.meter.borrow_mut();
-                meter.observe(process, Count::Verifications, health.verifications);
-                if self.rig.is_liar(replica) {
-                    return None;
-                }
-                for (name, count) in health.events {
-                    meter.observe(process, Count::Event(name), count);
-                }
-                self.accused
-                    .borrow_mut()
-                    .extend(health.contradictions.iter().map(|one| one.accused()));
-                let lag = wall_clock().since(self.rig.charter.end_of(health.applied));
-                (health.phase == Phase::Serving).then_some(lag)
-            }));
+        let replicas = self.rig.charter.replicas().zip(0..);
+        let lags = join_all(replicas.map(|(replica, place)| self.ask(replica, place)));
         lags.await.into_iter().flatten().max().unwrap_or_default()
+    }
+
+    /// Notes one replica's word on itself, and if it is honest and serving, returns its seals' age.
+    async fn ask(&self, replica: ReplicaId, place: u32) -> Option<Duration> {
+        // Of a process on another host, a restart shows only as counts that have fallen.
+        let pid = self.rig.cluster.borrow().pid(replica);
+        let process = if self.rig.remote { place } else { pid? };
+        let health = self.health(replica).await?;
+        let mut meter = self.meter.borrow_mut();
+        meter.observe(process, Count::Verifications, health.verifications);
+        if self.rig.is_liar(replica) {
+            return None;
+        }
+        for (name, count) in health.events {
+            meter.observe(process, Count::Event(name), count);
+        }
+        meter.transactions.insert(replica, health.transactions);
+        let sealed = meter.sealed.entry(replica.shard).or_default();
+        *sealed = health.applied.max(*sealed);
+        self.accused.borrow_mut().extend(health.contradictions.iter().map(|one| one.accused()));
+        let lag = wall_clock().since(self.rig.charter.end_of(health.applied));
+        (health.phase == Phase::Serving).then_some(lag)
     }
 
     pub fn accused(&self) -> BTreeSet<ReplicaId> {
@@ -192,11 +235,7 @@ impl<'a> Monitor<'a> {
 
     /// Runs a transaction that needs `shard`'s votes and no other's, and that writes nothing.
     pub async fn probe(&self, shard: ShardId) -> Result<(), Error> {
-        let charter = &self.rig.charter;
-        let region = &charter.shard(shard).region;
-        let mut keys = (0u32..).map(|group| Key::from(format!("rec/{region}/probe-{group}/0")));
-        let key = keys.find(|key| charter.locate(key).ok().is_none_or(|at| at.shard == shard));
-        let key = &key.expect("some group is in the shard");
+        let key = &open_key(&self.rig.charter, shard, "probe");
         let read = |transaction: Transaction| async move { transaction.get(key).await };
         self.client.transact(read).await.map(drop)
     }

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use ledgerline_adversary::{LiarKind, Misbehaviour, UnknownName};
+use ledgerline_adversary::{LiarKind, UnknownName};
 use ledgerline_protocol::Timestamp;
 
 use crate::faults::FaultKind;
+use crate::harbor::Attack;
 use crate::pulse::Pulse;
 use crate::slice::Slice;
 use crate::traffic::Traffic;
@@ -69,10 +70,18 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub hostile_members: Option<u16>,
 
-    /// What hostile members do: stall-early, stall-late, partial, equivocate, inside-grace
-    /// [default: all of them].
+    /// What hostile members do: stall-early, stall-late, partial, equivocate, inside-grace,
+    /// part-time, flood, flood-across, freeze, junk, defect [default: all of them].
     #[arg(long, value_delimiter = ',', value_name = "LIST")]
-    pub misbehave: Vec<Misbehaviour>,
+    pub misbehave: Vec<Attack>,
+
+    /// Transactions beyond their share, with which each member opens a flood, or defects.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub hostile_burst: u64,
+
+    /// Also write the key that raids are aimed at, and values of 1 MiB, and report those apart.
+    #[arg(long, conflicts_with_all = ["trace", "traffic"])]
+    pub probes: bool,
 
     /// Faults to inject under load, separated by commas.
     #[arg(long, value_delimiter = ',', value_name = "LIST")]

@@ -1,14 +1,17 @@
 //! The results, as JSON for tools and as a summary for people. `docs/benchmark.md` defines each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::Charter;
 use serde::Serialize;
 
 use crate::audit::audit;
+use crate::backlog::Backlog;
+use crate::facts::{Ending, Outcome};
 use crate::faults::Injected;
 use crate::findings::Findings;
+use crate::job::Apart;
 use crate::latency::{Service, ratio};
 use crate::monitor::Count;
 
@@ -33,12 +36,15 @@ pub struct Report {
     pub liars_caught: usize,
     pub liars_reformed: bool,
     pub hostile_members: usize,
-    pub hostile_transactions: usize,
+    pub hostile_transactions: u64,
+    pub hostile_held_share: f64,
     #[serde(flatten)]
     pub service: Service,
-    /// The updates of a hot record, which `service` leaves out.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub hot_record: Option<Service>,
+    /// What `service` leaves out.
+    #[serde(flatten)]
+    pub apart: BTreeMap<Apart, Service>,
+    /// Honest transactions that ended as unknown, though every shard had five working replicas.
+    pub unknown_with_quorum: usize,
     /// Whether this rate meets the benchmark's conditions.
     pub holds: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -54,6 +60,8 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_written_mb: Option<f64>,
     pub seal_lag_s: f64,
+    #[serde(flatten)]
+    pub backlog: Backlog,
     pub events: BTreeMap<String, u64>,
     pub faults_injected: usize,
     pub faults: Vec<Injected>,
@@ -92,6 +100,19 @@ fn violations(charter: &Charter, findings: &Findings) -> Vec<String> {
         .collect()
 }
 
+fn unknown_with_quorum<'a>(
+    endings: impl Iterator<Item = &'a Ending>,
+    faults: &[Injected],
+    has_liars: bool,
+) -> usize {
+    let outages = Vec::from_iter(faults.iter().filter_map(|fault| fault.without_quorum(has_liars)));
+    let met_outage = |ending: &Ending| {
+        let [start_s, end_s] = [ending.start_us, ending.end_us].map(|us| us as f64 / 1e6);
+        outages.iter().any(|outage| outage.start <= end_s && start_s <= outage.end)
+    };
+    endings.filter(|ending| ending.outcome == Outcome::Unknown && !met_outage(ending)).count()
+}
+
 impl Report {
     /// Audits the findings, and works out the figures.
     pub(crate) fn new(charter: &Charter, findings: Findings) -> Report {
@@ -101,8 +122,19 @@ impl Report {
         let Findings { setting, facts, totals, seal_lag_s, faults, .. } = findings;
         let hostile = &setting.hostile;
         let endings = facts.iter().flat_map(|facts| &facts.endings);
-        let (by_hostile, honest): (Vec<_>, _) = endings.partition(|e| hostile.contains(&e.member));
-        let service = Service::new(honest, setting.duration_us);
+        let honest = endings.filter(|ending| !hostile.contains(&ending.member));
+        let unknown_with_quorum =
+            unknown_with_quorum(honest.clone(), &faults, !setting.liars.is_empty());
+        let service_of = |apart: Option<&Apart>| {
+            let endings = honest.clone().filter(|ending| setting.apart.get(&ending.id) == apart);
+            Service::new(endings.collect(), setting.duration_us)
+        };
+        let service = service_of(None);
+        let apart = BTreeSet::from_iter(setting.apart.values());
+        let apart = apart.into_iter().map(|apart| (*apart, service_of(Some(apart)))).collect();
+        let attacks = facts.iter().map(|facts| facts.attacks);
+        let (sent, held) = attacks.fold((0, 0), |all, it| (all.0 + it.sent, all.1 + it.held));
+        let backlog = Backlog::new(&totals.gauges, setting.duration_us);
         let per_tx = |total: f64| ratio(total, service.saved as f64);
         let replica_cpu_us = totals.of(&Count::ReplicaCpuUs);
         let client_cpu_us = totals.of(&Count::GeneratorCpuUs).unwrap_or(0.0);
@@ -112,7 +144,7 @@ impl Report {
             Count::Event(name) if *total > 0 => Some((name.clone(), *total)),
             _ => None,
         });
-        let timing = charter.timing();
+        let oldest_seal = charter.timing().epoch() + charter.timing().close_after() + SEAL_SLACK;
         Report {
             shards: charter.shards().len(),
             members: charter.terms().members.len(),
@@ -123,11 +155,14 @@ impl Report {
             liars_caught: findings.caught.intersection(&setting.liars).count(),
             liars_reformed: findings.liars_reformed,
             hostile_members: hostile.len(),
-            hostile_transactions: by_hostile.len(),
+            hostile_transactions: sent,
+            hostile_held_share: ratio(held as f64, sent as f64),
             holds: service.p99_ms < P99_LIMIT_MS
                 && service.saved_share >= LEAST_SAVED_SHARE
+                && !service.outcomes.contains_key(Outcome::Unknown.name())
                 && !service.latency_growing
-                && seal_lag_s <= (timing.epoch() + timing.close_after() + SEAL_SLACK).as_secs_f64()
+                && !backlog.memory_growing
+                && seal_lag_s.max(backlog.seal_age_max_s) <= oldest_seal.as_secs_f64()
                 && violations.is_empty(),
             cpu_us_per_tx: replica_cpu_us.map(|replicas| per_tx(replicas + client_cpu_us)),
             replica_cpu_us_per_tx: replica_cpu_us.map(per_tx),
@@ -150,7 +185,9 @@ impl Report {
             found_rate: None,
             tried: Vec::new(),
             service,
-            hot_record: None,
+            apart,
+            unknown_with_quorum,
+            backlog,
         }
     }
 

@@ -4,7 +4,6 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use ledgerline_adversary::Misbehaviour;
 use ledgerline_history::Trace;
 use ledgerline_protocol::Charter;
 use ledgerline_protocol::quorum::REPLICAS;
@@ -13,8 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::audit::in_parallel;
 use crate::clock::wall_clock;
 use crate::findings::Findings;
-use crate::harbor::Workload;
-use crate::latency::Service;
+use crate::harbor::{Attack, Workload};
 use crate::monitor::Monitor;
 use crate::progress::Progress;
 use crate::report::Report;
@@ -78,6 +76,7 @@ async fn with_trial<T>(
     let trace = match options.traffic {
         Some(shape) => {
             ensure_auditable(options, options.rate)?;
+            shape.check(options)?;
             let members = options.members.unwrap_or(MEMBERS).max(REPLICAS as u16);
             Some(traffic::draw(shape, options, members.into()))
         }
@@ -111,7 +110,8 @@ fn ensure_auditable(options: &Options, rate: f64) -> Result<()> {
 async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
     let Trial { rig, options, .. } = trial;
     ensure!(options.hostile_percent == 0.0, "in a trace, only `misbehave` makes members hostile");
-    let job = trace::job(trace, &rig.charter, options.speed, rig.reused)?;
+    let mut job = trace::job(trace, &rig.charter, options.speed, rig.reused)?;
+    job.apart = options.traffic.map(|_| traffic::apart(trace)).unwrap_or_default();
     // Before the run, so that a wrong path does not cost one.
     let create = |path: &Path| {
         File::create(path).with_context(|| format!("cannot write the history {}", path.display()))
@@ -124,12 +124,7 @@ async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
         let anomalies = ledgerline_history::check(trace, &history);
         findings.troubles.extend(anomalies.iter().map(ToString::to_string));
     }
-    let hot = options.traffic.map(|_| traffic::hot_updates(trace)).unwrap_or_default();
-    let endings = findings.facts.iter_mut().map(|facts| &mut facts.endings);
-    let hot = Vec::from_iter(endings.flat_map(|all| all.extract_if(.., |it| hot.contains(&it.id))));
-    let hot_record =
-        (!hot.is_empty()).then(|| Service::new(hot.iter().collect(), trial.duration_us));
-    Ok(Report { hot_record, ..Report::new(&rig.charter, findings) })
+    Ok(Report::new(&rig.charter, findings))
 }
 
 /// `earlier` counts the trials that have run on this cluster just before.
@@ -138,7 +133,7 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
     ensure_auditable(options, rate)?;
     let a_tenth = (rig.charter.terms().members.len() / 10).max(1);
     let hostile_members = options.hostile_members.map_or(a_tenth, usize::from);
-    let chosen = &options.misbehave[..];
+    let chosen = &options.misbehave;
     let workload = Workload {
         rate,
         surge: options.surge,
@@ -149,7 +144,9 @@ async fn harbor(trial: &Trial<'_>, rate: f64, earlier: u64) -> Result<Findings> 
         backlog: options.backlog,
         hostile_members: if options.hostile_percent > 0.0 { hostile_members } else { 0 },
         hostile_percent: options.hostile_percent,
-        misbehaviours: if chosen.is_empty() { &Misbehaviour::ALL } else { chosen }.to_vec(),
+        hostile_burst: options.hostile_burst,
+        attacks: if chosen.is_empty() { Attack::all() } else { chosen.clone() },
+        probes: options.probes,
     };
     trial.progress.doing("drawing the workload");
     let is_fresh = !rig.reused && earlier == 0;

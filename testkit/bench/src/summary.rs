@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::faults::Injected;
+use crate::job::Apart;
 use crate::latency::NEVER_MS;
 use crate::report::{Report, Tried};
 
@@ -36,7 +37,8 @@ impl Report {
         }
         if self.hostile_members > 0 {
             let Report { hostile_members: members, hostile_transactions: sent, .. } = self;
-            rows.push(("hostile", format!("{members} members, with {sent} transactions")));
+            let held = format!("of which {} held a key", percent(self.hostile_held_share));
+            rows.push(("hostile", format!("{members} members, with {sent} transactions, {held}")));
         }
         rows.extend(self.faults.iter().map(|fault| ("fault", fault.to_string())));
         rows
@@ -60,10 +62,16 @@ impl Report {
                 format!("{fast} fast, {crossing} across shards, {attempts:.3} attempts each"),
             ),
         ];
-        rows.extend(self.hot_record.iter().map(|hot| {
-            let (rate, outcomes) = (hot.saved_per_s, counts(&hot.outcomes));
-            let longest = time(hot.longest_to_end_ms);
-            ("hot", format!("{rate:.0} updates a second: {outcomes}; all ended within {longest}"))
+        rows.extend(self.apart.iter().map(|(apart, service)| {
+            let label = match apart {
+                Apart::HotRecord => "hot",
+                Apart::Stranded => "stranded",
+                Apart::VictimWrite => "victim",
+                Apart::LargeWrite => "1 MiB",
+            };
+            let (rate, outcomes) = (service.saved_per_s, counts(&service.outcomes));
+            let longest = time(service.longest_to_end_ms);
+            (label, format!("{rate:.0} a second: {outcomes}; all ended within {longest}"))
         }));
         rows
     }
@@ -79,10 +87,12 @@ impl Report {
         };
         let used = |(rss, disk)| format!("largest {rss:.0} MB, {disk:.0} MB written, ");
         let used = rss.zip(*disk).map(used).unwrap_or_default();
+        let oldest = self.backlog.seal_age_max_s;
+        let growing = if self.backlog.memory_growing { "; memory is growing" } else { "" };
         let mut rows = vec![
             ("CPU", format!("{cpu}{clients:.0} in clients")),
             ("verified", format!("{all:.1} each, {theirs:.1} by clients; one takes {plain:.1} µs")),
-            ("replicas", format!("{used}seals {lag:.1} s old")),
+            ("replicas", format!("{used}seals {lag:.1} s old, and at most {oldest:.1} s{growing}")),
         ];
         rows.extend((!self.events.is_empty()).then(|| ("events", counts(&self.events))));
         rows
@@ -125,6 +135,9 @@ impl Display for Injected {
         write!(formatter, ": serving after {}", time(self.serving_after_ms.unwrap_or(NEVER_MS)))?;
         if let Some(ms) = self.service_back_after_ms {
             write!(formatter, ", saving after {}", time(ms))?;
+        }
+        if let Some(ms) = self.sealing_after_ms {
+            write!(formatter, ", sealing after {}", time(ms))?;
         }
         match self.other_shards_went_on {
             Some(true) => write!(formatter, "; the other shards went on"),

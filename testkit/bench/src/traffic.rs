@@ -1,14 +1,19 @@
 //! Shapes of real traffic that Harbor's workload lacks, drawn as traces.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
+use anyhow::{Result, ensure};
 use ledgerline_history::Operation::{Add, Get, Put, Update};
 use ledgerline_history::{Load, Misbehave, Operation, Trace, Transaction};
+use rand::distr::weighted::WeightedIndex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::Options;
+use crate::faults::{FaultKind, REGION_LOST_AFTER};
+use crate::job::Apart;
 
 const RECORDS: u32 = 50_000;
 const RECORD_BYTES: usize = 200;
@@ -21,7 +26,19 @@ const STALLED_RECORDS: u32 = 64;
 const RARE_UPDATES_PER_S: f64 = 2.0;
 const CONTESTED_UPDATES_PER_S: f64 = 1_000.0;
 
-/// Each shape is `even`, with one difference.
+/// Warm records, and how many of them are stranded.
+const WARM_RECORDS: u64 = 300;
+const STRANDED_RECORDS: u64 = 15;
+
+static ZIPF: LazyLock<WeightedIndex<f64>> = LazyLock::new(|| {
+    let weights = (1..=1_000_000).map(|rank| f64::from(rank).powf(-0.9));
+    WeightedIndex::new(weights).expect("the weights are positive")
+});
+
+/// A part-timer stalls on one transaction in so many.
+const PART_TIME: u32 = 3;
+
+/// Each shape up to `hot-stalls` is `even`, with one difference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Traffic {
     /// Each reads a record and creates a document; half update a record, and a quarter pay.
@@ -36,6 +53,33 @@ pub enum Traffic {
     HotUpdate,
     /// A fifth read one of 64 records, on which 30% of the members stall.
     HotStalls,
+    /// Each updates two of a million records, which follow Zipf 0.9.
+    Zipf,
+    /// As `zipf`, while 30% of the members stall on one transaction in three.
+    ZipfStalls,
+    /// Each updates two of 300 records, or two new ones. None uses the last region.
+    Warm,
+    /// As `warm`, while 15 of the records are held by transactions that need the last region.
+    Stranded,
+}
+
+impl Traffic {
+    pub(crate) fn check(self, options: &Options) -> Result<()> {
+        let spares_a_region = matches!(self, Traffic::Warm | Traffic::Stranded);
+        ensure!(!spares_a_region || options.shards > 1, "this traffic needs at least 2 shards");
+        let can_strand = self != Traffic::Stranded || options.faults == [FaultKind::LoseRegion];
+        ensure!(can_strand, "keys are stranded only with --faults lose-region");
+        Ok(())
+    }
+
+    /// How many of so many members are honest.
+    fn honest(self, members: u32) -> u32 {
+        match self {
+            Traffic::HotStalls | Traffic::ZipfStalls => members - members * 3 / 10,
+            Traffic::Warm | Traffic::Stranded => members - members.div_ceil(10),
+            _ => members,
+        }
+    }
 }
 
 struct Drawing {
@@ -46,23 +90,28 @@ struct Drawing {
     regions: u32,
 }
 
-/// The ids of the updates of the hot record, which are reported apart.
-pub(crate) fn hot_updates(trace: &Trace) -> BTreeSet<u64> {
-    let is_hot = |operation: &Operation| operation.writes() && operation.key() == HOT_RECORD;
-    let updates = trace.transactions.iter().filter(|line| line.operations().any(is_hot));
-    updates.map(|line| line.id).collect()
+/// The transactions that are reported apart, by their ids.
+pub(crate) fn apart(trace: &Trace) -> BTreeMap<u64, Apart> {
+    let why = |operation: &Operation| match operation.key() {
+        HOT_RECORD if operation.writes() => Some(Apart::HotRecord),
+        key => key.ends_with("-stranded").then_some(Apart::Stranded),
+    };
+    let apart = |line: &Transaction| Some((line.id, line.operations().find_map(why)?));
+    trace.transactions.iter().filter_map(apart).collect()
 }
 
 pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
-    let honest = if traffic == Traffic::HotStalls { members - members * 3 / 10 } else { members };
+    let honest = traffic.honest(members);
     let regions = u32::from(options.shards.min(4));
     let random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
     let mut drawing = Drawing { traffic, random, members, honest, regions };
     let extra_rate = match traffic {
         Traffic::HotRead => RARE_UPDATES_PER_S,
         Traffic::HotUpdate => CONTESTED_UPDATES_PER_S,
-        Traffic::HotStalls => options.rate * f64::from(members - honest) / f64::from(honest),
-        Traffic::Even | Traffic::Skewed | Traffic::ReadMostly => 0.0,
+        Traffic::HotStalls | Traffic::ZipfStalls => {
+            options.rate * f64::from(members - honest) / f64::from(honest)
+        }
+        _ => 0.0,
     };
     let rate = options.rate + extra_rate;
     let times = options.pulse().arrivals(&mut drawing.random, rate);
@@ -76,12 +125,23 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
             let how = Misbehave::ALL.choose(&mut drawing.random).copied();
             let stall = vec![Update(drawing.stalled_record(), RECORD_BYTES)];
             (drawing.random.random_range(honest..members), stall, how)
+        } else if traffic == Traffic::ZipfStalls {
+            let member = drawing.random.random_range(honest..members);
+            let stalls = drawing.random.random_ratio(1, PART_TIME);
+            let how = Misbehave::ALL.choose(&mut drawing.random).copied().filter(|_| stalls);
+            (member, drawing.ordinary(id, member), how)
         } else {
             (drawing.author(), vec![Update(HOT_RECORD.into(), RECORD_BYTES)], None)
         };
         transactions.push(Transaction { id, at_us, member, steps: vec![operations], misbehave });
     }
+    if traffic == Traffic::Stranded {
+        let at_us = options.pulse().duration_us / REGION_LOST_AFTER + 500_000;
+        transactions.extend(drawing.strandings(transactions.len() as u64 + 1, at_us));
+        transactions.sort_by_key(|line| line.at_us);
+    }
     let read = transactions.iter().flat_map(Transaction::operations).filter(|it| it.reads());
+    let read = read.filter(|operation| !operation.key().ends_with("/new"));
     let keys = BTreeSet::from_iter(read.map(Operation::key));
     let loads = keys.into_iter().map(|key| Load { key: key.into(), size: RECORD_BYTES }).collect();
     Trace { name: format!("{traffic:?}"), members, regions, loads, transactions }
@@ -110,8 +170,57 @@ impl Drawing {
         self.key("rec", number.into(), "stalled")
     }
 
+    /// In any region but the last. Those that may be stranded are all in the first.
+    fn warm_record(&self, number: u64, name: &str) -> String {
+        match number {
+            ..STRANDED_RECORDS => format!("rec/r0/g0/{number}-stranded"),
+            _ => format!("rec/r{}/g{number}/{name}", number % u64::from(self.regions - 1)),
+        }
+    }
+
+    /// Blind writes that no one can decide while the last region is lost. Each record gets several,
+    /// in case one meets a conflict.
+    fn strandings(&mut self, first_id: u64, at_us: u64) -> Vec<Transaction> {
+        let stranding = |turn: u64| {
+            let afar = format!("rec/r{}/g{turn}/afar", self.regions - 1);
+            let keys = [self.warm_record(turn % STRANDED_RECORDS, ""), afar];
+            Transaction {
+                id: first_id + turn,
+                at_us: at_us + turn * 5_000,
+                member: self.honest + turn as u32 % (self.members - self.honest),
+                steps: vec![keys.map(|key| Put(key, RECORD_BYTES)).into()],
+                misbehave: Some(Misbehave::StallEarly),
+            }
+        };
+        (0..3 * STRANDED_RECORDS).map(stranding).collect()
+    }
+
+    fn two_updates(&mut self, mut key: impl FnMut(&mut Drawing) -> String) -> Vec<Operation> {
+        let mut keys = BTreeSet::new();
+        while keys.len() < 2 {
+            keys.insert(key(self));
+        }
+        keys.into_iter().map(|key| Update(key, RECORD_BYTES)).collect()
+    }
+
     fn ordinary(&mut self, id: u64, member: u32) -> Vec<Operation> {
         let read = match self.traffic {
+            Traffic::Zipf | Traffic::ZipfStalls => {
+                return self.two_updates(|it| {
+                    let rank = it.random.sample(&*ZIPF);
+                    it.key("rec", rank as u64, "zipf")
+                });
+            }
+            Traffic::Warm | Traffic::Stranded => {
+                let (numbers, name) = match self.random.random_ratio(1, 4) {
+                    true => (WARM_RECORDS..u64::MAX, "new"),
+                    false => (0..WARM_RECORDS, "warm"),
+                };
+                return self.two_updates(|it| {
+                    let number = it.random.random_range(numbers.clone());
+                    it.warm_record(number, name)
+                });
+            }
             Traffic::HotRead if self.random.random_bool(0.5) => HOT_RECORD.into(),
             Traffic::HotStalls if self.random.random_bool(0.2) => self.stalled_record(),
             _ => self.record("terms"),

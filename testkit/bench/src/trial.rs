@@ -1,6 +1,7 @@
 //! One run of one job: connect, load, offer it under faults, let everything settle, and audit.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -95,18 +96,21 @@ impl Trial<'_> {
     }
 
     /// Splits the job among all the hosts' generators, and keeps the shares of this one's.
-    fn share_out(&self, job: Job) -> Result<(Setting, Vec<Job>)> {
+    fn share_out(&self, mut job: Job) -> Result<(Setting, Vec<Job>)> {
         let Trial { rig, options, duration_us, .. } = *self;
-        let hostile = job.hostile();
+        let liars = BTreeSet::from_iter(rig.charter.replicas().filter(|it| rig.is_liar(*it)));
+        job.liars = liars.iter().map(ToString::to_string).collect();
+        let (hostile, apart) = (job.hostile(), std::mem::take(&mut job.apart));
         let shares = self.split(job)?;
         let setting = Setting {
             consortium: rig.charter.terms().consortium,
             digest: shares.iter().fold(0, |all: u64, share| all.rotate_left(1) ^ share.digest()),
             seed: options.seed,
             start_at: options.start_at,
-            liars: rig.charter.replicas().filter(|replica| rig.is_liar(*replica)).collect(),
+            liars,
             duration_us,
             hostile,
+            apart,
         };
         Ok((setting, self.slice.take(shares)))
     }

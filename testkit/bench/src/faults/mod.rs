@@ -7,6 +7,7 @@ mod severable;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,12 +20,12 @@ use tokio::sync::{Mutex, RwLock};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::clock::Clock;
+use crate::clock::{Clock, wall_clock};
 use crate::monitor::{Monitor, PATIENCE};
 use crate::rig::{self, Rig};
 use plan::Fault;
 pub use plan::FaultKind;
-pub(crate) use plan::plan;
+pub(crate) use plan::{REGION_LOST_AFTER, plan};
 use severable::Cut;
 pub use severable::Severable;
 
@@ -39,10 +40,20 @@ pub struct Injected {
     pub serving_after_ms: Option<f64>,
     /// Where it cost a quorum: from its end until a transaction was saved on each shard it struck.
     pub service_back_after_ms: Option<f64>,
+    /// Where it cost a quorum: from its end until each replica that it struck had the seal of that time.
+    pub sealing_after_ms: Option<f64>,
     /// Where it cost one shard its quorum: whether each of the others saved a transaction meanwhile.
     pub other_shards_went_on: Option<bool>,
     /// Why it could not be injected, or was not recovered from.
     pub trouble: Option<String>,
+}
+
+impl Injected {
+    /// The time, in seconds of the run, in which some shard may not have had five working replicas.
+    pub(crate) fn without_quorum(&self, beside_a_liar: bool) -> Option<Range<f64>> {
+        let serving_at_s = self.ended_s + self.serving_after_ms.unwrap_or(f64::INFINITY) / 1e3;
+        (beside_a_liar || self.kind.costs_a_quorum()).then_some(self.at_s..serving_at_s)
+    }
 }
 
 pub(crate) struct Injector<'a> {
@@ -86,6 +97,7 @@ impl<'a> Injector<'a> {
             ended_s: 0.0,
             serving_after_ms: None,
             service_back_after_ms: None,
+            sealing_after_ms: None,
             other_shards_went_on: None,
             trouble: None,
         };
@@ -102,6 +114,13 @@ impl<'a> Injector<'a> {
         match fault.kind {
             FaultKind::RestartAll => self.rig.charter.replicas().collect(),
             FaultKind::QuorumLoss => fault.victims.into(),
+            FaultKind::LoseRegion => {
+                let (charter, last) = (&self.rig.charter, self.rig.charter.regions().last());
+                charter
+                    .replicas()
+                    .filter(|it| Some(&*charter.shard(it.shard).region) == last)
+                    .collect()
+            }
             kind if kind.strikes_one_of_each_shard() => {
                 let honest_in = |shard: ShardId| {
                     let mut candidates = fault.victims.iter().map(|it| shard.replica(it.seat));
@@ -121,8 +140,11 @@ impl<'a> Injector<'a> {
         if fault.kind.strikes_one_of_each_shard() {
             injected.what = "a replica of every shard".into();
         }
+        if fault.kind == FaultKind::LoseRegion {
+            injected.what = "the last region".into();
+        }
         match fault.kind {
-            FaultKind::Pause | FaultKind::PauseEach => {
+            FaultKind::Pause | FaultKind::PauseEach | FaultKind::LoseRegion => {
                 let struck = self.struck(fault);
                 struck.iter().try_for_each(|replica| cluster.borrow().pause(*replica))?;
                 sleep(fault.length).await;
@@ -228,13 +250,21 @@ impl<'a> Injector<'a> {
             anyhow::Ok(())
         };
         let service = async {
-            if matches!(fault.kind, FaultKind::RestartAll | FaultKind::QuorumLoss) {
+            if fault.kind.costs_a_quorum() {
                 try_join_all(shards.iter().map(|shard| self.await_service(*shard))).await?;
                 injected.service_back_after_ms = elapsed_ms();
             }
             Ok(())
         };
-        tokio::try_join!(serving, service).map(drop)
+        let sealing = async {
+            if fault.kind.costs_a_quorum() {
+                let epoch = self.rig.charter.epoch_of(wall_clock());
+                self.monitor.wait_for(struck.iter().copied(), epoch).await?;
+                injected.sealing_after_ms = elapsed_ms();
+            }
+            Ok(())
+        };
+        tokio::try_join!(serving, service, sealing).map(drop)
     }
 
     async fn await_service(&self, shard: ShardId) -> Result<()> {

@@ -13,6 +13,9 @@ use serde::Serialize;
 /// About how often a fault begins.
 const GAP_US: u64 = 3_000_000;
 
+/// The run's length divided by this is when a region is lost.
+pub(crate) const REGION_LOST_AFTER: u64 = 10;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum FaultKind {
@@ -32,6 +35,8 @@ pub enum FaultKind {
     RestartAll,
     /// Kill three replicas of one shard, and start them again.
     QuorumLoss,
+    /// Freeze every replica of the last region, from a tenth of the way through the run to its end.
+    LoseRegion,
     /// Kill one replica in every shard at once, and start them again.
     KillEach,
     /// Freeze one replica in every shard at once, for a while.
@@ -54,9 +59,14 @@ impl FaultKind {
         matches!(self, FaultKind::KillEach | FaultKind::PauseEach | FaultKind::SlowEach)
     }
 
+    pub(crate) fn costs_a_quorum(self) -> bool {
+        matches!(self, FaultKind::RestartAll | FaultKind::QuorumLoss | FaultKind::LoseRegion)
+    }
+
     pub(crate) fn strikes_every_shard(self) -> bool {
         use FaultKind::*;
-        self.strikes_one_of_each_shard() || matches!(self, RestartAll | RollingRestart | Amend)
+        self.strikes_one_of_each_shard()
+            || matches!(self, RestartAll | LoseRegion | RollingRestart | Amend)
     }
 }
 
@@ -102,15 +112,23 @@ pub(crate) fn plan(
             FaultKind::Rollback | FaultKind::QuorumLoss => 3_000..5_000,
             _ => 1_000..4_000,
         };
+        let mut due_us = first_us + (turn * span_us + random.random_range(0..=span_us / 2)) / count;
+        let mut length = Duration::from_millis(random.random_range(length_ms));
+        if kind == FaultKind::LoseRegion {
+            due_us = duration_us / REGION_LOST_AFTER;
+            length = Duration::from_micros(duration_us - due_us);
+        }
         Fault {
             kind,
-            due_us: first_us + (turn * span_us + random.random_range(0..=span_us / 2)) / count,
+            due_us,
             victims: [honest[0], honest[1], honest[2]],
-            length: Duration::from_millis(random.random_range(length_ms)),
+            length,
             seed: random.random(),
         }
     };
-    turns.map(fault).collect()
+    let mut faults = Vec::from_iter(turns.map(fault));
+    faults.sort_by_key(|fault| fault.due_us);
+    faults
 }
 
 #[cfg(test)]

@@ -9,12 +9,13 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Client, Error, Submission};
+use ledgerline_client::{Client, Error, Submission, read_charter};
 use ledgerline_cluster::Cluster;
 use ledgerline_protocol::{Epoch, MemberId};
 use rand::SeedableRng;
@@ -25,7 +26,7 @@ use tokio::task::LocalSet;
 use crate::facts::{Commit, Doubt, Facts, Reading};
 use crate::job::{Job, Member};
 use crate::orders::{Files, Notice, Order};
-use hostile::HostileClient;
+use hostile::{Gang, HostileClient};
 
 /// How long the work before and after the timed run may go without progress.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -73,6 +74,7 @@ struct Generator {
     clients: BTreeMap<Member, Client>,
     /// A member that misbehaves has one of these beside its ordinary client.
     hostile: BTreeMap<Member, HostileClient>,
+    gang: Gang,
     facts: RefCell<Facts>,
     doubts: RefCell<Vec<Doubt>>,
     random: RefCell<Xoshiro256PlusPlus>,
@@ -81,14 +83,18 @@ struct Generator {
 impl Generator {
     async fn new(cluster: &Cluster, files: Files) -> Result<Generator> {
         let job = files.read_job()?;
-        let (charter, key) = (cluster.charter(), |member| cluster.member_key(MemberId(member)));
+        let key = |member| cluster.member_key(MemberId(member));
+        // Each member reads the charter for itself, so that they share nothing that hangs on it.
+        let charter = || read_charter(cluster.charter_path()).map(Arc::new);
+        let replicas = cluster.charter().replicas();
+        let gang = Gang::new(replicas.filter(|it| job.liars.contains(&it.to_string())).collect())?;
         let (mut clients, mut hostile) = (BTreeMap::new(), BTreeMap::new());
         for member in job.members() {
-            clients.insert(member, Client::connect(charter.clone(), key(member)).await?);
+            clients.insert(member, Client::connect(charter()?, key(member)).await?);
         }
         for member in job.hostile() {
             let seed = job.seed ^ u64::from(member);
-            hostile.insert(member, HostileClient::start(charter, key(member), seed)?);
+            hostile.insert(member, gang.enlist(charter()?, (MemberId(member), key(member)), seed)?);
         }
         Ok(Generator {
             random: Xoshiro256PlusPlus::seed_from_u64(job.seed).into(),
@@ -96,6 +102,7 @@ impl Generator {
             job,
             clients,
             hostile,
+            gang,
             facts: RefCell::default(),
             doubts: RefCell::default(),
         })
@@ -114,7 +121,10 @@ impl Generator {
                 self.resolve_doubts().await?;
                 self.read_back(Epoch(epoch)).await
             }
-            Order::Testify => self.files.write_facts(&self.facts.borrow()),
+            Order::Testify => {
+                self.facts.borrow_mut().attacks = self.gang.attacks();
+                self.files.write_facts(&self.facts.borrow())
+            }
         }
     }
 

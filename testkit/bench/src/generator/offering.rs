@@ -7,19 +7,20 @@ use std::time::Duration;
 use anyhow::Result;
 use foldhash::HashSet;
 use futures::future::{join_all, try_join_all};
-use ledgerline_adversary::Misbehaviour;
+use ledgerline_adversary::{Campaign, Misbehaviour};
 use ledgerline_client::{Client, Error, Key, Options, Saved, Transaction};
 use ledgerline_harbor as harbor;
 use ledgerline_history::Operation;
 use tokio::task::JoinSet;
 
+use super::hostile::Command;
 use super::loading::put;
 use super::{Generator, tell};
-use crate::clock::Clock;
+use crate::clock::{Clock, wall_clock};
 use crate::facts::{Ending, Outcome, Reading};
 use crate::filler::labelled;
 use crate::harbor::{Stage, Task, pay_again};
-use crate::job::{Arrival, Work};
+use crate::job::{Arrival, Raiding, Work};
 use crate::orders::Notice;
 
 /// For how long after it was due a transaction is retried. It also bounds how many are in flight.
@@ -41,6 +42,7 @@ impl Generator {
     pub(super) async fn offer(self: &Rc<Self>, clock: Clock) -> Result<()> {
         let verifications = || self.clients.values().map(Client::verifications).sum::<u64>();
         let before = verifications();
+        self.start_raids(clock).await;
         let arrive = async {
             let mut running = JoinSet::new();
             for (place, arrival) in self.job.arrivals.iter().enumerate() {
@@ -60,6 +62,15 @@ impl Generator {
         }
         self.facts.borrow_mut().verifications = verifications() - before;
         Ok(())
+    }
+
+    async fn start_raids(&self, clock: Clock) {
+        for &Raiding { member, raid, ref targets, per_s, burst, until_us } in &self.job.raids {
+            let [from, until] = [0, until_us].map(|time_us| wall_clock() + clock.until(time_us));
+            let targets = targets.iter().cloned().map(Key::from).collect();
+            let campaign = Campaign { raid, targets, per_s, burst, from, until };
+            self.hostile[&member].order(Command::Raid(campaign)).await;
+        }
     }
 
     async fn tell_progress(&self) {
@@ -116,7 +127,7 @@ impl Generator {
         match drafted {
             Ok(((), submission)) => {
                 self.note_doubt(&submission, reads);
-                self.hostile[&arrival.member].submit(submission, how).await;
+                self.hostile[&arrival.member].order(Command::Mistreat(submission, how)).await;
             }
             Err(_) => self.facts.borrow_mut().stray_reads.extend(reads),
         }

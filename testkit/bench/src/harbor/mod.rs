@@ -3,6 +3,7 @@
 //! A schedule holds only numbers, so that millions of arrivals are small. Keys and documents are
 //! made from them when they are due.
 
+mod attack;
 mod population;
 mod schedule;
 mod targets;
@@ -15,6 +16,7 @@ use ledgerline_protocol::Charter;
 use serde::{Deserialize, Serialize};
 
 use crate::job::Member;
+pub use attack::Attack;
 pub(crate) use schedule::Workload;
 pub(crate) use writing::pay_again;
 

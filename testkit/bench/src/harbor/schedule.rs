@@ -5,14 +5,13 @@ use std::f64::consts::TAU;
 
 use anyhow::{Result, ensure};
 use foldhash::HashSet;
-use ledgerline_adversary::Misbehaviour;
 use ledgerline_harbor::account_key;
 use ledgerline_protocol::{Charter, limits};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use super::population::Population;
-use super::{Claim, Names, Plan, Record, Stage, Task, targets};
+use super::{Attack, Claim, Names, Plan, Record, Stage, Task, attack};
 use crate::job::{Arrival, Job, Load, Member, Work};
 use crate::pulse::Pulse;
 
@@ -39,7 +38,9 @@ pub(crate) struct Workload {
     pub backlog: u32,
     pub hostile_members: usize,
     pub hostile_percent: f64,
-    pub misbehaviours: Vec<Misbehaviour>,
+    pub hostile_burst: u64,
+    pub attacks: Vec<Attack>,
+    pub probes: bool,
 }
 
 impl Workload {
@@ -69,18 +70,24 @@ impl Workload {
             let claim = drawing.submitted();
             drawing.to_adjudicate.0.push_back((0, claim));
         }
-        let pulse = Pulse { duration_us: self.duration_us, surge: self.surge };
-        for due_us in pulse.arrivals(&mut drawing.random, self.rate) {
+        for due_us in self.pulse().arrivals(&mut drawing.random, self.rate) {
             drawing.arrive(due_us);
         }
         let Drawing { mut job, mut random, .. } = drawing;
         if self.hostile_members > 0 && self.hostile_percent > 0.0 {
-            let rate = self.rate * self.hostile_percent / (100.0 - self.hostile_percent);
-            let times = pulse.arrivals(&mut random, rate);
-            let hostile = &population.hostile;
-            targets::attack(&mut job, hostile, &times, &self.misbehaviours, &mut random)?;
+            attack::add_attacks(&mut job, (charter, self), &population.hostile, &mut random)?;
         }
+        if self.probes {
+            let members = 0..charter.terms().members.len() as Member;
+            let smallest = members.rev().find(|member| population.is_honest(*member));
+            attack::add_probes(&mut job, charter, smallest.unwrap_or(0), self.duration_us);
+        }
+        job.arrivals.sort_by_key(|arrival| arrival.due_us);
         Ok(job)
+    }
+
+    pub(super) fn pulse(&self) -> Pulse {
+        Pulse { duration_us: self.duration_us, surge: self.surge }
     }
 
     /// A run too short for the full lag still takes some claims through every stage.

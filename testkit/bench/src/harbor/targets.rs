@@ -7,44 +7,23 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use anyhow::Result;
-use ledgerline_adversary::Misbehaviour;
 use ledgerline_harbor::account_key;
 use ledgerline_protocol::Key;
-use rand::distr::weighted::WeightedIndex;
-use rand::{Rng, RngExt};
 
 use super::{Names, Stage, Task};
-use crate::job::{Arrival, Job, Member, Work};
+use crate::job::{Job, Member, Work};
 
 /// How many of its hottest keys each hostile member goes for.
 const TARGETS_EACH: usize = 8;
 
-/// Adds a hostile arrival at each of `times`, on a key drawn by how often honest members use it.
-pub(super) fn attack(
-    job: &mut Job,
-    hostile: &[Member],
-    times: &[u64],
-    misbehaviours: &[Misbehaviour],
-    random: &mut impl Rng,
-) -> Result<()> {
-    let targets = hottest(job, hostile);
-    let weights = WeightedIndex::new(targets.iter().map(|(_, _, uses)| uses))?;
-    for due_us in times.iter().copied() {
-        let (member, key, _) = &targets[random.sample(&weights)];
-        job.arrivals.push(Arrival {
-            id: job.arrivals.len() as u64 + 1,
-            due_us,
-            member: *member,
-            work: Work::Contend(key.to_string()),
-            misbehave: Some(misbehaviours[random.random_range(0..misbehaviours.len())]),
-        });
-    }
-    job.arrivals.sort_by_key(|arrival| arrival.due_us);
-    Ok(())
+pub(super) struct Targets {
+    pub member: Member,
+    /// Each with how often honest members use it.
+    pub keys: Vec<(Key, u64)>,
 }
 
-fn hottest(job: &Job, hostile: &[Member]) -> Vec<(Member, Key, u64)> {
+/// The member that can get in the way of the most comes first.
+pub(super) fn hottest(job: &Job, hostile: &[Member]) -> Vec<Targets> {
     let account = |member| BTreeMap::from([(account_key(job.names.member(member)), 1)]);
     let mut uses: BTreeMap<_, _> =
         hostile.iter().map(|member| (*member, account(*member))).collect();
@@ -56,13 +35,15 @@ fn hottest(job: &Job, hostile: &[Member]) -> Vec<(Member, Key, u64)> {
                 .for_each(|key| *uses.entry(key).or_default() += 1);
         }
     }
-    let mut targets = Vec::new();
+    let mut members = Vec::new();
     for (member, uses) in uses {
         let mut keys = Vec::from_iter(uses);
         keys.sort_by_key(|(_, uses)| Reverse(*uses));
-        targets.extend(keys.into_iter().take(TARGETS_EACH).map(|(key, uses)| (member, key, uses)));
+        keys.truncate(TARGETS_EACH);
+        members.push(Targets { member, keys });
     }
-    targets
+    members.sort_by_key(|it| Reverse(it.keys.iter().map(|(_, uses)| uses).sum::<u64>()));
+    members
 }
 
 /// The long-lived keys through which a task's counterparty can get in its way.

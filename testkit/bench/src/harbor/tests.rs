@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use foldhash::{HashMap, HashSet};
-use ledgerline_adversary::Misbehaviour;
 use ledgerline_protocol::{Key, MemberId};
 
 use super::*;
@@ -31,7 +30,9 @@ fn workload() -> Workload {
         backlog: 0,
         hostile_members: 0,
         hostile_percent: 0.0,
-        misbehaviours: Misbehaviour::ALL.into(),
+        hostile_burst: 0,
+        attacks: Attack::all(),
+        probes: false,
     }
 }
 
@@ -147,8 +148,14 @@ fn each_stage_comes_once_and_well_after_the_one_that_it_needs() {
 fn hostile_members_send_their_share_at_keys_that_they_may_use_and_nothing_else() {
     let hostile = ATTACKED.hostile();
     assert_eq!(hostile.len(), 34);
-    let misbehaviours = shares(ATTACKED.arrivals.iter().map(|arrival| arrival.misbehave));
-    assert_near(&misbehaviours, &[94.0, 1.2, 1.2, 1.2, 1.2, 1.2], 0.2);
+    let holding = ATTACKED.arrivals.iter().filter(|arrival| hostile.contains(&arrival.member));
+    let raiding: f64 = ATTACKED.raids.iter().map(|raiding| 30.0 * raiding.per_s).sum();
+    let all = ATTACKED.arrivals.len() as f64 + raiding;
+    assert_near(&[100.0 * (holding.clone().count() as f64 + raiding) / all], &[6.0], 0.2);
+    // Part-timers finish two in three, and share the third among the five ways to stall.
+    let ways = shares(holding.map(|arrival| arrival.misbehave));
+    assert_near(&ways, &[11.1, 17.8, 17.8, 17.8, 17.8, 17.8], 1.0);
+    assert_near(&shares(ATTACKED.raids.iter().map(|raiding| raiding.raid)), &[20.0; 5], 0.1);
     assert!(tasks(&ATTACKED).all(|(arrival, _)| !hostile.contains(&arrival.member)));
     let mut writes = 0;
     for arrival in &ATTACKED.arrivals {
