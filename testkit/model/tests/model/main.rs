@@ -3,6 +3,7 @@
 //! `--nocapture` shows each search's size, or its counterexample. `--ignored` runs the long ones.
 
 mod deciding;
+mod ordering;
 mod voting;
 
 use std::fmt::Debug;

@@ -1,0 +1,134 @@
+use ledgerline_model::ordering::Op::{self, Add, Delete, Put, Read, Skip};
+use ledgerline_model::ordering::{Ordering, Rules};
+
+use crate::{fails, holds};
+
+const BUILT: Rules = Rules::BUILT;
+
+const CONTRADICTS: &str = "a reader contradicts the snapshots";
+const STALE: &str = "a reader misses what was saved before it began";
+const UNTIMELY: &str = "no serial order fits real time";
+
+const BOTH: [bool; 2] = [true, true];
+const FIRST: [bool; 2] = [true, false];
+const SECOND: [bool; 2] = [false, true];
+
+const ON_RECORD: &[Op] = &[Skip, Read, Put, Delete];
+const ON_COUNTER: &[Op] = &[Skip, Read, Add];
+
+/// Strict serializability is demanded, whatever the clocks say.
+fn ordering(rules: Rules, writers: &[[Op; 2]], readers: &[[bool; 2]]) -> Ordering {
+    let (writers, readers) = (writers.to_vec(), readers.to_vec());
+    Ordering { rules, writers, readers, clocks_agree: false, strict: true }
+}
+
+/// Every list of so many writers.
+fn every(count: usize, on_first: &[Op], on_second: &[Op]) -> Vec<Vec<[Op; 2]>> {
+    let pairs = on_first.iter().flat_map(|x| on_second.iter().map(|y| [*x, *y]));
+    let writers: Vec<_> = pairs.filter(|ops| *ops != [Skip, Skip]).collect();
+    (0..count).fold(vec![Vec::new()], |lists, _| {
+        let longer = |list: Vec<_>| writers.iter().map(move |it| [&list[..], &[*it]].concat());
+        lists.into_iter().flat_map(longer).collect()
+    })
+}
+
+/// All that is promised of a counter: see `docs/protocol.md`.
+fn holds_for_counters(writers: &[[Op; 2]], readers: &[[bool; 2]]) {
+    let quiet_only = Rules { counters_are_read_at_a_time: false, ..BUILT };
+    holds(ordering(quiet_only, writers, readers));
+    holds(Ordering { strict: false, ..ordering(BUILT, writers, readers) });
+    holds(Ordering { clocks_agree: true, ..ordering(BUILT, writers, readers) });
+}
+
+/// The first key comes and goes, and the second is written meanwhile.
+const COMES_AND_GOES: [[Op; 2]; 3] = [[Put, Put], [Delete, Skip], [Skip, Put]];
+
+/// A slow add that also writes a record, with a reader of that record before it and an add after.
+const SLOW_ADD: [[Op; 2]; 3] = [[Skip, Read], [Add, Put], [Add, Skip]];
+
+#[test]
+fn readers_of_records_are_strictly_serializable_whatever_the_clocks() {
+    for writers in every(2, ON_RECORD, ON_RECORD) {
+        holds(ordering(BUILT, &writers, &[BOTH]));
+    }
+    holds(ordering(BUILT, &COMES_AND_GOES, &[BOTH]));
+    holds(ordering(BUILT, &[[Put, Skip], [Skip, Put]], &[BOTH, BOTH]));
+}
+
+#[test]
+fn readers_of_counters_are_serializable_and_fresh_and_strict_if_clocks_agree() {
+    for writers in every(2, ON_COUNTER, ON_RECORD) {
+        holds_for_counters(&writers, &[BOTH]);
+    }
+    holds_for_counters(&SLOW_ADD, &[FIRST]);
+    holds_for_counters(&SLOW_ADD[1..], &[FIRST, SECOND]);
+}
+
+#[test]
+#[ignore = "long"]
+fn so_they_are_among_any_three_writers() {
+    for writers in every(3, ON_RECORD, ON_RECORD) {
+        holds(ordering(BUILT, &writers, &[BOTH]));
+    }
+    for writers in [ON_RECORD, ON_COUNTER].into_iter().flat_map(|it| every(3, ON_COUNTER, it)) {
+        holds_for_counters(&writers, &[BOTH]);
+    }
+}
+
+#[test]
+#[ignore = "long"]
+fn so_they_are_beside_a_second_reader() {
+    for second in [BOTH, SECOND] {
+        for writers in every(2, ON_RECORD, ON_RECORD) {
+            holds(ordering(BUILT, &writers, &[BOTH, second]));
+        }
+        for writers in every(2, ON_COUNTER, ON_RECORD) {
+            holds_for_counters(&writers, &[BOTH, second]);
+        }
+    }
+}
+
+#[test]
+fn a_check_must_heed_locks() {
+    fails(ordering(Rules { checks_heed_locks: false, ..BUILT }, &[[Put, Skip]], &[FIRST]), STALE);
+}
+
+#[test]
+fn a_check_must_leave_a_mark() {
+    let traceless = Rules { checks_leave_marks: false, ..BUILT };
+    fails(ordering(traceless, &[[Put, Skip], [Skip, Put]], &[BOTH]), CONTRADICTS);
+}
+
+#[test]
+fn an_absence_among_several_keys_must_be_checked_twice() {
+    let once = Rules { absences_are_checked_twice: false, ..BUILT };
+    fails(ordering(once, &COMES_AND_GOES, &[BOTH]), UNTIMELY);
+}
+
+#[test]
+fn the_time_of_a_read_cannot_come_from_the_readers_clock() {
+    fails(ordering(Rules { that_time_is_probed: false, ..BUILT }, &[[Add, Skip]], &[FIRST]), STALE);
+}
+
+#[test]
+fn records_cannot_be_read_at_a_time_since_stamps_do_not_follow_real_time() {
+    let at_a_time = Rules { records_are_read_at_a_time: true, ..BUILT };
+    fails(ordering(at_a_time, &[[Put, Skip], [Skip, Put]], &[BOTH]), UNTIMELY);
+}
+
+#[test]
+fn a_busy_counter_is_not_strict_beside_a_slow_clock_even_if_adds_are_voted_in_order() {
+    fails(ordering(BUILT, &[[Add, Skip], [Add, Skip]], &[FIRST]), UNTIMELY);
+    let in_order = Rules { adds_are_voted_in_order: true, ..BUILT };
+    holds(ordering(in_order, &[[Add, Skip], [Add, Skip]], &[FIRST]));
+    fails(ordering(in_order, &SLOW_ADD, &[FIRST]), UNTIMELY);
+}
+
+#[test]
+fn basils_read_timestamps_are_strict_only_if_clocks_agree() {
+    let basil = Rules { voted_reads_only_mark: true, ..BUILT };
+    let writers = [[Skip, Put], [Read, Put], [Put, Skip]];
+    holds(ordering(BUILT, &writers, &[]));
+    fails(ordering(basil, &writers, &[]), UNTIMELY);
+    holds(Ordering { clocks_agree: true, ..ordering(basil, &writers, &[]) });
+}
