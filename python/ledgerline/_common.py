@@ -21,11 +21,12 @@ Start = str | datetime
 
 @dataclass(frozen=True)
 class Saved(Generic[T]):
-    """A transaction that is committed for good."""
+    """A transaction that has taken effect for good."""
 
     value: T
     """What its function returned."""
-    proof: Proof
+    proof: Proof | None
+    """It is there whenever the transaction wrote anything, or asked for a proof."""
     attempts: int
     """How many times its function ran."""
     calls: int
@@ -61,9 +62,10 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         request: bytes | str | None,
         timeout: float | None,
         batch_on: str | None,
+        prove: bool,
     ) -> None:
         key, stated = (None if it is None else _as_bytes(it) for it in (idempotency_key, request))
-        self.call = client._native.transact(key, stated, timeout, batch_on)
+        self.call = client._native.transact(key, stated, timeout, batch_on, prove)
         self._count = 0
         self._attempt: _native.Transaction | None = None
         self._error: Exception | None = None
@@ -79,7 +81,7 @@ class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):
         self._error = error
         self._attempt.end(error is None)
 
-    def result(self, saved: tuple[Proof, int] | None) -> Saved[T]:
+    def result(self, saved: tuple[Proof | None, int] | None) -> Saved[T]:
         if saved is None:
             assert self._error is not None
             raise self._error

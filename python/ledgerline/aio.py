@@ -90,6 +90,7 @@ class Client(BaseClient):
         request: bytes | str | None = None,
         timeout: float | None = None,
         batch_on: str | None = None,
+        prove: bool = False,
     ) -> Saved[T]:
         """Runs `function` as a strictly serializable transaction, and returns once it is saved.
 
@@ -101,8 +102,10 @@ class Client(BaseClient):
 
         With `batch_on`, it may commit as one transaction with the other calls that this client has
         queued for that key. They run in turn, and share a proof whose parts show all their writes.
+
+        If it writes nothing it takes no lock and gets no proof, unless it asks with `prove`.
         """
-        with Attempts[T](self, idempotency_key, request, timeout, batch_on) as attempts:
+        with Attempts[T](self, idempotency_key, request, timeout, batch_on, prove) as attempts:
             while isinstance(step := await result_of(attempts.call), _native.Transaction):
                 try:
                     attempts.value = await function(Transaction(attempts.begin(step)))

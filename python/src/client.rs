@@ -53,9 +53,11 @@ impl Client {
         request: Option<Vec<u8>>,
         timeout: Option<f64>,
         batch_on: Option<String>,
+        prove: bool,
     ) -> PyResult<Call> {
         let batch_on = batch_on.map(Key::from);
-        let mut options = Options { idempotency_key, request, batch_on, ..Options::default() };
+        let mut options =
+            Options { idempotency_key, request, batch_on, prove, ..Options::default() };
         if let Some(seconds) = timeout {
             let timeout = Duration::try_from_secs_f64(seconds).map_err(invalid)?;
             options.timeout = timeout.min(LONGEST_TIMEOUT);

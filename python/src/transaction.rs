@@ -44,7 +44,9 @@ pub fn transact(runtime: Runtime, client: rust::Client, options: Options) -> Cal
     let run = async move {
         match client.transact_with(options, lend).await {
             Ok(saved) => {
-                Ok(Reply::of((Proof::with_parts(saved.proof, saved.submission), saved.calls)))
+                let calls = saved.commit.as_ref().map_or(1, |commit| commit.calls);
+                let proof = saved.commit.map(|it| Proof::with_parts(it.proof, it.submission));
+                Ok(Reply::of((proof, calls)))
             }
             Err(Stop::Raised) => Ok(Reply::of(None::<Proof>)),
             Err(Stop::Ledger(error)) => Err(Failure::from(error)),

@@ -49,6 +49,7 @@ def test_each_kind_of_call_can_be_awaited(cluster: Cluster, name: str) -> None:
 
     async def main() -> None:
         snapshot, proof = await client.snapshot(), (await client.transact(write)).proof
+        assert proof
         assert (await client.get(group + "a"), await snapshot.get(group + "a")) == (b"x", None)
         assert await client.counter(f"acct/m54/{name}") == 0
         assert await client.outcome(proof.header) and await client.receipt(proof.header)

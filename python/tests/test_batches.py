@@ -30,7 +30,8 @@ def test_threads_share_transactions_and_each_gets_its_own_result(
     saved = [result for result in results if isinstance(result, Saved)]
     assert results[::10] == list(range(0, 200, 10))
     assert sorted(it.value for it in saved) == list(range(1, 181))
-    assert len({it.proof.id for it in saved}) < 180 and any(it.calls > 1 for it in saved)
+    assert len({it.proof and it.proof.id for it in saved}) < 180
+    assert any(it.calls > 1 for it in saved)
     assert client.get(key) == b"180"
 
 

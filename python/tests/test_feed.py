@@ -17,6 +17,7 @@ def test_a_cursor_resumes_with_nothing_missed_or_repeated(
     feed = client.feed(group)
     assert feed.next(timeout=0.05) is None
     proof = client.transact(create).proof
+    assert proof
     first = [feed.next(PATIENCE), next(feed)]
     resumed = cluster.client(client.name).feed(group, feed.cursor)
     changes = first + [resumed.next(PATIENCE) for _ in range(4)]

@@ -8,7 +8,9 @@ from ledgerline import Client, InvalidProof, Proof, Unknown, verify
 
 
 def save(client: Client, key: str) -> Proof:
-    return client.transact(lambda it: it.put(key, "value")).proof
+    proof = client.transact(lambda it: it.put(key, "value")).proof
+    assert proof
+    return proof
 
 
 def test_a_proof_verifies_here_and_on_the_command_line(

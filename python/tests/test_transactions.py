@@ -39,7 +39,7 @@ def test_a_transaction_reads_its_own_writes_and_saves_them_across_shards(
 
     saved = client.transact(write)
     assert saved.value == [(group + "a", b"\x00\xff"), (group + "b", "é".encode())]
-    assert saved.proof.shards == [0, 1]
+    assert saved.proof and saved.proof.shards == [0, 1]
     assert (client.get(far), client.get(group + "gone")) == (b"", None)
     assert client.counter(f"acct/m50/{name}") == -7
     rest = client.transact(lambda it: it.scan(group, limit=10, after=group + "a"))
@@ -137,14 +137,15 @@ def test_an_idempotency_key_holds_across_clients(cluster: Cluster, name: str) ->
         again.transact(lambda it: increment(it, key), idempotency_key=name, request="+2")
     with pytest.raises(ledgerline.AlreadySaved) as raised:
         again.transact(lambda it: increment(it, key), idempotency_key=name.encode(), request="+1")
-    assert raised.value.proof and raised.value.proof.id == saved.proof.id
+    assert saved.proof and raised.value.proof and raised.value.proof.id == saved.proof.id
     assert again.get(key) == b"1"
 
 
 def test_a_snapshot_stands_still(client: Client, name: str) -> None:
     group = f"rec/r1/{name}/"
-    written = client.transact(lambda it: it.put(group + "a", "old")).proof.time
-    snapshot = eventually(lambda: it if (it := client.snapshot()).as_of > written else None)
+    written = client.transact(lambda it: it.put(group + "a", "old")).proof
+    assert written
+    snapshot = eventually(lambda: it if (it := client.snapshot()).as_of > written.time else None)
     put(client, group + "a", "new")
     assert snapshot.get(group + "a") == b"old"
     assert snapshot.get_many([group + "b", group + "a"]) == [None, b"old"]

@@ -125,7 +125,12 @@ async fn members_come_and_go_keys_rotate_and_tables_change_while_transactions_go
             .await;
     until_in_force(&chain).await;
     assert_eq!(patiently(|| away.get("finding/1")).await, Err(Violation::MayNotRead.into()));
-    old.proof.into_inner().verify(&mut Verifier::new(chain, [1; 32])).unwrap();
+    old.expect_commit()
+        .proof
+        .clone()
+        .into_inner()
+        .verify(&mut Verifier::new(chain, [1; 32]))
+        .unwrap();
     load.audit(&cluster).await;
 }
 
@@ -171,7 +176,12 @@ async fn the_liars_are_replaced_and_a_replica_that_was_away_follows_the_chain() 
     cluster.restart(away).unwrap();
     until_serving(&client, away, 3).await;
     let kept = read_charter(cluster.data_dir(away).join("charter.toml")).unwrap();
-    old.proof.into_inner().verify(&mut Verifier::new(kept.into(), [1; 32])).unwrap();
+    old.expect_commit()
+        .proof
+        .clone()
+        .into_inner()
+        .verify(&mut Verifier::new(kept.into(), [1; 32]))
+        .unwrap();
 
     cluster.follow(chain);
     load.audit(&cluster).await.assert_held_by(&cluster, liars[0].0);
@@ -247,7 +257,8 @@ async fn an_outcome_under_a_later_charter_can_be_asked_for_with_the_founding_one
     .await;
     until_in_force(&chain).await;
     let newcomer = Client::connect(chain, &new_key(1)).await.unwrap();
-    let header = patiently(|| put(&newcomer, KEY)).await.unwrap().submission.header;
+    let header =
+        patiently(|| put(&newcomer, KEY)).await.unwrap().expect_commit().submission.header.clone();
     let text = Base64::of(&header).to_string();
 
     let (client, deadline) = (cluster.client(0).await, now() + PATIENCE);

@@ -67,7 +67,7 @@ async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
         let claim = exchange.claim(region, "ada", id);
         exchange.cover(&claim.coverage(), true, 0).await;
         let saved = save(&exchange.hospital, submit(&claim)).await.unwrap();
-        expected.push((claim, saved.proof.header.stamp()));
+        expected.push((claim, saved.expect_commit().proof.header.stamp()));
     }
     let malformed = exchange.claim("r1", "bo", 6);
     let rivals = ClaimId { payer: exchange.other_insurer.name().into(), ..malformed.clone() };

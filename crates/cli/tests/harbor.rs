@@ -47,7 +47,7 @@ fn status(stage: Stage) -> Value {
 /// Checks the tables of the records that it read, and of all that it wrote, in alphabetical order.
 #[track_caller]
 fn assert_touches<T>(saved: &Saved<T>, reads: &str, writes: &str) {
-    let items = || saved.submission.parts.iter().flat_map(|(_, part)| &part.items);
+    let items = || saved.expect_commit().submission.parts.iter().flat_map(|(_, part)| &part.items);
     let tables = |keys: Vec<&Key>| {
         let mut tables: Vec<_> = keys.iter().filter_map(|key| key.prefixes().next()).collect();
         tables.sort();
@@ -89,7 +89,7 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
     let coordinated = save(insurer, coordinate.clone()).await.unwrap();
     assert_touches(&coordinated, "coverage response", "account account link");
-    assert_eq!(coordinated.proof.header.shards().len(), 2);
+    assert_eq!(coordinated.expect_commit().proof.header.shards().len(), 2);
     let link = read(other_insurer, claim.link_key(other_insurer.name())).await;
     assert_eq!(link, Some(Link { balance: 6_000, fee: 150, note: Vec::new() }));
     let again = save(insurer, coordinate).await;

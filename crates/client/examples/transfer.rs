@@ -13,6 +13,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         Ok::<_, Error>(balance - 120)
     };
     let saved = client.transact(pay).await?;
-    println!("balance {}, with a proof of transaction {}", saved.value, saved.proof.header.id());
+    let id = saved.expect_commit().proof.header.id();
+    println!("balance {}, with a proof of transaction {id}", saved.value);
     Ok(())
 }

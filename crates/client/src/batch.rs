@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::Setback;
-use crate::{Error, Outage, Saved};
+use crate::{Commit, Error, Outage};
 
 /// Bounds how long the first call of a batch waits for the others to run.
 pub(crate) const MOST_CALLS: usize = 1_000;
@@ -89,7 +89,7 @@ pub(crate) struct Progress(watch::Sender<Stage>);
 enum Stage {
     Open,
     Sent(Submission),
-    Over(Result<Saved<()>, Setback>),
+    Over(Result<Commit, Setback>),
 }
 
 impl Progress {
@@ -106,7 +106,7 @@ impl Progress {
         self.advance(|stage| matches!(stage, Stage::Open), || Stage::Sent(submission.clone()))
     }
 
-    pub fn end(&self, outcome: Result<Saved<()>, Setback>) {
+    pub fn end(&self, outcome: Result<Commit, Setback>) {
         self.advance(|stage| !matches!(stage, Stage::Over(_)), || Stage::Over(outcome));
     }
 
@@ -121,7 +121,7 @@ pub(crate) struct Seat(Progress);
 
 impl Seat {
     /// Waits for the batch's outcome, which is unknown to this call if its own `patience` ends first.
-    pub async fn outcome(self, patience: Duration) -> Result<Saved<()>, Setback> {
+    pub async fn outcome(self, patience: Duration) -> Result<Commit, Setback> {
         let mut stage = self.0.0.subscribe();
         let over = stage.wait_for(|stage| matches!(stage, Stage::Over(_)));
         drop(tokio::time::timeout(patience, over).await);

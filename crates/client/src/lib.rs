@@ -16,7 +16,7 @@
 //!     };
 //!     let options = Options::idempotent(invoice).with_request("pay m7 120");
 //!     match client.transact_with(options, transfer).await {
-//!         Ok(saved) => println!("saved as {}", saved.proof.header.id()),
+//!         Ok(saved) => println!("saved at attempt {}", saved.attempts),
 //!         Err(Error::AlreadySaved { .. }) => println!("an earlier run has paid it"),
 //!         Err(error) => return Err(error),
 //!     }
@@ -63,5 +63,5 @@ pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use reading::Stretch;
 pub use snapshot::Snapshot;
 pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
-pub use transact::{Options, Saved};
+pub use transact::{Commit, Options, Saved};
 pub use transaction::Transaction;

@@ -7,7 +7,7 @@ use ledgerline_protocol::{Draft, ShardId, Submission, Timestamp, Version};
 
 use crate::driver::{Lane, in_time};
 use crate::setback::Setback;
-use crate::{Client, Error, Outage, Saved};
+use crate::{Client, Commit, Error, Outage};
 
 /// Long enough to dial a shard that is back. Much later, what led a transaction to it may be stale.
 pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ impl Client {
         lane: Lane,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
-    ) -> Result<(Saved<()>, Option<Duration>), Setback> {
+    ) -> Result<(Commit, Option<Duration>), Setback> {
         in_time(deadline)?;
         let sent_at = Instant::now();
         let start = move |session: &mut Session, now| {
@@ -54,7 +54,7 @@ impl Client {
                 for (shard, took) in waits.into_iter().filter(|_| matches!(lane, Lane::Ordinary)) {
                     self.admission_to(shard).observe([shard].into_iter(), took);
                 }
-                let saved = Saved { value: (), proof, submission, attempts: 1, calls: 1, fast };
+                let saved = Commit { proof, submission, calls: 1, fast };
                 Ok((saved, (!held_up).then(|| sent_at.elapsed())))
             }
             Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),

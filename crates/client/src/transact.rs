@@ -33,6 +33,9 @@ pub struct Options {
     /// once the batch is saved, with the batch's proof and parts, which show the others' writes too.
     /// If none is queued, it goes by itself at once.
     pub batch_on: Option<Key>,
+    /// Has the replicas vote even if it writes nothing, so that there is a proof of what it read.
+    /// It then takes locks, as a writer does.
+    pub prove: bool,
     /// Sends even a transaction that breaks the rules, to show that the replicas enforce them.
     pub skip_local_checks: bool,
 }
@@ -44,6 +47,7 @@ impl Default for Options {
             request: None,
             timeout: TIMEOUT,
             batch_on: None,
+            prove: false,
             skip_local_checks: false,
         }
     }
@@ -63,17 +67,35 @@ impl Options {
     }
 }
 
-/// A transaction that is committed for good.
+/// A transaction that has taken effect for good.
 #[derive(Clone, Debug)]
 pub struct Saved<T> {
     /// What the closure returned.
     pub value: T,
-    pub proof: Verified<Proof>,
-    /// The header and the parts, which show beside the proof what was written.
-    pub submission: Submission,
     /// How many times the closure ran.
     pub attempts: u32,
-    /// How many calls share the transaction: 1, unless it is a [batch](Options::batch_on).
+    /// It is there whenever the transaction wrote anything, or [asked for a proof](Options::prove).
+    pub commit: Option<Commit>,
+}
+
+impl<T> Saved<T> {
+    /// The commit of a transaction that is known to write, or that asked for a proof.
+    ///
+    /// # Panics
+    ///
+    /// If it did neither.
+    pub fn expect_commit(&self) -> &Commit {
+        self.commit.as_ref().expect("the transaction wrote nothing, and asked for no proof")
+    }
+}
+
+/// A transaction that the replicas have voted on and committed.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    pub proof: Verified<Proof>,
+    /// The header and the parts, which show beside the proof what was read and written.
+    pub submission: Submission,
+    /// How many calls share it: 1, unless it is a [batch](Options::batch_on).
     pub calls: usize,
     /// Whether the votes alone decided it, in one round trip.
     pub fast: bool,
@@ -122,7 +144,7 @@ impl Client {
             let rw_set = run.end(&transaction, result.is_ok());
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
-                    Ok(saved) => return Ok(saved.with(value, run.attempts())),
+                    Ok(commit) => return Ok(Saved { value, attempts: run.attempts(), commit }),
                     Err(denial @ Setback { error: Error::Denied(_), .. })
                         if !denial.is_shared() =>
                     {
@@ -164,7 +186,7 @@ impl Client {
     }
 
     /// Sends a [drafted](Self::draft) transaction, with no retry.
-    pub async fn submit(&self, submission: Submission) -> Result<Saved<()>, Error> {
+    pub async fn submit(&self, submission: Submission) -> Result<Commit, Error> {
         let (deadline, sent_by) = (now() + TIMEOUT, now() + QUORUM_AWAITED_FOR);
         loop {
             let submission = submission.clone();
@@ -176,12 +198,5 @@ impl Client {
                 result => return result,
             }
         }
-    }
-}
-
-impl Saved<()> {
-    fn with<T>(self, value: T, attempts: u32) -> Saved<T> {
-        let Saved { proof, submission, calls, fast, .. } = self;
-        Saved { value, proof, submission, attempts, calls, fast }
     }
 }

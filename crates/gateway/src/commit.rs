@@ -140,10 +140,13 @@ pub async fn commit(
     let options = idempotency_key(&headers)?.map_or_else(Options::default, |key| {
         Options::idempotent(key).with_request(shared.client.request_to(|it| commit.write(it)))
     });
-    let charter = shared.client.charter();
+    let (charter, options) = (shared.client.charter(), Options { prove: true, ..options });
     let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
     match shared.meter.time(saving).await {
-        Ok(saved) => Ok(Json(Saved::new(charter, Some(&saved.proof), Some(&saved.submission)))),
+        Ok(saved) => {
+            let commit = saved.expect_commit();
+            Ok(Json(Saved::new(charter, Some(&commit.proof), Some(&commit.submission))))
+        }
         Err(Failure::Ledger(Error::AlreadySaved { proof })) => {
             Ok(Json(Saved::new(charter, proof.as_deref(), None)))
         }

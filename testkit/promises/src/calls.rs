@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_client::{
-    Charter, Client, Error, Header, Key, KeyRange, Options, Outcome, Proof, Saved, Timestamp,
+    Charter, Client, Commit, Error, Header, Key, KeyRange, Options, Outcome, Proof, Timestamp,
     Transaction, Value, limits,
 };
 use tokio::time::{sleep, timeout};
@@ -53,8 +53,8 @@ impl Made {
         self.header = Some(header);
     }
 
-    fn saved(&mut self, saved: Saved<()>) {
-        self.proved(saved.proof.into_inner());
+    fn saved(&mut self, commit: Commit) {
+        self.proved(commit.proof.into_inner());
     }
 
     pub fn proved(&mut self, proof: Proof) {
@@ -193,13 +193,15 @@ async fn transact(
     let options = Options {
         batch_on: None,
         idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
+        prove: true,
         request: None,
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
         skip_local_checks: matches!(plan.purpose, Purpose::Forbidden | Purpose::Probe),
     };
     let id = made.call.id;
     let work = |transaction| attempt(transaction, plan, id, attempts);
-    made.saved(client.transact_with(options, work).await?);
+    let saved = client.transact_with(options, work).await?;
+    made.saved(saved.expect_commit().clone());
     Ok(())
 }
 

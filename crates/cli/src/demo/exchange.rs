@@ -168,7 +168,7 @@ async fn narrate<O: Operation>(client: &Client, operation: O) -> anyhow::Result<
     let saved = save(client, operation).await?;
     let ms = began.elapsed().as_secs_f64() * 1e3;
     let name = |shard: ShardId| format!("{} ({})", shard.0, client.charter().shard(shard).region);
-    let shards: Vec<String> = saved.proof.header.shards().map(name).collect();
+    let shards: Vec<String> = saved.expect_commit().proof.header.shards().map(name).collect();
     let plural = if shards.len() == 1 { "" } else { "s" };
     println!("  saved in {ms:.1} ms, with a proof signed by shard{plural} {}", shards.join(", "));
     Ok(saved)

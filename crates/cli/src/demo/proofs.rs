@@ -18,8 +18,8 @@ pub fn show(charter: &Charter, payment: &Saved<Cents>, out: &Path) -> anyhow::Re
         ["charter.toml", "payment.proof", "payment.parts"].map(|name| out.join(name));
     for (path, bytes) in [
         (&charter_path, charter.to_toml().into_bytes()),
-        (&proof_path, encode(&*payment.proof)),
-        (&parts_path, encode(&payment.submission)),
+        (&proof_path, encode(&*payment.expect_commit().proof)),
+        (&parts_path, encode(&payment.expect_commit().submission)),
     ] {
         fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
     }

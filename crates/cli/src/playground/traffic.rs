@@ -52,7 +52,7 @@ async fn settle(exchange: Arc<Exchange>, region: String) -> anyhow::Result<()> {
     let patient = format!("sample-{:010x}", rand::random::<u64>() >> 24);
     let payment = exchange.settle(&region, &patient).await?;
     if rand::random_ratio(1, RECEIPT_ONE_IN) {
-        exchange.hospital.receipt(&payment.proof.header).await?;
+        exchange.hospital.receipt(&payment.expect_commit().proof.header).await?;
     }
     Ok(())
 }

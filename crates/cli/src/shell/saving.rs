@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use borsh::BorshSerialize;
 use clap::builder::NonEmptyStringValueParser;
-use ledgerline_client::{Error, Options, Proof, Submission, Transaction, Verified};
+use ledgerline_client::{Commit, Error, Options, Proof, Submission, Transaction, Verified};
 use ledgerline_gateway::json::Saved;
 use ledgerline_protocol::encode;
 
@@ -37,15 +37,17 @@ impl Saving {
         tell: impl FnOnce(T) -> std::io::Result<()>,
     ) -> anyhow::Result<()> {
         let idempotency_key = self.idempotency_key.clone().map(String::into_bytes);
-        let options = Options { idempotency_key, ..member.options() }.with_request(request);
+        let options =
+            Options { idempotency_key, prove: true, ..member.options() }.with_request(request);
         let reported = match member.client.transact_with(options, work).await {
             Ok(saved) => {
+                let Commit { proof, submission, .. } = saved.expect_commit().clone();
                 // The files come first, and do not depend on anyone reading what is printed.
-                let kept = self.keep("proof", &*saved.proof);
-                let kept = kept.and_then(|()| self.keep("parts", &saved.submission));
-                let parts = Some(&saved.submission);
+                let kept = self.keep("proof", &*proof);
+                let kept = kept.and_then(|()| self.keep("parts", &submission));
+                let parts = Some(&submission);
                 let told = tell(saved.value);
-                kept.and(told.and(announce(member, Some(&saved.proof), parts)).map_err(Into::into))
+                kept.and(told.and(announce(member, Some(&proof), parts)).map_err(Into::into))
             }
             Err(error) => {
                 let Some(Error::AlreadySaved { proof }) = error.downcast_ref() else {

@@ -120,7 +120,8 @@ async fn queued_calls_run_in_turn_and_share_one_proof() {
 
     let saved = all_saved(calls).await;
     assert!(saved.iter().map(|saved| saved.value).eq(1..=50));
-    assert!(saved.iter().all(|it| it.calls == 51 && it.proof == saved[0].proof));
+    assert!(saved.iter().all(|it| it.expect_commit().calls == 51
+        && it.expect_commit().proof == saved[0].expect_commit().proof));
     assert_counted(&cluster.client(1).await, &saved).await;
 }
 
@@ -131,7 +132,7 @@ async fn with_no_queue_a_call_runs_once_and_goes_by_itself() {
     client.warm_up().await.unwrap();
     for expected in 1..=5 {
         let saved = client.transact_with(batched(), count).await.unwrap();
-        assert_eq!((saved.value, saved.calls, saved.attempts), (expected, 1, 1));
+        assert_eq!((saved.value, saved.expect_commit().calls, saved.attempts), (expected, 1, 1));
     }
 }
 
@@ -146,7 +147,7 @@ async fn a_call_that_has_not_asked_for_a_batch_keeps_its_place_and_its_own_trans
     line.release();
 
     let saved = all_saved(calls).await;
-    let seen = Vec::from_iter(saved.iter().map(|saved| (saved.value, saved.calls)));
+    let seen = Vec::from_iter(saved.iter().map(|saved| (saved.value, saved.expect_commit().calls)));
     assert_eq!(seen, [(1, 3), (2, 3), (3, 1), (4, 2), (5, 2)]);
 }
 
@@ -190,7 +191,7 @@ async fn a_call_sees_the_puts_deletes_and_adds_before_it_however_it_reads() {
 
     let look = look.await.unwrap().unwrap();
     assert_eq!(look.value, ("b=new b=new c=new d=old".into(), None, -15));
-    assert_eq!(look.proof, change.await.unwrap().unwrap().proof);
+    assert_eq!(look.expect_commit().proof, change.await.unwrap().unwrap().expect_commit().proof);
     assert_eq!(client.counter("acct/m0/main").await, Ok(-15));
 }
 
@@ -212,7 +213,7 @@ async fn a_call_that_fails_writes_nothing_and_its_failure_is_checked_with_the_ba
     line.release();
     assert_eq!(fails.await.unwrap().unwrap_err(), Error::BadCursor);
     let mut saved = all_saved(calls).await;
-    assert!(saved.iter().all(|saved| saved.calls == 6));
+    assert!(saved.iter().all(|saved| saved.expect_commit().calls == 6));
 
     // This one fails in its turn too, but on the strength of what is no longer so.
     let line = Line::held(&client).await;
@@ -278,7 +279,7 @@ async fn a_call_that_conflicts_for_ever_on_a_key_of_its_own_lets_the_others_thro
     assert!(!doomed.is_finished());
     doomed.abort();
     assert!(saved.iter().any(|saved| saved.attempts > 2), "it did abort a batch");
-    assert!(saved.iter().any(|saved| saved.calls > 1), "and batches went on");
+    assert!(saved.iter().any(|saved| saved.expect_commit().calls > 1), "and batches went on");
     assert_counted(&client, &saved).await;
 }
 
@@ -322,7 +323,9 @@ async fn an_idempotency_key_is_saved_once_within_a_batch_and_across_batches() {
         }
     }
     assert_eq!((saved.len(), repeats.len()), (5, 4));
-    assert!(repeats.iter().all(|(key, proof)| proof.header == saved[key].proof.header));
+    assert!(
+        repeats.iter().all(|(key, proof)| proof.header == saved[key].expect_commit().proof.header)
+    );
     assert_counted(&client, &Vec::from_iter(saved.into_values())).await;
 }
 
@@ -361,7 +364,8 @@ async fn a_batch_splits_at_each_limit() {
         line.release();
         let calls = all_saved(calls).await;
         // Only the third has run once more, on finding that it did not fit.
-        let seen = Vec::from_iter(calls.iter().map(|saved| (saved.calls, saved.attempts)));
+        let seen =
+            Vec::from_iter(calls.iter().map(|saved| (saved.expect_commit().calls, saved.attempts)));
         assert_eq!(seen, [(3, 2), (3, 2), (2, 3), (2, 2)]);
         saved.extend(calls);
     }
@@ -460,7 +464,7 @@ async fn clients_that_race_with_batches_lose_no_update() {
         }));
     }
     let saved = all_saved(calls).await;
-    assert!(saved.iter().any(|saved| saved.calls > 1));
+    assert!(saved.iter().any(|saved| saved.expect_commit().calls > 1));
     assert_counted(&cluster.client(3).await, &saved).await;
 }
 

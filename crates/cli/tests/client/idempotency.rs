@@ -22,7 +22,7 @@ async fn of_concurrent_duplicates_one_is_saved_and_the_others_get_its_proof() {
     let [saved] = results.iter().flatten().collect::<Vec<_>>()[..] else { panic!("{results:?}") };
     for error in results.iter().filter_map(|result| result.as_ref().err()) {
         let Error::AlreadySaved { proof: Some(proof) } = error else { panic!("{error:?}") };
-        assert_eq!(proof.header, saved.proof.header);
+        assert_eq!(proof.header, saved.expect_commit().proof.header);
     }
     assert_eq!(clients[0].counter("acct/m7/main").await, Ok(10));
 
@@ -105,7 +105,7 @@ async fn a_key_that_comes_with_another_request_is_refused() {
     let first = pay(&client, "invoice").await.unwrap();
     let other = write(&client, options("invoice"), |it| it.put("rec/r0/g/1", "x")).await;
     let Err(Error::KeyReused { proof: Some(proof) }) = other else { panic!("{other:?}") };
-    assert_eq!(proof.header, first.proof.header);
+    assert_eq!(proof.header, first.expect_commit().proof.header);
 
     // What this writes differs from one run to the next, so it must say what it is for.
     let append = async |options| {

@@ -82,7 +82,7 @@ async fn only_a_reader_of_a_record_that_others_change_is_stamped_early() {
             Ok(Timestamp::from(SystemTime::now()))
         };
         let saved = run(&client, work).await.unwrap();
-        saved.proof.header.ts() < saved.value
+        saved.expect_commit().proof.header.ts() < saved.value
     };
     put(&client, KEY, "ours").await;
     assert!(!is_early(false).await);

@@ -27,8 +27,8 @@ async fn what_one_member_saves_another_reads_at_once() {
         transaction.add("acct/m1/main", 70);
     });
     let saved = saved.await.unwrap();
-    let proof = saved.proof.into_inner();
-    assert_eq!((&proof.header, proof.shards.len()), (&saved.submission.header, 2));
+    let proof = saved.expect_commit().proof.clone().into_inner();
+    assert_eq!((&proof.header, proof.shards.len()), (&saved.expect_commit().submission.header, 2));
     proof.verify(&mut Verifier::new(cluster.charter().clone(), [0; 32])).unwrap();
     assert!(writer.verifications() > 0);
 

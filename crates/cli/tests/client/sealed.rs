@@ -21,7 +21,7 @@ async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
             transaction.add("acct/m0/main", -1);
             transaction.add("acct/m1/main", 1);
         };
-        write(&client, patient(), writes).await.unwrap().proof.header.ts()
+        write(&client, patient(), writes).await.unwrap().expect_commit().proof.header.ts()
     };
     let rounds_in = async |snapshot: &Snapshot| {
         let round = text(snapshot.get("rec/r0/g/round").await.unwrap()).unwrap();
@@ -50,7 +50,7 @@ async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
 async fn what_a_snapshot_showed_is_not_remembered_as_the_present() {
     let cluster = start(1);
     let client = cluster.client(0).await;
-    let ts = put(&client, "rec/r0/g/x", "old").await.proof.header.ts();
+    let ts = put(&client, "rec/r0/g/x", "old").await.expect_commit().proof.header.ts();
     let snapshot = snapshot_after(&client, ts).await;
     write(&client, patient(), |transaction| transaction.delete("rec/r0/g/x")).await.unwrap();
     cluster.wait_until_sealed();
@@ -71,7 +71,7 @@ async fn anyone_can_learn_an_outcome_before_the_seal_and_after_it() {
         transaction.put("rec/r0/g/x", "both");
         transaction.put("rec/r1/g/y", "both");
     };
-    let saved = write(&author, patient(), both).await.unwrap().submission;
+    let saved = write(&author, patient(), both).await.unwrap().expect_commit().submission.clone();
     let draft = |transaction: Transaction| async move {
         transaction.put("rec/r1/g/y", "never sent");
         Ok::<_, Error>(())

@@ -16,7 +16,7 @@ use crate::driver::now;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::{Setback, Source};
-use crate::{Client, Error, Options, Outage, Saved};
+use crate::{Client, Commit, Error, Options, Outage};
 
 /// A batch that has not been sent, with how its calls need it to be.
 pub(crate) struct Gathering {
@@ -62,7 +62,7 @@ impl Run<'_> {
     }
 
     /// Adds an attempt to the batch, and waits for the outcome. `None` if it is to go by itself.
-    pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Saved<()>, Setback>> {
+    pub(super) async fn join(&mut self, call: &ReadWriteSet) -> Option<Result<Commit, Setback>> {
         if !self.has_company() {
             return None;
         }
@@ -196,6 +196,6 @@ async fn send(client: Client, mut ticket: Ticket) -> Ticket {
         }
         _ => setback,
     };
-    batch.progress.end(outcome.map(|it| Saved { calls: batch.calls, ..it }).map_err(&mut blame));
+    batch.progress.end(outcome.map(|it| Commit { calls: batch.calls, ..it }).map_err(&mut blame));
     ticket
 }

@@ -18,7 +18,7 @@ use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
 use crate::setback::Setback;
-use crate::{Client, Error, Options, Outage, Saved, Transaction};
+use crate::{Client, Commit, Error, Options, Outage, Transaction};
 
 /// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
 const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
@@ -143,11 +143,11 @@ impl<'a> Run<'a> {
         rw_set
     }
 
-    pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
+    pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Option<Commit>, Setback> {
         self.take_turn(rw_set)?;
         match self.join(rw_set).await {
-            Some(outcome) => outcome,
-            None => self.save_alone(rw_set).await,
+            Some(outcome) => outcome.map(Some),
+            None => self.save_alone(rw_set).await.map(Some),
         }
     }
 
@@ -171,7 +171,7 @@ impl<'a> Run<'a> {
         }
     }
 
-    async fn save_alone(&mut self, rw_set: &ReadWriteSet) -> Result<Saved<()>, Setback> {
+    async fn save_alone(&mut self, rw_set: &ReadWriteSet) -> Result<Commit, Setback> {
         assert!(self.open_batch().is_none(), "what ran on top of a batch cannot go without it");
         let cache = self.client.read_cache();
         let may_be_outdated = !self.reads_widely || self.batch_on.is_some();
@@ -228,7 +228,7 @@ impl<'a> Run<'a> {
             && only_read.any(|key| self.client.read_cache().is_shared(key))
     }
 
-    async fn vote(&self, draft: Draft) -> Result<Saved<()>, Setback> {
+    async fn vote(&self, draft: Draft) -> Result<Commit, Setback> {
         let mut passes = Vec::new();
         for shard in draft.shards(self.client.charter()).map_err(Error::from)? {
             passes.push(self.wait_for(self.client.admission_to(shard)).await?);

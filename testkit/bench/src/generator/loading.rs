@@ -73,7 +73,7 @@ impl Generator {
         };
         let client = self.client(member);
         let submission = match client.transact(write).await {
-            Ok(saved) => saved.submission,
+            Ok(saved) => saved.expect_commit().submission.clone(),
             Err(Error::Unknown { header, submission: Some(submission) }) => {
                 match persist(|| client.outcome(&header)).await? {
                     Outcome::Committed(_) => submission,

@@ -8,7 +8,7 @@ use anyhow::Result;
 use foldhash::HashSet;
 use futures::future::{join_all, try_join_all};
 use ledgerline_adversary::{Campaign, Misbehaviour};
-use ledgerline_client::{Client, Error, Key, Options, Saved, Transaction};
+use ledgerline_client::{Client, Commit, Error, Key, Options, Saved, Transaction};
 use ledgerline_harbor as harbor;
 use ledgerline_history::Operation;
 use tokio::task::JoinSet;
@@ -160,7 +160,8 @@ impl Generator {
         reads: Vec<Reading>,
     ) -> Outcome {
         let outcome = match result {
-            Ok(Saved { submission, fast, .. }) => {
+            Ok(saved) => {
+                let Commit { submission, fast, .. } = saved.expect_commit().clone();
                 self.note_commit(&submission, reads);
                 return Outcome::Saved { fast_path: fast, shards: submission.parts.len() as u16 };
             }

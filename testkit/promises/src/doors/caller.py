@@ -63,7 +63,7 @@ def carry_out(plan, call, attempts):
         since_1970 = snapshot.as_of - datetime.fromtimestamp(0, UTC)
         return {"answer": "Read", "as_of": since_1970 // timedelta(microseconds=1)}
     key = None if plan["idempotency_key"] is None else str(plan["idempotency_key"])
-    saved = client.transact(attempt, idempotency_key=key, timeout=float(timeout))
+    saved = client.transact(attempt, idempotency_key=key, timeout=float(timeout), prove=True)
     return {"answer": "Saved", "proof": bytes(saved.proof).hex()}
 
 
