@@ -8,81 +8,40 @@
 //! 4. [`Durable::sign`], and send the messages. Those addressed to the replica go back to step 1.
 //!
 //! A [`Recovery`] makes a replica from what is on its disk.
+//!
+//! Each folder uses only those below it in this table, which `tests/layers.rs` checks.
+//!
+//! | folder | its state | what it does |
+//! |---|---|---|
+//! | `node` | [`Replica`] | Runs the tick, and hands each message to the folder that it is for |
+//! | `lifecycle` | `Lifecycle` | Starts, rejoins after a loss, and follows changes to the charter |
+//! | `sync` | `Syncer` | Copies sealed data from peers, and compares it with theirs |
+//! | `epoch` | `Epochs` | Closes, seals, applies and prunes epochs |
+//! | `read` | `Reads` | Answers reads and feeds |
+//! | `txn` | `Transactions` | Votes on transactions, decides them, and finishes those that stall |
+//! | `context` | `Context` | What all of the above are handed: the clocks, the outbox and the four below |
+//! | `policy` | `Policy` | Limits what one party can make a replica hold, do or wait for |
+//! | `state` | `Ledger` | Committed data, and the locks on it |
+//! | `io` | [`Effects`] | What a tick asks of its driver, and of the disk |
+//! | `safety` | `Gate` | The rules that promises 1 to 3 rest on. It uses no other folder |
 
-// The tick: what comes in, and what goes out.
-mod effects;
-mod events;
-mod heartbeat;
-mod replica;
-mod requests;
+mod context;
+mod epoch;
+mod io;
+mod lifecycle;
+mod node;
+mod policy;
+mod read;
+mod safety;
+mod state;
+mod sync;
+mod txn;
 
-// The life of a transaction.
-mod contradictions;
-mod deciding;
-mod fallback;
-mod fetching;
-mod finishing;
-mod reading;
-mod reading_ahead;
-mod voting;
-
-// What holds a hostile member back.
-mod blaming;
-mod budgets;
-mod conduct;
-mod pace;
-mod sore_keys;
-
-// The life of an epoch.
-mod applying;
-mod feed;
-mod history;
-mod sealing;
-mod spilling;
-
-// The life of a replica.
-mod amending;
-mod fencing;
-mod hand_over;
-mod recovery;
-mod retiring;
-mod starting;
-mod witnessing;
-
-// Copying and comparing sealed data.
-mod auditing;
-mod catching_up;
-mod pages;
-mod paging;
-mod scrubbing;
-mod sealed_copy;
-mod stretches;
-
-// What is kept in memory.
-mod alarms;
-mod claims;
-mod key_filter;
-mod key_map;
-mod ledger;
-mod peers;
-mod row_cache;
-mod transaction;
-mod transactions;
-mod unsealed;
-
-// What is kept on disk.
-mod disk;
-mod errands;
-mod format;
-mod record;
-mod rows;
-
-pub use disk::{Change, Errand, Log, Snapshot, Store, StoreError, Visit};
-pub use effects::{Durable, Effects};
-pub use events::{Event, Events};
-pub use format::DISK_FORMAT;
-pub use reading::Disclosure;
-pub use record::stale_record;
-pub use recovery::Recovery;
-pub use replica::Replica;
-pub use sealed_copy::{Checked, Compared, Flaw, SealedCopy};
+pub use context::{DISK_FORMAT, stale_record};
+pub use io::{
+    BackgroundRead, Change, Durable, Effects, Event, Events, Log, Snapshot, Store, StoreError,
+    Visit,
+};
+pub use node::{Recovery, Replica};
+pub use read::Disclosure;
+pub use sync::{Checked, Compared, Flaw, SealedCopy};

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Errand, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{BackgroundRead, Change, Snapshot, Store, StoreError, Visit};
 use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::directory;
@@ -30,8 +30,8 @@ const ROW_READERS: usize = 16;
 /// Many of them will be found in memory, which is quicker than waking a reader.
 const KEYS_FOR_A_READER: usize = 3;
 
-/// Threads for errands. A rebuilding peer keeps about three pages waiting at each replica.
-const ERRAND_READERS: usize = 3;
+/// Threads for background reads. A rebuilding peer keeps about three pages waiting at each replica.
+const BACKGROUND_READERS: usize = 3;
 
 /// What a row takes in a batch beyond its key and value, at most.
 const ROW_OVERHEAD_BYTES: usize = 16;
@@ -95,7 +95,7 @@ impl Snapshot for Pinned {
     }
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        // An errand goes through much that no one will ask for again.
+        // A background read goes through much that no one will ask for again.
         let mut options = self.options();
         options.fill_cache(false);
         self.borrow_owner().scan(options, from, before, visit);
@@ -108,7 +108,7 @@ pub struct RocksStore {
     of_writing: WriteOptions,
     flusher: Flusher,
     row_readers: Readers,
-    errand_readers: Readers,
+    background_readers: Readers,
 }
 
 impl RocksStore {
@@ -137,7 +137,7 @@ impl RocksStore {
             of_writing: options::write_options(),
             flusher,
             row_readers: Readers::new("store-rows", ROW_READERS),
-            errand_readers: Readers::new("store-errands", ERRAND_READERS),
+            background_readers: Readers::new("store-reads", BACKGROUND_READERS),
         })
     }
 
@@ -194,9 +194,9 @@ impl Store for RocksStore {
         rows
     }
 
-    fn read_aside(&self, at: Epoch, errand: Errand) {
+    fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
         let pinned = Arc::clone(self.pinned(at));
-        self.errand_readers.run(move || errand(&*pinned));
+        self.background_readers.run(move || read(&*pinned));
     }
 
     /// This is also where a failure of background compaction comes to light.

@@ -197,17 +197,17 @@ fn rows_that_are_fetched_together_come_back_in_the_order_asked() {
 }
 
 #[test]
-fn an_errand_holds_no_one_up_and_keeps_its_snapshot() {
+fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
     let directory = TempDir::new().unwrap();
     let mut store = RocksStore::open(&directory).unwrap();
     store.write(vec![put("a", "then")]);
     store.pin(Epoch(1));
     let ((go, may_go), (found, finding)) = (mpsc::channel(), mpsc::channel());
-    let errand = move |snapshot: &dyn Snapshot| {
+    let read = move |snapshot: &dyn Snapshot| {
         may_go.recv_timeout(Duration::from_secs(60)).unwrap();
         found.send(snapshot.get(b"a")).unwrap();
     };
-    store.read_aside(Epoch(1), Box::new(errand));
+    store.read_in_background(Epoch(1), Box::new(read));
 
     store.unpin(Epoch(1));
     store.write(vec![put("a", "now")]);
@@ -215,7 +215,7 @@ fn an_errand_holds_no_one_up_and_keeps_its_snapshot() {
     go.send(()).unwrap();
     assert_eq!(finding.recv(), Ok(Some("then".into())));
     drop(store);
-    RocksStore::open(&directory).expect("the errand has let go of it");
+    RocksStore::open(&directory).expect("the read has let go of it");
 }
 
 fn key() -> impl Strategy<Value = Vec<u8>> {

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
-use ledgerline_replica::{Change, Errand, Log, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{BackgroundRead, Change, Log, Snapshot, Store, StoreError, Visit};
 
 type Bytes = Rc<[u8]>;
 
@@ -23,8 +23,8 @@ pub struct Hardware {
     pub flush_every: Duration,
     /// The log prunes whole segments of this many records.
     pub segment_records: usize,
-    /// How long the store takes over an errand. Unless that is no time, it also says that it is cold.
-    pub errand: Duration,
+    /// How long the store takes over a background read. Unless that is no time, it also says that it is cold.
+    pub background_read: Duration,
 }
 
 impl Default for Hardware {
@@ -34,7 +34,7 @@ impl Default for Hardware {
             flush: Duration::from_millis(20),
             flush_every: Duration::from_secs(2),
             segment_records: 1,
-            errand: Duration::ZERO,
+            background_read: Duration::ZERO,
         }
     }
 }
@@ -144,20 +144,20 @@ struct Contents {
     newly_pinned: Vec<(Epoch, Moment)>,
     corrupt: Vec<Corruption>,
     error: Option<StoreError>,
-    errands: Errands,
+    background: BackgroundReads,
 }
 
 /// They belong to a process, so a copy of the disk has none.
 #[derive(Default)]
-struct Errands {
+struct BackgroundReads {
     now: Timestamp,
     each_takes: Duration,
-    waiting: VecDeque<(Timestamp, Moment, Errand)>,
+    waiting: VecDeque<(Timestamp, Moment, BackgroundRead)>,
 }
 
-impl Clone for Errands {
-    fn clone(&self) -> Errands {
-        Errands::default()
+impl Clone for BackgroundReads {
+    fn clone(&self) -> BackgroundReads {
+        BackgroundReads::default()
     }
 }
 
@@ -198,10 +198,10 @@ impl Contents {
         *self.pins.get(&epoch).unwrap_or_else(|| panic!("epoch {epoch} is read but not pinned"))
     }
 
-    fn run_due_errands(&mut self) {
-        let now = self.errands.now;
-        while let Some((_, moment, errand)) = self.errands.waiting.pop_front_if(|it| it.0 <= now) {
-            errand(&Past(self, moment));
+    fn run_due_reads(&mut self) {
+        let now = self.background.now;
+        while let Some((_, moment, read)) = self.background.waiting.pop_front_if(|it| it.0 <= now) {
+            read(&Past(self, moment));
         }
     }
 
@@ -244,11 +244,11 @@ impl MemoryStore {
         MemoryStore(Rc::new(RefCell::new(self.0.borrow().clone())))
     }
 
-    /// Lets flushes begin and end, and errands be done.
+    /// Lets flushes begin and end, and background reads be done.
     pub(crate) fn pass_time(&self, now: Timestamp, hardware: &Hardware) {
         let contents = &mut *self.0.borrow_mut();
-        (contents.errands.now, contents.errands.each_takes) = (now, hardware.errand);
-        contents.run_due_errands();
+        (contents.background.now, contents.background.each_takes) = (now, hardware.background_read);
+        contents.run_due_reads();
         if let Some((moment, _)) = contents.flushing.take_if(|(_, done)| *done <= now) {
             contents.flushed = moment;
         }
@@ -340,18 +340,18 @@ impl Store for MemoryStore {
     }
 
     fn is_cold(&self) -> bool {
-        !self.0.borrow().errands.each_takes.is_zero()
+        !self.0.borrow().background.each_takes.is_zero()
     }
 
     fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>> {
         keys.iter().map(|key| self.get(None, key)).collect()
     }
 
-    fn read_aside(&self, at: Epoch, errand: Errand) {
+    fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
         let contents = &mut *self.0.borrow_mut();
-        let due = contents.errands.now + contents.errands.each_takes;
-        contents.errands.waiting.push_back((due, contents.moment(Some(at)), errand));
-        contents.run_due_errands();
+        let due = contents.background.now + contents.background.each_takes;
+        contents.background.waiting.push_back((due, contents.moment(Some(at)), read));
+        contents.run_due_reads();
     }
 
     fn write(&mut self, batch: Vec<Change>) {

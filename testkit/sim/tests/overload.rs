@@ -13,7 +13,7 @@ const AUTHOR: MemberId = MemberId(6);
 const OTHER: MemberId = MemberId(7);
 
 fn with_slow_disks() -> World {
-    let hardware = Hardware { errand: ms(100), ..Hardware::default() };
+    let hardware = Hardware { background_read: ms(100), ..Hardware::default() };
     let private = TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]);
     let tables = vec![private.read_by(&["{member}"]).written_by(&["{member}"])];
     World::new(Setup { hardware, tables, ..Setup::default() })

@@ -134,7 +134,7 @@ fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
         flush: ms(dice.pick(&[0, 20, 400])),
         flush_every: ms(dice.pick(&[100, 1_000, 10_000])),
         segment_records: dice.pick(&[1, 1, 16]),
-        errand: ms([0, 0, 3, 30][(seed % 4) as usize]),
+        background_read: ms([0, 0, 3, 30][(seed % 4) as usize]),
     }
 }
 

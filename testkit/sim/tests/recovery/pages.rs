@@ -86,7 +86,7 @@ fn write_each(world: &mut World, numbers: impl Iterator<Item = usize>, write: &W
 /// The world compares each store with the others at every seal.
 #[test]
 fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has_passed() {
-    let hardware = Hardware { errand: ms(20), flush_every: ms(10), ..Hardware::default() };
+    let hardware = Hardware { background_read: ms(20), flush_every: ms(10), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, ..Setup::default() });
     let [l, r, ..] = cast();
     // Ten to a page, and so 40 pages.

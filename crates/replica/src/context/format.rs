@@ -1,0 +1,97 @@
+//! The version of what a replica writes to its disk.
+
+/// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
+/// cannot decode for damage and throws it away, so its driver must check this before opening either.
+pub const DISK_FORMAT: u32 = 1;
+
+#[cfg(test)]
+mod tests {
+    use std::{env, fs};
+
+    use ledgerline_protocol::Decision::{Abort, Commit};
+    use ledgerline_protocol::{
+        Digest, Epoch, Key, Position, Reason, Seat, Selection, ShardId, Statement, Write, encode,
+    };
+    use ledgerline_samples::{TS, contradiction, payment, receipt, replica, signed};
+
+    use super::DISK_FORMAT;
+    use crate::context::{Name, WalRecord};
+    use crate::safety::finality::Decided;
+    use crate::safety::sign_gate::HardState;
+    use crate::safety::txn_state::Fact;
+    use crate::safety::view_change::{Proposal, ViewState};
+    use crate::safety::vote_rules::Ballot;
+    use crate::state::schema::{self, History, Metadata, Stored};
+
+    const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disk.txt");
+
+    fn records() -> Vec<(&'static str, WalRecord)> {
+        let (header, part) = (payment().header, payment().parts[0].1.clone());
+        let later =
+            |fact| WalRecord::Transaction { name: Name::Stamp(header.stamp()), part: None, fact };
+        let position = Position { started: TS, sequence: 9 };
+        let mut hard = HardState::default();
+        (hard.position, hard.fence, hard.stale) = (position, TS, true);
+        (hard.closed, hard.sealed) = (Epoch(2), Epoch(1));
+        let peer = replica(0, 1);
+        hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
+        let (stamp, outcomes) = (header.stamp(), Seat::all().map(|seat| (seat, Commit)).collect());
+        let committed = Decided::by_vouching(stamp, &outcomes).unwrap();
+        let (name, fact) = (Name::Header(header.clone()), Fact::vote(Ballot::echo(committed)));
+        let view_change = Statement::ViewChange { stamp, view: 2, decision: Commit };
+        let changes = (0..5).map(|seat| signed(replica(0, seat), view_change)).collect();
+        let proposal = Proposal::check(stamp, 2, changes, |_| true).unwrap();
+        let view = ViewState::accept(Some(ViewState::first(Abort)), proposal);
+        vec![
+            ("commit-vote", WalRecord::Transaction { name, part: Some(part), fact }),
+            ("abort-vote", later(Fact::vote(Ballot::abort(Reason::Throttled)))),
+            ("handed-over", later(Fact::HANDED_OVER)),
+            ("view", later(Fact::view(view))),
+            ("outcome", later(Fact::outcome(committed))),
+            ("sealed", WalRecord::Sealed(receipt(&header, ShardId(0), Commit).seal)),
+            ("hard-state", WalRecord::HardState(Box::new(hard))),
+        ]
+    }
+
+    /// All but the spilled ones, which no start reads.
+    fn rows() -> Vec<(&'static str, Vec<u8>, Vec<u8>)> {
+        let (header, key) = (payment().header, Key::from("note/r0/m0/1"));
+        let seal = receipt(&header, ShardId(0), Commit).seal;
+        let data = |write| encode(&Stored::after(None, header.stamp(), &write).unwrap());
+        let slice = History::Slice { keys: vec![key.clone()], headers: vec![header.clone()] };
+        let mut metadata = Metadata::default();
+        (metadata.seal, metadata.base, metadata.frontier) =
+            (Some(seal.clone()), Epoch(3), Epoch(4));
+        (metadata.oldest, metadata.copying) =
+            (Epoch(2), Some(Selection::Data { after: Some(key.clone()) }));
+        metadata.scrubbing = Some(Selection::History { epoch: Epoch(2), row: 1 });
+        let data_row = schema::keyed(schema::DATA, key.as_str());
+        vec![
+            ("record", data_row.clone(), data(Write::Put(Digest([1; 32]).0.into()))),
+            ("counter", data_row, data(Write::Add(-5))),
+            ("seal", schema::history(Epoch(3), 0), encode(&History::Seal(seal))),
+            ("slice", schema::history(Epoch(3), 1), encode(&slice)),
+            ("metadata", schema::start(schema::METADATA), encode(&metadata)),
+            ("contradiction", schema::contradiction(replica(1, 3)), encode(&contradiction())),
+        ]
+    }
+
+    #[test]
+    fn the_format_is_the_one_in_the_fixtures() {
+        let mut actual = format!("format {DISK_FORMAT}\n");
+        for (name, record) in records() {
+            actual += &format!("record-{name} {}\n", hex::encode(encode(&record)));
+        }
+        for (name, key, value) in rows() {
+            actual += &format!("row-{name} {} {}\n", hex::encode(key), hex::encode(value));
+        }
+        if env::var_os("UPDATE_FIXTURES").is_some() {
+            fs::write(FIXTURES, &actual).unwrap();
+        }
+        let expected = fs::read_to_string(FIXTURES).unwrap();
+        assert_eq!(
+            actual, expected,
+            "see \"Formats\" in docs/operating.md, then UPDATE_FIXTURES=1"
+        );
+    }
+}

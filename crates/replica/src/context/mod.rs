@@ -1,0 +1,163 @@
+//! What every handler is handed: who we are, the clocks, the outbox, and the state that all share.
+
+mod background;
+mod format;
+mod guards;
+mod wal_record;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    Address, Charter, Epoch, Header, MacKeys, Party, Refusal, ReplicaId, Stamp, Statement,
+    Timestamp, Verifier,
+};
+
+use crate::io::{Effects, Events, Peers, Store, Timers};
+use crate::policy::Policy;
+use crate::safety::sign_gate::Gate;
+use crate::safety::vote_rules::Vote;
+use crate::state::Ledger;
+pub(crate) use background::{Finding, PAGES_AT_ONCE};
+pub use format::DISK_FORMAT;
+pub use wal_record::stale_record;
+pub(crate) use wal_record::{Name, WalRecord};
+
+/// How often to ask the store whether a copy has become durable.
+const DURABILITY_POLL: Duration = Duration::from_millis(20);
+
+/// Only the node knows which store it has. To a handler it is a plain `&mut Context`.
+pub(crate) struct Context<S: ?Sized = dyn Store> {
+    pub me: ReplicaId,
+    pub charter: Arc<Charter>,
+    pub verifier: Verifier,
+    pub mac_keys: Arc<MacKeys>,
+    /// Our own clock, for timers.
+    pub now: Timestamp,
+    /// The shard's clock, for judging timestamps.
+    pub clock: Timestamp,
+    pub peers: Peers,
+    pub effects: Effects,
+    pub events: Events,
+    pub timers: Timers,
+    /// When some background task next wants a tick. Each sets it anew in every tick.
+    wake: Timestamp,
+    background: background::Background,
+    pub gate: Gate,
+    pub policy: Policy,
+    pub ledger: Ledger<S>,
+}
+
+impl<S: Store> Context<S> {
+    pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Context<S> {
+        let charter = verifier.charter().clone();
+        let mac_keys = match charter.earlier() {
+            Some(_) => Arc::new(mac_keys.following(charter.clone())),
+            None => mac_keys,
+        };
+        Context {
+            me: mac_keys.owner(),
+            peers: Peers::new(mac_keys.owner().seat),
+            gate: Gate::new(&charter, &mac_keys.public()),
+            charter,
+            verifier,
+            mac_keys,
+            now: Timestamp::default(),
+            clock: Timestamp::default(),
+            effects: Effects::default(),
+            events: Events::default(),
+            timers: Timers::default(),
+            wake: Timestamp::default(),
+            background: background::Background::default(),
+            policy: Policy::default(),
+            ledger: Ledger::open(store, seed),
+        }
+    }
+}
+
+impl<S: Store + ?Sized> Context<S> {
+    pub fn begin_tick(&mut self, now: Timestamp) {
+        (self.now, self.wake) = (self.now.max(now), Timestamp::NEVER);
+        self.read_clock();
+    }
+
+    /// Notes a peer's reading of its clock.
+    pub fn hear_clock(&mut self, peer: ReplicaId, reading: Timestamp) {
+        self.peers.hear_clock(peer.seat, reading, self.now);
+        self.read_clock();
+    }
+
+    fn read_clock(&mut self) {
+        self.clock = self.peers.shard_clock(self.now, self.charter.timing().skew());
+    }
+
+    pub fn wake_by(&mut self, time: Timestamp) {
+        self.wake = self.wake.min(time);
+    }
+
+    pub fn wake(&self) -> Timestamp {
+        self.wake
+    }
+
+    pub fn closed(&self) -> Epoch {
+        self.gate.hard_state().closed
+    }
+
+    pub fn sealed(&self) -> Epoch {
+        self.gate.hard_state().sealed
+    }
+
+    pub fn epoch_of(&self, stamp: Stamp) -> Epoch {
+        self.charter.epoch_of(stamp.ts)
+    }
+
+    /// The stamps of the epochs from `first` through `last`.
+    pub fn stamps(&self, first: Epoch, last: Epoch) -> Range<Stamp> {
+        let after = |epoch| Stamp { ts: self.charter.end_of(epoch), id: Default::default() };
+        after(first - 1)..after(last.max(first - 1))
+    }
+
+    /// Our place in the order in which this shard's replicas set about a job for one transaction.
+    pub fn turn(&self, stamp: Stamp) -> u32 {
+        ((self.me.seat.index() + REPLICAS - stamp.id.leader(0).index()) % REPLICAS) as u32
+    }
+
+    /// Whether we could rebuild all that we have applied from our own disk. If not, we look again soon.
+    pub fn poll_durable(&mut self) -> bool {
+        let is_durable = self.ledger.is_durable();
+        if !is_durable {
+            self.wake_by(self.now + DURABILITY_POLL);
+        }
+        is_durable
+    }
+
+    pub fn may_ask_for_work(&self, party: Party) -> bool {
+        self.policy.quota.may_ask_for_work(party, self.now)
+    }
+
+    /// Refuses a party that has asked for too much reading lately.
+    pub fn require_work_budget(&self, from: Address) -> Result<(), Refusal> {
+        self.may_ask_for_work(from.party()).then_some(()).ok_or(Refusal::Throttled)
+    }
+
+    pub fn spend_work(&mut self, party: Party, bytes: usize) {
+        self.policy.quota.spend_work(party, self.now, bytes);
+    }
+
+    pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {
+        let (decision, reason) = vote.into_parts();
+        let statement = Statement::Vote { stamp: header.stamp(), decision };
+        let macs = self.mac_keys.macs(header, &statement);
+        self.effects.reply_signed(to, statement, reason, macs);
+    }
+
+    /// Sends an ack or an outcome, if there is one.
+    pub fn send_statement(&mut self, to: Address, header: &Header, statement: Option<Statement>) {
+        let Some(statement) = statement else { return };
+        let is_ack = matches!(statement, Statement::Ack { .. });
+        let macs = if is_ack { self.mac_keys.macs(header, &statement) } else { Vec::new() };
+        self.effects.reply_signed(to, statement, None, macs);
+    }
+}

@@ -1,0 +1,195 @@
+//! Moving a sealed epoch from memory into the store, a slice at a time so that voting goes on.
+//!
+//! A tick does this at a pace, through `apply_for`. Replay has no one to keep waiting, and repeats
+//! `apply_next` until nothing is left.
+
+use std::ops::Range;
+
+use ledgerline_protocol::{Key, Seal, Stamp, Timestamp, Write};
+
+use super::Epochs;
+use crate::context::Context;
+use crate::io::{Change, Event};
+use crate::safety::seal_rules::RUN_EPOCHS;
+use crate::state::schema::{self, History, Stored};
+use crate::txn::Transactions;
+
+/// A slice ends once it has reached any of these. They shape the history, which every replica must
+/// write alike.
+const SLICE_TRANSACTIONS: usize = 256;
+const SLICE_WRITES: usize = 1_024;
+const SLICE_BYTES: usize = 2 << 20;
+
+/// A tick applies one more slice for every so many messages that it took in. A transaction brings at
+/// least two, so however long ticks get, the store is filled faster than transactions arrive.
+const MESSAGES_PER_SLICE: usize = SLICE_TRANSACTIONS;
+
+/// An epoch's slices are spread over this share of an epoch, unless the store is behind. Every
+/// replica seals at the same moment, and a burst of work would show in every commit of that moment.
+const SPREAD_OVER: f64 = 0.7;
+
+/// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
+/// waiting for this one to be applied, a tick applies at least this many.
+const SLICES_WHEN_LATE: usize = 64;
+
+pub(super) struct Applying {
+    seal: Seal,
+    next_row: u32,
+    /// Where the next slice begins. What aborted stays to the end, and must not be passed every time.
+    rest: Range<Stamp>,
+    next_slice_at: Timestamp,
+}
+
+fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> Vec<Stamp> {
+    let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
+    for transaction in txns.range(rest) {
+        let Some(part) = transaction.committed_part() else { continue };
+        slice.push(transaction.header().stamp());
+        writes += part.writes().count();
+        bytes += part.bytes();
+        if slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES || bytes >= SLICE_BYTES {
+            break;
+        }
+    }
+    slice
+}
+
+fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &[Stamp], history_row: Vec<u8>) {
+    let transactions: Vec<_> = slice.iter().map(|stamp| txns.evict(cx, *stamp)).collect();
+    let mut writes = Vec::new();
+    for (stamp, transaction) in slice.iter().zip(&transactions) {
+        let written = transaction.committed_part().into_iter().flat_map(|part| part.writes());
+        writes.extend(written.map(|(key, write)| (key, stamp, write)));
+    }
+    // Stable, so that each key's writes stay in serial order.
+    writes.sort_by_key(|(key, ..)| *key);
+    let by_key = writes.chunk_by(|(one, ..), (other, ..)| one == other);
+    let mut batch = Vec::with_capacity(writes.len() + 2);
+    batch.extend(by_key.clone().map(|writes| row_after(cx, writes)));
+    let keys = by_key.map(|writes| writes[0].0.clone()).collect();
+    let headers = transactions.into_iter().map(|transaction| transaction.into_header()).collect();
+    batch.push(schema::put(history_row, &History::Slice { keys, headers }));
+    cx.ledger.write(batch);
+}
+
+/// What one key holds after its writes. Only an add depends on what it held before.
+fn row_after(cx: &Context, writes: &[(&Key, &Stamp, &Write)]) -> Change {
+    let (key, _, first) = writes[0];
+    let mut stored = if matches!(first, Write::Add(_)) { cx.ledger.stored(key) } else { None };
+    for (_, stamp, write) in writes {
+        stored = Stored::after(stored, **stamp, write);
+    }
+    schema::data(key, stored.as_ref())
+}
+
+impl Epochs {
+    /// Applies as much as keeps up with a tick of so many `messages`. Says whether we had an epoch
+    /// to apply, so that there is no need to copy it.
+    pub fn apply_for(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        messages: usize,
+    ) -> bool {
+        let mut has_applied = false;
+        let is_late = cx.closed() > cx.ledger.applied() + 1;
+        let least = if is_late { SLICES_WHEN_LATE } else { 1 };
+        for _ in 0..least + messages / MESSAGES_PER_SLICE {
+            if let Some(applying) = &self.applying
+                && cx.now < applying.next_slice_at
+                && !is_late
+            {
+                cx.wake_by(applying.next_slice_at);
+                break;
+            }
+            if !self.apply_next(cx, txns) {
+                break;
+            }
+            has_applied = true;
+        }
+        has_applied
+    }
+
+    /// Applies one slice, or a run of empty epochs, and says whether there was a seal to apply.
+    pub fn apply_next(&mut self, cx: &mut Context, txns: &mut Transactions) -> bool {
+        let mut steps = 0;
+        while steps < RUN_EPOCHS && self.take_applying_step(cx, txns) {
+            steps += 1;
+            if self.applying.is_some() {
+                break;
+            }
+        }
+        steps > 0
+    }
+
+    /// Applies one slice, or ends an epoch that has none left.
+    fn take_applying_step(&mut self, cx: &mut Context, txns: &mut Transactions) -> bool {
+        if self.applying.is_none() {
+            self.begin_applying(cx, txns);
+        }
+        let Some(mut applying) = self.applying.take() else { return false };
+        let slice = next_slice(txns, applying.rest.clone());
+        if let Some(last) = slice.last() {
+            applying.rest.start = *last;
+            if applying.next_row > 1 {
+                cx.events.note(Event::FurtherSlice);
+            }
+            apply_slice(
+                cx,
+                txns,
+                &slice,
+                schema::history(applying.seal.report.epoch, applying.next_row),
+            );
+            applying.next_row += 1;
+            if slice.len() == SLICE_TRANSACTIONS {
+                let share = slice.len() as f64 / f64::from(applying.seal.report.count);
+                let pause = cx.charter.timing().epoch().mul_f64(SPREAD_OVER * share);
+                applying.next_slice_at = applying.next_slice_at + pause;
+            }
+            self.applying = Some(applying);
+        } else {
+            cx.events.note(Event::EpochApplied);
+            self.reach(cx, txns, applying.seal);
+            // Peers answer each beacon with the next seal, and a gap may be dozens long.
+            if self.is_in_a_gap(cx, cx.ledger.applied() + 1) {
+                self.send_beacons(cx);
+            }
+        }
+        cx.wake_by(cx.now);
+        true
+    }
+
+    /// Begins on the next epoch if it is sealed, and we hold all that committed in it.
+    fn begin_applying(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        let epoch = cx.ledger.applied() + 1;
+        let store = cx.ledger.metadata();
+        let copy_is_ahead =
+            store.copying.is_some() || store.frontier > epoch || store.base >= epoch;
+        if copy_is_ahead || !self.seals.contains_key(&epoch) {
+            return;
+        }
+        let ids = txns.committed_ids(cx);
+        let mut unsettled = txns.unsettled().range(cx.stamps(epoch, epoch));
+        let lacks_a_part =
+            unsettled.any(|stamp| txns.get(*stamp).is_some_and(|it| it.lacks_committed_part()));
+        let seal = &self.seals[&epoch];
+        if lacks_a_part || !ids.matches(&seal.report) {
+            return;
+        }
+        let seal = seal.clone();
+        self.archive.remember(seal.clone(), ids);
+        cx.ledger.begin_applying(&seal);
+        let rest = cx.stamps(epoch, epoch);
+        self.applying = Some(Applying { seal, next_row: 1, rest, next_slice_at: cx.now });
+    }
+
+    /// The store now holds exactly the state at `seal`, whether we applied it or copied it from peers.
+    /// Whatever is left of its epochs has aborted, or is in the store already.
+    pub fn reach(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) {
+        let epoch = seal.report.epoch;
+        txns.drop_through(cx, epoch, |cx, left| self.archive.send_receipts(cx, left));
+        cx.ledger.reach(seal.clone());
+        cx.gate.tenure.note_new_data();
+        self.keep_seal(cx, txns, seal);
+    }
+}

@@ -1,0 +1,201 @@
+//! What is kept of sealed epochs: answering from it, and pruning it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{
+    Address, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds, Seat,
+    ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode_stored,
+};
+
+use super::Epochs;
+use crate::context::{Context, Finding};
+use crate::io::Event;
+use crate::safety::vote_rules::Lock;
+use crate::state::schema::{self, History};
+use crate::txn::{Transaction, Transactions};
+
+/// Epochs whose Merkle trees are kept in memory.
+const REMEMBERED_EPOCHS: usize = 8;
+
+/// The most questions that wait for one epoch to be read back.
+const RECALL_ASKERS: usize = 256;
+
+/// What it costs to read and hash one header, in bytes of reading.
+const HEADER_WORK_BYTES: usize = 512;
+
+/// History is pruned in steps of this fraction of the retention period.
+const PRUNING_STEPS: u64 = 16;
+
+#[derive(Default)]
+pub(super) struct Archive {
+    remembered: VecDeque<(Seal, Arc<SealedIds>)>,
+    /// The epochs that are being read back, and who has asked about what in each.
+    recalling: BTreeMap<Epoch, Vec<(Address, TransactionId)>>,
+    /// The newest seal that we have seen of each other shard.
+    sealed_elsewhere: BTreeMap<ShardId, Epoch>,
+    /// The epoch that we are waiting for other shards to seal, in order to prune.
+    awaited: Epoch,
+    next_step_at: Timestamp,
+}
+
+impl Archive {
+    pub fn remember(&mut self, seal: Seal, ids: Arc<SealedIds>) {
+        self.remembered.truncate(REMEMBERED_EPOCHS - 1);
+        self.remembered.push_front((seal, ids));
+    }
+
+    /// Tells whoever is still waiting on a transaction what its seal says.
+    pub fn send_receipts(&self, cx: &mut Context, transaction: &Transaction) {
+        let stamp = transaction.header().stamp();
+        for asker in transaction.askers().filter(|_| transaction.lock() != Lock::Committed) {
+            if let Some(reply) = self.receipt(cx.epoch_of(stamp), stamp.id) {
+                cx.effects.reply(asker, reply);
+            }
+        }
+    }
+
+    fn receipt(&self, epoch: Epoch, id: TransactionId) -> Option<Reply> {
+        let (seal, ids) = self.remembered.iter().find(|(seal, _)| seal.report.epoch == epoch)?;
+        let receipt = Receipt { seal: seal.clone(), membership: ids.membership(id) };
+        Some(Reply::Sealed { id, receipt: Box::new(receipt) })
+    }
+}
+
+pub(crate) fn on_find_header(
+    cx: &mut Context,
+    txns: &mut Transactions,
+    from: Address,
+    tag: Tag,
+    stamp: Stamp,
+) -> Result<(), Refusal> {
+    let committed = txns.load(cx, stamp).filter(|known| known.is_committed());
+    if let Some(header) = committed.map(|known| known.header().clone()) {
+        send_header(cx, from, tag, Some(header));
+        return Ok(());
+    }
+    let epoch = cx.epoch_of(stamp);
+    read_headers(cx, from, epoch, move |headers| {
+        let header = headers.into_iter().find(|header| header.stamp() == stamp);
+        Finding::Header { from, tag, header }
+    })
+}
+
+pub(crate) fn send_header(cx: &mut Context, to: Address, tag: Tag, header: Option<Header>) {
+    let not_kept = Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotKept };
+    cx.effects.reply(to, header.map_or(not_kept, |header| Reply::Header { tag, header }));
+}
+
+/// A row that does not decode is left out, and then the rest do not match their seal.
+fn read_headers(
+    cx: &mut Context,
+    from: Address,
+    epoch: Epoch,
+    conclude: impl FnOnce(Vec<Header>) -> Finding + Send + 'static,
+) -> Result<(), Refusal> {
+    if epoch > cx.ledger.applied() {
+        return Err(Refusal::NotReady);
+    }
+    if epoch < cx.ledger.metadata().oldest.max(Epoch(1)) {
+        return Err(Refusal::NotKept);
+    }
+    let applied = cx.ledger.applied();
+    cx.read_in_background(from.party(), applied, move |snapshot| {
+        let mut all = Vec::new();
+        snapshot.scan(&schema::history(epoch, 1), &schema::history(epoch + 1, 0), &mut |_, row| {
+            if let Ok(History::Slice { headers, .. }) = decode_stored(row) {
+                all.extend(headers);
+            }
+            ControlFlow::Continue(())
+        });
+        let work_bytes = (1 + all.len()) * HEADER_WORK_BYTES;
+        (conclude(all), work_bytes)
+    })
+}
+
+impl Epochs {
+    pub fn answer_from_seal(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+    ) -> Result<(), Refusal> {
+        let epoch = cx.epoch_of(header.stamp());
+        if let Some(reply) = self.archive.receipt(epoch, header.id()) {
+            cx.events.note(Event::AnsweredFromSeal);
+            cx.effects.reply(from, reply);
+            return Ok(());
+        }
+        if !self.archive.recalling.contains_key(&epoch) {
+            read_headers(cx, from, epoch, move |headers| {
+                Finding::Ids(epoch, SealedIds::new(headers.iter().map(Header::id)))
+            })?;
+        }
+        let askers = self.archive.recalling.entry(epoch).or_default();
+        if askers.len() == RECALL_ASKERS {
+            return Err(Refusal::Throttled);
+        }
+        askers.push((from, header.id()));
+        Ok(())
+    }
+
+    /// Answers those who were waiting for an epoch's ids. If it was pruned meanwhile, they ask again.
+    pub fn on_recalled(&mut self, cx: &mut Context, epoch: Epoch, ids: SealedIds) {
+        let askers = self.archive.recalling.remove(&epoch).unwrap_or_default();
+        let Some(seal) = cx.ledger.seal_of(epoch) else { return };
+        if !ids.matches(&seal.report) {
+            return cx.ledger.condemn("an epoch's headers do not match its seal");
+        }
+        self.archive.remember(seal, Arc::new(ids));
+        for (asker, id) in askers {
+            cx.events.note(Event::AnsweredFromSeal);
+            cx.effects.reply(asker, self.archive.receipt(epoch, id).expect("just remembered"));
+        }
+    }
+
+    /// Prunes what is past the retention period. Another shard may need our receipts to decide its
+    /// own transactions, so we first make sure that every shard has sealed those epochs.
+    pub fn prune_history(&mut self, cx: &mut Context) {
+        let retention = u64::from(cx.charter.timing().retention_epochs);
+        // Peers that lack a seal which we have pruned must copy, and that takes 2 honest sources.
+        let shared = cx.peers.applied_by(OVERLAP - 1).unwrap_or_default();
+        let expired = shared.min(cx.ledger.applied() - retention);
+        let oldest = cx.ledger.metadata().oldest;
+        if self.archive.awaited < oldest.max(Epoch(1)) {
+            let is_due = expired >= oldest + retention / PRUNING_STEPS && expired > Epoch(0);
+            if !is_due || cx.now < self.archive.next_step_at {
+                return;
+            }
+            // After an outage, days of epochs are sealed in minutes. Clients and peers that were
+            // down too still need what came before, so pruning goes at most at twice time's pace.
+            let step = (retention / PRUNING_STEPS).max(1);
+            self.archive.awaited = expired.min(oldest + 2 * step);
+            self.archive.next_step_at = cx.now + cx.charter.timing().epoch() * step as u32;
+        }
+        let through = self.archive.awaited;
+        let is_behind = |shard: &ShardId| {
+            *shard != cx.me.shard && self.archive.sealed_elsewhere.get(shard) < Some(&through)
+        };
+        let behind: Vec<ShardId> = cx.charter.shards().filter(is_behind).collect();
+        if behind.is_empty() && through <= expired {
+            cx.events.note(Event::HistoryPruned);
+            cx.ledger.drop_history_before(through + 1);
+        }
+        let seat = Seat::wrapping(cx.gate.hard_state().position.sequence);
+        for shard in behind {
+            let request = Message::Request(Request::NewestSeal { tag: 0 });
+            cx.effects.send(Address::Replica(shard.replica(seat)), request);
+        }
+    }
+
+    pub fn on_foreign_seal(&mut self, cx: &mut Context, seal: Seal) {
+        let (shard, epoch) = (seal.report.shard, seal.report.epoch);
+        let known = self.archive.sealed_elsewhere.get(&shard);
+        let is_news = known < Some(&epoch.min(self.archive.awaited));
+        if is_news && seal.verify(&mut cx.verifier).is_ok() {
+            self.archive.sealed_elsewhere.insert(shard, epoch);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! Telling peers how far we have got, and passing on the seals that they lack.
+
+use ledgerline_protocol::{Beacon, Peer, ReplicaId};
+
+use super::Epochs;
+use crate::context::Context;
+
+impl Epochs {
+    /// Peers begin copies, and prune, on the strength of a beacon, and can take back neither. So it
+    /// waits for the sync, and claims only what the log and the store could then rebuild.
+    pub fn send_beacons(&self, cx: &mut Context) {
+        let applied = match cx.poll_durable() {
+            true => cx.ledger.applied(),
+            false => cx.ledger.store().durable().unwrap_or_default(),
+        };
+        let beacon = Beacon {
+            clock: cx.now,
+            sealed: self.newest_seal(cx).map(|seal| seal.report.epoch).unwrap_or_default(),
+            applied,
+            oldest: cx.ledger.metadata().oldest,
+        };
+        for peer in cx.me.peers() {
+            cx.effects.tell_after_sync(peer, Peer::Beacon(beacon));
+        }
+    }
+
+    pub fn on_beacon(&self, cx: &mut Context, peer: ReplicaId, beacon: Beacon) {
+        cx.peers.hear_beacon(peer.seat, beacon);
+        cx.hear_clock(peer, beacon.clock);
+        let newest = self.newest_seal(cx).filter(|seal| seal.report.epoch > beacon.sealed).cloned();
+        let next = beacon.applied + 1;
+        let is_stuck = next < cx.sealed() && next <= cx.ledger.applied();
+        for seal in is_stuck.then(|| cx.ledger.seal_of(next)).flatten().into_iter().chain(newest) {
+            cx.effects.tell(peer, Peer::Seal(seal));
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! An epoch's life: it is closed, reported on, sealed, applied to the store, and in the end pruned.
+
+mod apply;
+mod archive;
+mod beacon;
+mod seal;
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Epoch, Seal};
+
+use crate::context::Context;
+pub(crate) use archive::{on_find_header, send_header};
+pub(crate) use seal::{SEALS_AHEAD, on_list};
+
+#[derive(Default)]
+pub(crate) struct Epochs {
+    /// Seals of epochs that are not applied yet.
+    seals: BTreeMap<Epoch, Seal>,
+    reports: seal::Reports,
+    applying: Option<apply::Applying>,
+    archive: archive::Archive,
+}
+
+impl Epochs {
+    pub fn newest_seal<'a>(&'a self, cx: &'a Context) -> Option<&'a Seal> {
+        self.seals.values().next_back().or(cx.ledger.metadata().seal.as_ref())
+    }
+
+    /// Of an epoch that is not applied yet.
+    pub fn has_seal(&self, epoch: Epoch) -> bool {
+        self.seals.contains_key(&epoch)
+    }
+
+    pub fn is_applying(&self) -> bool {
+        self.applying.is_some()
+    }
+
+    /// Forgets all that a stale log said.
+    pub fn forget_seals(&mut self) {
+        (self.seals, self.reports) = Default::default();
+    }
+}

@@ -1,0 +1,330 @@
+//! Closing epochs, reporting on them, and gathering seals. The rules are in `safety/seal_rules.rs`.
+
+use std::collections::VecDeque;
+use std::ops::Bound;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::{
+    Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed, Stamp,
+    Statement, Tally, Timestamp, Verified, limits,
+};
+
+use super::Epochs;
+use crate::context::{Context, WalRecord};
+use crate::io::{BySeat, Event};
+use crate::policy::quota::PASSING_WORK_BYTES;
+use crate::safety::seal_rules::{self, RUN_EPOCHS};
+use crate::safety::sign_gate::Stage;
+use crate::txn::Transactions;
+
+/// How long a report may go without a seal before it is repeated, and compared with the others.
+const REPORT_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Seals further ahead of the store than this are not kept, except for the newest.
+pub(crate) const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
+
+/// The headers in a full listing. It must fit in a message even if each touches every shard.
+fn listing_length(shards: usize) -> usize {
+    4_096.min(limits::FRAME_FIELDS / 4 / shards)
+}
+
+/// Of the transactions that one listing offers, how many are fetched and how many finished. The
+/// peer may have made them up, and the next round takes the rest.
+const FETCHED_PER_LISTING: usize = 1_024;
+const FINISHED_PER_LISTING: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Reports {
+    /// Each replica's latest reports, our own included.
+    latest: BySeat<VecDeque<(Report, Verified<Signed>)>>,
+    /// The epoch that each last reported on, even if it was sealed by then, as the fifth's often is.
+    reported: BySeat<Option<Epoch>>,
+    /// The reports that we sent last.
+    run: Vec<Report>,
+    round: Option<Round>,
+}
+
+/// Our attempt to get one epoch sealed.
+struct Round {
+    report: Report,
+    repeat_at: Timestamp,
+    repeats: u32,
+    /// Whom we are waiting on for a listing.
+    listing: BySeat<bool>,
+}
+
+impl Reports {
+    /// What each replica has last signed for an epoch.
+    fn on(&self, epoch: Epoch) -> Tally<&Verified<Signed>> {
+        let of = |seat| self.latest[seat].iter().find(|(report, _)| report.epoch == epoch);
+        Seat::all().filter_map(|seat| Some((seat, &of(seat)?.1))).collect()
+    }
+}
+
+fn close_through(cx: &mut Context, txns: &mut Transactions, epoch: Epoch) {
+    let closing = cx.stamps(cx.closed() + 1, epoch);
+    txns.close(cx, closing);
+    cx.gate.close_through(epoch);
+    cx.ledger.locks_mut().rest();
+}
+
+fn applied_digest(cx: &Context) -> Digest {
+    cx.ledger.metadata().seal.as_ref().map(|seal| seal.report.digest()).unwrap_or_default()
+}
+
+pub(crate) fn on_list(
+    cx: &mut Context,
+    txns: &Transactions,
+    peer: ReplicaId,
+    epoch: Epoch,
+    after: Option<Stamp>,
+) {
+    let party = Party::Replica(peer);
+    if epoch != cx.ledger.applied() + 1 || !cx.may_ask_for_work(party) {
+        return;
+    }
+    let mut passed = 0;
+    let stamps = cx.stamps(epoch, epoch);
+    let after = after.filter(|it| stamps.contains(it));
+    let start = after.map_or(Bound::Included(stamps.start), Bound::Excluded);
+    let held = txns.range((start, Bound::Excluded(stamps.end))).inspect(|_| passed += 1);
+    let headers = held.filter(|it| it.is_committed()).map(|it| it.header().clone());
+    let length = listing_length(cx.charter.shards().len());
+    let committed: Vec<Header> = headers.take(length).collect();
+    cx.spend_work(party, passed * PASSING_WORK_BYTES);
+    let more = committed.len() == length;
+    cx.effects.tell(peer, Peer::Listing { epoch, committed, more });
+}
+
+impl Epochs {
+    /// These were verified under what has turned out not to be their charter.
+    pub fn forget_reports_from(&mut self, epoch: Epoch) {
+        for seat in Seat::all() {
+            self.reports.latest[seat].retain(|(report, _)| report.epoch < epoch);
+        }
+    }
+
+    pub fn close_due(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        let close_after = cx.charter.timing().close_after();
+        let ripe = cx.charter.epoch_of(cx.clock - close_after) - 1;
+        if ripe > cx.closed() {
+            close_through(cx, txns, ripe);
+        }
+        let next = cx.charter.end_of(cx.closed() + 1) + close_after;
+        cx.wake_by(cx.now + next.since(cx.clock));
+    }
+
+    /// Reports on the next epoch once we can vouch for all of it, and keeps at it until it is sealed.
+    pub fn report(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        let epoch = cx.ledger.applied() + 1;
+        if !self.may_report(cx, txns, epoch) {
+            return;
+        }
+        let report = txns.committed_ids(cx).report(cx.me.shard, epoch, applied_digest(cx));
+        let repeat_at = cx.now + REPORT_PATIENCE;
+        match &mut self.reports.round {
+            Some(round) if round.report == report && cx.now < round.repeat_at => {
+                let repeat_at = round.repeat_at;
+                return cx.wake_by(repeat_at);
+            }
+            Some(round) if round.report == report => {
+                (round.repeat_at, round.repeats) = (repeat_at, round.repeats + 1);
+                self.ask_for_listings(cx);
+            }
+            Some(round) if round.report.epoch == epoch => {
+                cx.events.note(Event::ReportedAgain);
+                round.report = report;
+            }
+            round => {
+                *round = Some(Round { report, repeat_at, repeats: 0, listing: BySeat::default() });
+                if self.reports.run.contains(&report) {
+                    return cx.wake_by(repeat_at);
+                }
+            }
+        }
+        self.reports.run = self.run_from(cx, txns, report);
+        for statement in self.reports.run.iter().copied().map(Statement::Report) {
+            cx.effects.tell_signed(cx.me.shard.replicas(), statement, Peer::Report);
+        }
+        cx.wake_by(repeat_at);
+    }
+
+    /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
+    fn run_from(&self, cx: &Context, txns: &Transactions, first: Report) -> Vec<Report> {
+        let last = seal_rules::run_limit(&cx.gate, &cx.charter, first.epoch);
+        if first.count > 0 || last <= first.epoch || !self.peers_keep_up(cx) {
+            return vec![first];
+        }
+        let later = cx.stamps(first.epoch + 1, last);
+        let mut in_memory = txns.range(later.clone());
+        let obstacles = [
+            txns.unsettled().range(later.clone()).next().copied(),
+            in_memory.find(|it| it.is_committed()).map(|it| it.header().stamp()),
+            txns.spilled_commits(cx, later).first().map(|it| it.header().stamp()),
+        ];
+        let end = obstacles.into_iter().flatten().min().map_or(last + 1, |it| cx.epoch_of(it));
+        seal_rules::empty_after(first).take_while(|report| report.epoch < end).collect()
+    }
+
+    /// Four replicas can seal, but it takes five to commit, so the four must not run away.
+    fn peers_keep_up(&self, cx: &Context) -> bool {
+        let is_near = |peer: &ReplicaId| {
+            let reported = self.reports.reported[peer.seat];
+            let applied = cx.peers.applied(peer.seat);
+            reported.max(applied) >= Some(cx.ledger.applied() - RUN_EPOCHS)
+        };
+        1 + cx.me.peers().filter(is_near).count() >= RESPONSIVE
+    }
+
+    /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
+    /// may be that no one has the seals in between, which still have to be made.
+    pub fn is_in_a_gap(&self, cx: &Context, epoch: Epoch) -> bool {
+        let if_empty = || SealedIds::new([]).report(cx.me.shard, epoch, applied_digest(cx));
+        epoch < cx.sealed()
+            && !self.seals.contains_key(&epoch)
+            && self
+                .newest_seal(cx)
+                .is_some_and(|seal| seal_rules::is_proved_by(if_empty(), seal.report))
+    }
+
+    fn may_report(&mut self, cx: &mut Context, txns: &Transactions, epoch: Epoch) -> bool {
+        let first_unsettled = txns.unsettled().first().map(|first| cx.epoch_of(*first));
+        let is_ripe = seal_rules::may_report(&cx.gate, &cx.charter, epoch, first_unsettled);
+        // Until a copy is durable, a power loss could leave a seal that no two replicas can serve.
+        cx.gate.stage() == Stage::Running
+            && (is_ripe || self.is_in_a_gap(cx, epoch))
+            && cx.poll_durable()
+    }
+
+    pub fn on_report(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        peer: ReplicaId,
+        signed: Signed,
+    ) {
+        let Statement::Report(report) = signed.statement else { return };
+        self.reports.reported[peer.seat] = Some(report.epoch);
+        let has_seal =
+            report.epoch <= cx.ledger.applied() || self.seals.contains_key(&report.epoch);
+        if report.shard != cx.me.shard || has_seal {
+            return;
+        }
+        let Ok(signed) = cx.verifier.verify(peer, signed) else { return };
+        let theirs = &mut self.reports.latest[peer.seat];
+        theirs.retain(|(old, _)| old.epoch != report.epoch && old.epoch > cx.ledger.applied());
+        theirs.truncate(SEALS_AHEAD as usize - 1);
+        theirs.push_front((report, signed));
+        if let Some(seal) = seal_rules::seal(report, &self.reports.on(report.epoch)) {
+            self.offer_seal(cx, txns, seal);
+        }
+    }
+
+    /// Takes in a seal of this shard if it is news, and says whether its epoch is now known sealed.
+    pub fn offer_seal(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) -> bool {
+        let (epoch, applied) = (seal.report.epoch, cx.ledger.applied());
+        // Once peers have pruned a change that aborted, only a copy of their data can end the doubt.
+        let must_copy = cx.peers.oldest_kept(applied + 2) > applied + 1;
+        let is_in_doubt = cx.gate.tenure.is_in_doubt(cx.charter.end_of(epoch - 1)) && !must_copy;
+        if seal.report.shard != cx.me.shard || is_in_doubt {
+            return false;
+        }
+        let is_near = epoch > applied && epoch <= applied + SEALS_AHEAD;
+        let is_newest = self.newest_seal(cx).is_none_or(|newest| epoch > newest.report.epoch);
+        if (is_near || is_newest)
+            && !self.seals.contains_key(&epoch)
+            && let Ok(seal) = seal.verify(&mut cx.verifier)
+        {
+            cx.effects.log(epoch, &WalRecord::Sealed(seal.clone().into_inner()));
+            self.keep_seal(cx, txns, seal.into_inner());
+        }
+        epoch <= cx.sealed()
+    }
+
+    /// Keeps a seal that is verified, or is being replayed from our own log.
+    pub fn keep_seal(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) {
+        let (epoch, applied) = (seal.report.epoch, cx.ledger.applied());
+        self.seals.insert(epoch, seal);
+        cx.gate.note_sealed(epoch);
+        if epoch > cx.closed() {
+            close_through(cx, txns, epoch);
+        }
+        let newest = self.seals.keys().copied().next_back();
+        let is_wanted =
+            |it: Epoch| it > applied && (it <= applied + SEALS_AHEAD || Some(it) == newest);
+        self.seals.retain(|kept, _| is_wanted(*kept));
+    }
+
+    fn ask_for_listings(&mut self, cx: &mut Context) {
+        let Some(mut round) = self.reports.round.take() else { return };
+        let (reports, ours) =
+            (self.reports.on(round.report.epoch), Statement::Report(round.report));
+        for peer in cx.me.peers() {
+            round.listing[peer.seat] =
+                reports.get(peer.seat).is_some_and(|it| it.statement != ours);
+            if round.listing[peer.seat] {
+                cx.events.note(Event::ReportMismatch);
+                cx.effects.tell(peer, Peer::List { epoch: round.report.epoch, after: None });
+            }
+        }
+        self.reports.round = Some(round);
+    }
+
+    pub fn on_listing(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        peer: ReplicaId,
+        epoch: Epoch,
+        committed: Vec<Header>,
+        more: bool,
+    ) {
+        let Some(round) = self.reports.round.as_mut().filter(|it| it.report.epoch == epoch) else {
+            return;
+        };
+        if !std::mem::take(&mut round.listing[peer.seat]) {
+            return;
+        }
+        // Fetching is cheaper, and is enough wherever two peers know the outcome.
+        let to_finish = if round.repeats > 1 { FINISHED_PER_LISTING } else { 0 };
+        let after = committed.last().map(Header::stamp);
+        // Or a liar could keep us asking for ever with a few bytes.
+        let more = more && committed.len() == listing_length(cx.charter.shards().len());
+        let is_news = |header: &Header| {
+            cx.epoch_of(header.stamp()) == epoch && txns.wants_outcome(cx, header)
+        };
+        let news: Vec<Header> =
+            committed.into_iter().filter(is_news).take(FETCHED_PER_LISTING).collect();
+        if let (true, true, Some(round)) = (more, news.is_empty(), &mut self.reports.round) {
+            round.listing[peer.seat] = true;
+            cx.effects.tell(peer, Peer::List { epoch, after });
+        }
+        for (number, header) in news.into_iter().enumerate() {
+            txns.fetch(cx, header.stamp());
+            if number < to_finish {
+                txns.finish(cx, header);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Message, ShardId, decode, encode};
+    use ledgerline_samples::{INSURER, TS, charter};
+
+    use super::*;
+
+    #[test]
+    fn a_full_listing_fits_in_a_message_however_many_shards_there_are() {
+        for shards in [1, 32, 64, limits::SHARDS] {
+            let parts = (0..).map(|it| (ShardId(it), Digest::default())).take(shards).collect();
+            let header = Header::new(charter().name_at(TS), INSURER, TS, parts, Digest::default());
+            let committed = vec![header; listing_length(shards)];
+            let listing = Peer::Listing { epoch: Epoch(1), committed, more: true };
+            let bytes = encode(&Message::from(listing));
+            assert!(bytes.len() <= limits::FRAME_BYTES && decode::<Message>(&bytes).is_ok());
+        }
+    }
+}

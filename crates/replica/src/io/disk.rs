@@ -1,0 +1,99 @@
+//! What a replica needs from its disk. The server and the simulator each provide both halves.
+
+use std::io;
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::Epoch;
+
+/// The vote log: an append-only sequence of records.
+///
+/// After a crash it must hold a prefix of what was appended that includes everything synced, less
+/// what was pruned. If it cannot, it must say that it is damaged, never pass for a shorter log.
+/// Any error is fatal to the replica.
+pub trait Log {
+    /// Adds a record that may be pruned once `epoch` is durable in the store.
+    fn append(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()>;
+
+    /// Makes everything that was appended durable. Free if it already is.
+    fn sync(&mut self) -> io::Result<()>;
+
+    /// Lets the log drop its oldest records, as far as they are all of `through` or earlier.
+    fn prune(&mut self, through: Epoch) -> io::Result<()>;
+
+    /// Durably drops every record.
+    fn clear(&mut self) -> io::Result<()>;
+}
+
+/// An ordered map of bytes, too large for memory.
+///
+/// After a crash it must hold the effect of some prefix of the batches written, including all
+/// before the pin that [`durable`](Self::durable) named.
+///
+/// Failure is sticky, so that the protocol need not handle it line by line: once a read or a write
+/// has failed, reads find nothing, writes do nothing, and [`check`](Self::check) says why. The
+/// replica calls it before anything leaves it.
+pub trait Store: 'static {
+    /// Reads the newest state, or the snapshot pinned `at` an epoch, which must exist.
+    fn get(&self, at: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>>;
+
+    /// Visits the rows from `from` up to but not including `before`, in order.
+    fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+
+    /// Whether reads of the newest state have lately had to wait for the disk.
+    fn is_cold(&self) -> bool;
+
+    /// Reads the newest state of every key. Their waits for the disk overlap.
+    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>>;
+
+    /// Runs a read soon, without holding up the caller, on the snapshot pinned `at` an epoch.
+    /// That must exist now, and may be unpinned meanwhile. The caller bounds how many wait.
+    fn read_in_background(&self, at: Epoch, read: BackgroundRead);
+
+    /// Makes the changes atomically, and in order.
+    fn write(&mut self, batch: Vec<Change>);
+
+    /// Keeps a snapshot of the present state, until it is unpinned or the process ends. Epochs are
+    /// pinned in rising order, except that pinning an earlier one withdraws the claim of
+    /// [`durable`](Self::durable) to any later one.
+    fn pin(&mut self, epoch: Epoch);
+
+    fn unpin(&mut self, epoch: Epoch);
+
+    /// Asks for what has been written to become durable soon. Unasked, it does so every so often.
+    fn flush(&mut self);
+
+    /// The newest epoch pinned by this process whose state would now survive a power loss.
+    fn durable(&self) -> Option<Epoch>;
+
+    fn check(&self) -> Result<(), StoreError>;
+}
+
+/// One pinned state of a [`Store`]. It reads, and fails, as the store does.
+pub trait Snapshot {
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>>;
+
+    fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+}
+
+/// Reading that is too long for a tick.
+pub type BackgroundRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
+
+/// Takes a row's key and value, and says whether to go on.
+pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    Put { key: Vec<u8>, value: Vec<u8> },
+    Delete { key: Vec<u8> },
+    DeleteRange { from: Vec<u8>, before: Vec<u8> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Its contents cannot be trusted. Empty it and start the replica again, which refills it.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// The disk is full or failing. The replica must stop.
+    #[error("the store has failed: {0}")]
+    Failed(String),
+}

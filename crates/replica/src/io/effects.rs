@@ -1,0 +1,175 @@
+//! What a tick asks its driver to do, in types that allow only one order: store, then send.
+
+use std::io;
+use std::ops::Range;
+
+use borsh::BorshSerialize;
+use ledgerline_protocol::{
+    Address, Epoch, Mac, Message, Peer, Reason, ReplicaId, Reply, Signed, Signer, Statement,
+};
+
+use super::Log;
+
+/// The most messages that a tick makes room for beforehand, and about what each adds to the log.
+const EXPECTED_MESSAGES: usize = 1_024;
+const RECORD_BYTES: usize = 512;
+
+type Messages = Vec<(Address, Message)>;
+
+/// Where a statement goes, once it has been signed.
+enum Envelope {
+    Reply { to: Address, reason: Option<Reason>, macs: Vec<Mac> },
+    Peers(Telling),
+}
+
+type Telling = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
+
+/// The result of one [`step`](crate::Replica::step).
+#[derive(Default)]
+#[must_use]
+pub struct Effects {
+    immediate: Messages,
+    clear_log: bool,
+    /// Places in `encoded`.
+    records: Vec<(Epoch, Range<usize>)>,
+    encoded: Vec<u8>,
+    prune_through: Option<Epoch>,
+    after_sync: Durable,
+}
+
+/// Messages whose grounds are on disk.
+#[derive(Default)]
+#[must_use]
+pub struct Durable {
+    unsigned: Messages,
+    statements: Vec<(Statement, Envelope)>,
+}
+
+fn from_peer(peer: Peer) -> Message {
+    Message::Peer(Box::new(peer))
+}
+
+impl Effects {
+    /// The messages that promise nothing, and so need not wait for the disk.
+    pub fn take_immediate(&mut self) -> Vec<(Address, Message)> {
+        std::mem::take(&mut self.immediate)
+    }
+
+    /// Whether [`persist`](Self::persist) will wait for the disk.
+    pub fn will_sync(&self) -> bool {
+        !self.records.is_empty() && !self.after_sync.is_empty()
+    }
+
+    /// Appends the tick's records, and syncs them if any message depends on the log.
+    pub fn persist(self, log: &mut impl Log) -> io::Result<Durable> {
+        let mut durable = self.after_sync;
+        if self.clear_log {
+            log.clear()?;
+        }
+        for (epoch, place) in self.records {
+            log.append(epoch, &self.encoded[place])?;
+        }
+        if !durable.is_empty() {
+            log.sync()?;
+            if let Some(epoch) = self.prune_through {
+                log.prune(epoch)?;
+            }
+        }
+        durable.unsigned.extend(self.immediate);
+        Ok(durable)
+    }
+
+    /// Makes room for what so many messages usually lead to, since growing copies it all each time.
+    pub(crate) fn expect(&mut self, messages: usize) {
+        let messages = messages.min(EXPECTED_MESSAGES);
+        self.immediate.reserve(messages);
+        self.records.reserve(messages);
+        self.encoded.reserve(messages * RECORD_BYTES);
+        self.after_sync.statements.reserve(messages);
+    }
+
+    pub(crate) fn log(&mut self, needed_through: Epoch, record: &impl BorshSerialize) {
+        let start = self.encoded.len();
+        record.serialize(&mut self.encoded).expect("encoding into memory cannot fail");
+        self.records.push((needed_through, start..self.encoded.len()));
+    }
+
+    pub(crate) fn clear_log(&mut self) {
+        self.clear_log = true;
+        self.records.clear();
+    }
+
+    pub(crate) fn prune_log(&mut self, through: Option<Epoch>) {
+        self.prune_through = through;
+    }
+
+    pub(crate) fn send(&mut self, to: Address, message: Message) {
+        self.immediate.push((to, message));
+    }
+
+    pub(crate) fn reply(&mut self, to: Address, reply: Reply) {
+        self.send(to, Message::Reply(reply));
+    }
+
+    pub(crate) fn tell(&mut self, peer: ReplicaId, message: Peer) {
+        self.send(Address::Replica(peer), from_peer(message));
+    }
+
+    pub(crate) fn tell_after_sync(&mut self, peer: ReplicaId, message: Peer) {
+        self.after_sync.unsigned.push((Address::Replica(peer), from_peer(message)));
+    }
+
+    pub(crate) fn reply_signed(
+        &mut self,
+        to: Address,
+        statement: Statement,
+        reason: Option<Reason>,
+        macs: Vec<Mac>,
+    ) {
+        self.after_sync.statements.push((statement, Envelope::Reply { to, reason, macs }));
+    }
+
+    pub(crate) fn tell_signed(
+        &mut self,
+        peers: impl IntoIterator<Item = ReplicaId> + Send + 'static,
+        statement: Statement,
+        message: impl FnOnce(Signed) -> Peer + Send + 'static,
+    ) {
+        let telling = move |signed, messages: &mut Messages| {
+            let message = from_peer(message(signed));
+            messages
+                .extend(peers.into_iter().map(|peer| (Address::Replica(peer), message.clone())));
+        };
+        self.after_sync.statements.push((statement, Envelope::Peers(Box::new(telling))));
+    }
+
+    /// Drops the statements that may not be signed, and says whether there were any.
+    pub(crate) fn withhold_unless(&mut self, allowed: impl Fn(&Statement) -> bool) -> bool {
+        let statements = &mut self.after_sync.statements;
+        let before = statements.len();
+        statements.retain(|(statement, _)| allowed(statement));
+        statements.len() < before
+    }
+}
+
+impl Durable {
+    fn is_empty(&self) -> bool {
+        self.statements.is_empty() && self.unsigned.is_empty()
+    }
+
+    /// Signs all of the tick's statements under one root.
+    pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
+        let mut messages = self.unsigned;
+        messages.reserve(self.statements.len());
+        let statements = self.statements.iter().map(|(statement, _)| *statement).collect();
+        for (signed, (_, envelope)) in signer.sign(statements).into_iter().zip(self.statements) {
+            match envelope {
+                Envelope::Reply { to, reason, macs } => {
+                    messages.push((to, Reply::Signed { signed, reason, macs }.into()));
+                }
+                Envelope::Peers(telling) => telling(signed, &mut messages),
+            }
+        }
+        messages
+    }
+}

@@ -1,0 +1,13 @@
+//! What a tick asks of its driver and of the disk, and what it knows of time and of its peers.
+
+mod disk;
+mod effects;
+mod events;
+mod peers;
+mod timers;
+
+pub use disk::{BackgroundRead, Change, Log, Snapshot, Store, StoreError, Visit};
+pub use effects::{Durable, Effects};
+pub use events::{Event, Events};
+pub(crate) use peers::{BySeat, Peers};
+pub(crate) use timers::{Timer, Timers};

@@ -1,0 +1,93 @@
+//! What a replica has heard from its peers, and the shard's clock that it derives from that.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::{Beacon, Epoch, Seat, Tally, Timestamp};
+
+use crate::safety::lease::LEASE;
+
+/// One value for each replica of the shard. What they have said goes in a [`Tally`] instead.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct BySeat<T>([T; REPLICAS]);
+
+impl<T> Index<Seat> for BySeat<T> {
+    type Output = T;
+
+    fn index(&self, seat: Seat) -> &T {
+        &self.0[seat.index()]
+    }
+}
+
+impl<T> IndexMut<Seat> for BySeat<T> {
+    fn index_mut(&mut self, seat: Seat) -> &mut T {
+        &mut self.0[seat.index()]
+    }
+}
+
+#[derive(Clone, Copy)]
+struct PeerClock {
+    last_reading: Timestamp,
+    /// Its clock less ours at the last few readings. Delay only lowers one, so the greatest is best.
+    offsets_us: [i128; 4],
+}
+
+pub(crate) struct Peers {
+    me: Seat,
+    beacons: Tally<Beacon>,
+    clocks: Tally<PeerClock>,
+    /// The median of the shard's clocks less ours, and of their last readings.
+    median: Option<(i128, Timestamp)>,
+}
+
+impl Peers {
+    pub fn new(me: Seat) -> Peers {
+        Peers { me, beacons: Tally::default(), clocks: Tally::default(), median: None }
+    }
+
+    pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon) {
+        self.beacons.insert(peer, beacon);
+    }
+
+    /// The newest epoch that a peer says it has applied.
+    pub fn applied(&self, peer: Seat) -> Option<Epoch> {
+        self.beacons.get(peer).map(|beacon| beacon.applied)
+    }
+
+    pub fn hear_clock(&mut self, peer: Seat, reading: Timestamp, now: Timestamp) {
+        let offset_us = i128::from(reading.0) - i128::from(now.0);
+        let [a, b, c, _] = self.clocks.get(peer).map_or([offset_us; 4], |clock| clock.offsets_us);
+        self.clocks
+            .insert(peer, PeerClock { last_reading: reading, offsets_us: [offset_us, a, b, c] });
+
+        let mut offsets = self.clocks.by(|clock| clock.offsets_us.into_iter().max());
+        let mut readings = self.clocks.by(|clock| Some(clock.last_reading));
+        offsets.insert(self.me, 0);
+        readings.insert(self.me, now);
+        let half = offsets.len().div_ceil(2);
+        self.median = offsets.reached_by(half).zip(readings.reached_by(half));
+    }
+
+    /// Our own clock, kept within `skew` of the shard's median. It never runs far past what the
+    /// peers last said, so that a clock that has just jumped cannot close the future.
+    pub fn shard_clock(&self, now: Timestamp, skew: Duration) -> Timestamp {
+        let Some((offset_us, reading)) = self.median else { return now };
+        let skew_us = skew.as_micros() as i128;
+        let corrected_us = i128::from(now.0) + 0.clamp(offset_us - skew_us, offset_us + skew_us);
+        let corrected = Timestamp(corrected_us.clamp(0, u64::MAX.into()) as u64);
+        corrected.min(reading + LEASE + skew)
+    }
+
+    /// The newest epoch that `count` peers say they have applied.
+    pub fn applied_by(&self, count: usize) -> Option<Epoch> {
+        self.beacons.by(|beacon| Some(beacon.applied)).reached_by(count)
+    }
+
+    /// The oldest epoch whose history is in the snapshot `at` of all but one of the peers that have
+    /// reached it. So it is never a liar's word alone that history is gone.
+    pub fn oldest_kept(&self, at: Epoch) -> Epoch {
+        let oldest = self.beacons.by(|beacon| (beacon.applied >= at).then_some(beacon.oldest));
+        oldest.reached_by(VOUCH).unwrap_or_default().min(at).max(Epoch(1))
+    }
+}

@@ -1,0 +1,220 @@
+//! Rejoining with a stale disk: taking over from peers the votes that we may have lost.
+//!
+//! A transaction that committed with our lost vote had two other honest voters, and any four peers
+//! include one of them. Once those four have closed through our fence, they list it or have sealed it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::CONSULTED;
+use ledgerline_protocol::{
+    Decision, HandOver, Listed, Party, Peer, Position, ReplicaId, Seat, Stamp, Tally, Timestamp,
+    TransactionId,
+};
+
+use super::{Lifecycle, witness};
+use crate::context::Context;
+use crate::epoch::Epochs;
+use crate::io::{BySeat, Event};
+use crate::policy::quota::{PASSING_WORK_BYTES, TRANSACTION_BYTES, weight};
+use crate::safety::finality::Decided;
+use crate::safety::sign_gate::Stage;
+use crate::state::page_format::{PAGE_BYTES, PAGE_ROWS};
+use crate::txn::{Transaction, Transactions};
+
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
+/// A peer is asked for no more while this much of what it alone listed is still unsettled.
+const UNSETTLED_BYTES: usize = 48 << 20;
+
+#[derive(Default)]
+pub(super) struct Rejoin {
+    sources: BySeat<Source>,
+    /// Transactions that peers have listed as committed, while they are unsettled here.
+    said_committed: BTreeMap<Stamp, Tally<Decision>>,
+}
+
+#[derive(Default)]
+struct Source {
+    after: Option<Stamp>,
+    ask_at: Timestamp,
+    listed_all: bool,
+    /// When the key that sent its last page took the seat.
+    seated_at: Timestamp,
+    /// A peer hands over the others' positions, and has to tell us its own itself.
+    position: Option<Position>,
+    /// What it was the first to list, and the weight of each.
+    unsettled: Vec<(Stamp, usize)>,
+}
+
+impl Source {
+    /// We may have witnessed its key before our loss, and a predecessor cannot speak for that.
+    fn is_complete(&self) -> bool {
+        self.listed_all && self.position.is_some_and(|it| it.started >= self.seated_at)
+    }
+}
+
+impl Rejoin {
+    pub fn note_position_from(&mut self, peer: Seat, position: Position) {
+        self.sources[peer].position = Some(position);
+    }
+}
+
+pub(crate) fn on_want_hand_over(
+    cx: &mut Context,
+    txns: &Transactions,
+    epochs: &Epochs,
+    peer: ReplicaId,
+    fence: Timestamp,
+    after: Option<Stamp>,
+) {
+    let (party, sealed) = (Party::Replica(peer), cx.sealed());
+    let seal = epochs.newest_seal(cx).cloned();
+    let able = cx.gate.stage() == Stage::Running
+        && cx.charter.epoch_of(fence) <= cx.closed()
+        && seal.as_ref().map(|seal| seal.report.epoch).unwrap_or_default() == sealed
+        && cx.may_ask_for_work(party);
+    if !able {
+        return;
+    }
+    let start = cx.stamps(sealed, sealed).end.max(after.map(Stamp::next).unwrap_or_default());
+    let end = Stamp { ts: fence + Duration::from_micros(1), id: TransactionId::default() };
+    let (listed, work_bytes, more) = list_held(cx, txns, start, end.max(start));
+    // Even an empty page takes a seek in the store and a sync of the log.
+    cx.spend_work(party, work_bytes.max(PAGE_BYTES));
+    let positions = cx.gate.hard_state().witnessed.words().cloned().collect();
+    let charter = cx.charter.version();
+    let hand_over = HandOver { fence, after, charter, seal, listed, more, positions };
+    cx.effects.tell_after_sync(peer, Peer::HandOver(hand_over));
+}
+
+/// A page of what we hold from `start` on, in memory or spilled; its cost; and whether it is full.
+fn list_held(
+    cx: &Context,
+    txns: &Transactions,
+    mut start: Stamp,
+    end: Stamp,
+) -> (Vec<Listed>, usize, bool) {
+    let (mut page, mut bytes, mut passed) = (Vec::new(), 0, 0);
+    while start < end {
+        let spilled = txns.spilled_commits(cx, start..end);
+        let next = spilled.last().map_or(end, |last| last.header().stamp().next());
+        passed += spilled.len();
+        let in_memory = txns.range(start..next).inspect(|_| passed += 1);
+        let in_memory = in_memory.filter_map(Transaction::listed);
+        let mut held: Vec<Listed> = in_memory
+            .take(PAGE_ROWS)
+            .chain(spilled.iter().filter_map(Transaction::listed))
+            .collect();
+        held.sort_by_key(|listed| listed.header.stamp());
+        for listed in held {
+            let size = weight(&listed.part) + TRANSACTION_BYTES;
+            if !page.is_empty() && bytes + size > PAGE_BYTES {
+                return (page, bytes + passed * PASSING_WORK_BYTES, true);
+            }
+            bytes += size;
+            page.push(listed);
+        }
+        start = next;
+    }
+    (page, bytes + passed * PASSING_WORK_BYTES, false)
+}
+
+impl Lifecycle {
+    pub fn rejoin(&mut self, cx: &mut Context, txns: &Transactions) {
+        let fence = cx.gate.hard_state().fence;
+        let Some(rejoin) = &mut self.rejoin else { return };
+        if Seat::all().filter(|seat| rejoin.sources[*seat].is_complete()).count() >= CONSULTED {
+            cx.events.note(Event::Rejoined);
+            self.rejoin = None;
+            cx.gate.rejoin();
+            // That syncs the log, so the hand-over is durable before anything is answered from it.
+            return witness::publish_position(cx);
+        }
+        // During a long copy the seals usually pass the fence, and leave nothing to hand over.
+        if cx.ledger.applied() < cx.gate.resume_at() {
+            return;
+        }
+        for peer in cx.me.peers() {
+            let source = &mut rejoin.sources[peer.seat];
+            if source.listed_all || cx.now < source.ask_at {
+                continue;
+            }
+            source.ask_at = cx.now + ASK_EVERY;
+            source.unsettled.retain(|(stamp, _)| txns.unsettled().contains(stamp));
+            if source.unsettled.iter().map(|(_, bytes)| bytes).sum::<usize>() < UNSETTLED_BYTES {
+                cx.effects.tell(peer, Peer::WantHandOver { fence, after: source.after });
+            }
+        }
+        rejoin.said_committed.retain(|stamp, _| txns.unsettled().contains(stamp));
+    }
+
+    pub fn on_hand_over(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        epochs: &mut Epochs,
+        peer: ReplicaId,
+        hand_over: HandOver,
+    ) {
+        let HandOver { fence, after, charter, seal, listed, more, positions } = hand_over;
+        let Some(rejoin) = &self.rejoin else { return };
+        let source = &rejoin.sources[peer.seat];
+        let unsettled_bytes: usize = source.unsettled.iter().map(|(_, bytes)| bytes).sum();
+        let expected = (fence, after) == (cx.gate.hard_state().fence, source.after)
+            && charter <= cx.charter.version()
+            && !source.listed_all
+            && unsettled_bytes < UNSETTLED_BYTES;
+        if !expected || !seal.is_none_or(|seal| epochs.offer_seal(cx, txns, seal)) {
+            return;
+        }
+        let others = positions.into_iter().filter(|signed| signed.signature.seat != cx.me.seat);
+        for signed in Vec::from_iter(others.take(Seat::all().count())) {
+            witness::witness(cx, signed);
+        }
+        if after.is_some() {
+            cx.events.note(Event::HandOverContinued);
+        }
+        let last = listed.last().map(|listed| listed.header.stamp());
+        for listed in listed.into_iter().take(PAGE_ROWS) {
+            self.take_over(cx, txns, peer.seat, listed);
+        }
+        if let Some(rejoin) = &mut self.rejoin {
+            let source = &mut rejoin.sources[peer.seat];
+            (source.after, source.listed_all, source.ask_at) = (last.or(after), !more, cx.now);
+            let key = cx.charter.at(cx.now.max(cx.clock)).replica(peer).key;
+            source.seated_at = cx.charter.admitted(&key).expect("the key is from this chain");
+        }
+    }
+
+    fn take_over(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        peer: Seat,
+        Listed { header, part, committed }: Listed,
+    ) {
+        let (stamp, shard) = (header.stamp(), cx.me.shard);
+        let plausible = cx.may_learn_of(&header)
+            && cx.epoch_of(stamp) > cx.sealed()
+            && cx.gate.is_fenced(header.ts())
+            && header.names(shard, &part)
+            && part.check(&cx.charter, &header, shard).is_ok();
+        if !plausible {
+            return;
+        }
+        let bytes = weight(&part) + TRANSACTION_BYTES;
+        let (Some(is_new), Some(rejoin)) = (txns.take_over(cx, &header, part), &mut self.rejoin)
+        else {
+            return;
+        };
+        rejoin.sources[peer].unsettled.extend(is_new.then_some((stamp, bytes)));
+        if committed {
+            let outcomes = rejoin.said_committed.entry(stamp).or_default();
+            outcomes.insert(peer, Decision::Commit);
+            if let Some(outcome) = Decided::by_vouching(stamp, outcomes) {
+                txns.learn(cx, &header, outcome);
+            }
+        }
+    }
+}

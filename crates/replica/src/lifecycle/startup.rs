@@ -1,0 +1,174 @@
+//! Finding out, on every start, whether the disk is current.
+
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::{CONSULTED, VOUCH};
+use ledgerline_protocol::{Epoch, Peer, Position, ReplicaId, Seal, Tag, Tally, Timestamp, Welcome};
+
+use super::Lifecycle;
+use super::witness::{self, position_in};
+use crate::context::Context;
+use crate::epoch::Epochs;
+use crate::io::Event;
+use crate::txn::Transactions;
+
+const HELLO_EVERY: Duration = Duration::from_millis(100);
+
+pub(super) struct Startup {
+    /// Shows that an answer was given after this start.
+    nonce: Tag,
+    next_hello: Timestamp,
+    answers: Tally<Answer>,
+    /// The newest position of ours that a peer has shown.
+    proven: Position,
+    /// A seal that a peer has shown, if the seats depend on it.
+    pub sealed: Epoch,
+    log_is_damaged: bool,
+}
+
+struct Answer {
+    clock: Timestamp,
+    stale: bool,
+    charter: u32,
+    seal: Option<Seal>,
+}
+
+impl Startup {
+    pub fn new(nonce: Tag) -> Startup {
+        let (next_hello, answers, proven, sealed, log_is_damaged) = Default::default();
+        Startup { nonce, next_hello, answers, proven, sealed, log_is_damaged }
+    }
+}
+
+impl Lifecycle {
+    pub fn note_damaged_log(&mut self) {
+        self.startup.as_mut().expect("the log is read before the start").log_is_damaged = true;
+    }
+
+    pub fn on_hello(&self, cx: &mut Context, epochs: &Epochs, peer: ReplicaId, nonce: Tag) {
+        let welcome = Welcome {
+            nonce,
+            clock: cx.now,
+            position: cx.gate.hard_state().witnessed.get(peer.seat).cloned(),
+            stale: self.is_stale(cx) || cx.is_retired(),
+            charter: cx.charter.version(),
+            seal: epochs.newest_seal(cx).cloned(),
+        };
+        cx.effects.tell(peer, Peer::Welcome(welcome));
+    }
+
+    /// Whether we need a hand-over before we may serve.
+    fn is_stale(&self, cx: &Context) -> bool {
+        // A key that is new to its seat takes over another's votes, as if it had lost them itself.
+        cx.gate.hard_state().stale
+            || cx.gate.hard_state().fence < cx.gate.tenure.seated_at()
+            || self.has_found_a_loss(cx)
+    }
+
+    /// Whether this very start has shown that the disk lost something.
+    fn has_found_a_loss(&self, cx: &Context) -> bool {
+        let found = |it: &Startup| it.log_is_damaged || it.proven > cx.gate.hard_state().position;
+        self.startup.as_deref().is_some_and(found)
+    }
+
+    /// Whether this key, and not just its predecessor, may have signed what it no longer knows of.
+    fn may_have_forgotten(&self, cx: &Context) -> bool {
+        let seated_at = cx.gate.tenure.seated_at();
+        let is_newcomer =
+            seated_at > Timestamp::default() && cx.gate.hard_state().fence <= seated_at;
+        self.has_found_a_loss(cx) || (cx.gate.hard_state().stale && !is_newcomer)
+    }
+
+    pub fn on_welcome(&mut self, cx: &mut Context, peer: ReplicaId, welcome: Welcome) {
+        let Welcome { nonce, clock, position, stale, charter, seal } = welcome;
+        seal.iter().for_each(|seal| self.see_seal_while_starting(cx, seal));
+        let Some(startup) = &mut self.startup else { return };
+        if nonce != startup.nonce {
+            return;
+        }
+        if let Some(Ok(signed)) = position.map(|signed| cx.verifier.verify(cx.me, signed)) {
+            let ours = position_in(&signed).filter(|it| it.started >= cx.gate.tenure.seated_at());
+            startup.proven = startup.proven.max(ours.unwrap_or_default());
+        }
+        startup.answers.insert(peer.seat, Answer { clock, stale, charter, seal });
+        cx.hear_clock(peer, clock);
+    }
+
+    pub fn start_up(&mut self, cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs) {
+        let (stale, forgot) = (self.is_stale(cx), self.may_have_forgotten(cx));
+        let Some(startup) = &mut self.startup else { return };
+        // A stale peer's clock is as good as any, but it cannot clear our disk.
+        let counts = |answer: &Answer| forgot || !answer.stale;
+        if startup.answers.count(counts) < CONSULTED {
+            if cx.now >= startup.next_hello {
+                startup.next_hello = cx.now + HELLO_EVERY;
+                // Even one that has answered may since have seen a seal that changes the seats.
+                for peer in cx.me.peers() {
+                    cx.effects.tell(peer, Peer::Hello { nonce: startup.nonce });
+                }
+            }
+            return cx.wake_by(startup.next_hello);
+        }
+
+        let Startup { answers, proven, .. } = *self.startup.take().expect("we are starting");
+        if stale {
+            // Of the two latest clocks one is honest. All that we signed before was about a time no
+            // later than our own clock then, which was within the skew of the median, and so of it.
+            let mut clocks = answers.by(|answer| Some(answer.clock));
+            clocks.insert(cx.me.seat, cx.now);
+            let latest = clocks.reached_by(VOUCH).expect("enough peers have answered");
+            let fence = latest + 2 * cx.charter.timing().skew();
+            // A newcomer that has signed nothing must speak for all of its time: no one else can.
+            let fence = if forgot { fence } else { Timestamp::default() };
+            let fence = fence.max(cx.gate.tenure.seated_at());
+            self.become_stale(cx, txns, epochs, fence);
+        } else {
+            cx.gate.resume();
+            txns.resume(cx);
+        }
+        self.begin_positions(cx, txns, proven, &answers);
+        for seal in answers.words().filter_map(|answer| answer.seal.clone()) {
+            epochs.offer_seal(cx, txns, seal);
+        }
+        witness::forget_retired_positions(cx);
+        cx.gate.resume_at_newest_seal();
+        cx.wake_by(cx.now);
+    }
+
+    fn begin_positions(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        proven: Position,
+        answers: &Tally<Answer>,
+    ) {
+        let after_the_last =
+            proven.max(cx.gate.hard_state().position).started + Duration::from_micros(1);
+        // A position counts only if it started in its key's time, which may be over unknown to us.
+        self.review_doubt(cx, txns);
+        let theirs = answers.by(|answer| Some(answer.charter)).reached_by(VOUCH);
+        let is_seated = cx.gate.tenure.speaks_for(cx.clock) && theirs <= Some(cx.charter.version());
+        let clock = if is_seated { cx.clock } else { after_the_last };
+        // A liar may hold back a position from a lost disk. It started no later than the fence.
+        let started = clock.max(after_the_last).max(cx.gate.hard_state().fence);
+        cx.gate.begin_positions(started);
+    }
+
+    /// Forgets all that a stale log said, so that the log and memory agree again.
+    fn become_stale(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        epochs: &mut Epochs,
+        fence: Timestamp,
+    ) {
+        cx.events.note(Event::FoundStale);
+        cx.effects.clear_log();
+        txns.forget_all(cx);
+        epochs.forget_seals();
+        // What was applied from that log now depends on the store alone.
+        cx.ledger.rely_on_store();
+        cx.gate.become_stale(fence);
+        self.rejoin = Some(Box::default());
+    }
+}

@@ -1,0 +1,64 @@
+//! Publishing our position, and witnessing our peers'. `safety/lease.rs` says what for.
+
+use ledgerline_protocol::{Peer, Position, ReplicaId, Seat, Signed, Statement};
+
+use super::Lifecycle;
+use crate::context::Context;
+
+pub(super) fn position_in(signed: &Signed) -> Option<Position> {
+    match signed.statement {
+        Statement::Position(position) => Some(position),
+        _ => None,
+    }
+}
+
+pub(crate) fn publish_position(cx: &mut Context) {
+    let position = cx.gate.next_position(cx.now);
+    cx.effects.tell_signed(cx.me.peers(), Statement::Position(position), Peer::Position);
+}
+
+fn witnessed(cx: &Context, seat: Seat) -> Option<Position> {
+    cx.gate.hard_state().witnessed.get(seat).and_then(position_in)
+}
+
+/// Keeps a peer's position if it is genuine, and newer than the one that we have.
+pub(super) fn witness(cx: &mut Context, signed: Signed) {
+    let signer = cx.me.shard.replica(signed.signature.seat);
+    if position_in(&signed) > witnessed(cx, signer.seat)
+        && let Ok(signed) = cx.verifier.verify(signer, signed)
+    {
+        cx.gate.witness(signed);
+    }
+}
+
+/// Before its retirement was known, a key could sign a position so late that it would hide all
+/// of its successor's, and with them a stale disk.
+pub(super) fn forget_retired_positions(cx: &mut Context) {
+    if cx.charter.earlier().is_none() {
+        return;
+    }
+    for (seat, signed) in cx.gate.hard_state().witnessed.clone().iter() {
+        if cx.verifier.check_signed(cx.me.shard, signed).is_err() {
+            cx.gate.forget_witnessed(seat);
+        }
+    }
+}
+
+impl Lifecycle {
+    pub fn on_position(&mut self, cx: &mut Context, peer: ReplicaId, signed: Signed) {
+        let Some(position) = position_in(&signed).filter(|_| signed.signature.seat == peer.seat)
+        else {
+            return;
+        };
+        witness(cx, signed);
+        // Holding a later position proves an old disk old just as well.
+        if witnessed(cx, peer.seat) >= Some(position) {
+            if !cx.is_retired() {
+                cx.effects.tell_after_sync(peer, Peer::Witnessed(position));
+            }
+            if let Some(rejoin) = &mut self.rejoin {
+                rejoin.note_position_from(peer.seat, position);
+            }
+        }
+    }
+}

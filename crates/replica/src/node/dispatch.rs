@@ -1,0 +1,217 @@
+//! The front door: the guards that every message passes, and the handler that each goes to.
+
+use ledgerline_protocol::{
+    Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, Subject, Tag,
+};
+
+use super::Replica;
+use crate::context::Context;
+use crate::io::Store;
+use crate::policy::quota::Topic;
+use crate::txn::{Transactions, Votes, equivocation};
+use crate::{epoch, lifecycle, read};
+
+/// What answering for its health costs a replica, in bytes of reading.
+const HEALTH_WORK_BYTES: usize = 64 << 10;
+
+impl<S: Store> Replica<S> {
+    pub(super) fn handle_inbox(&mut self) {
+        let mut inbox = std::mem::take(&mut self.inbox);
+        self.cx.effects.expect(inbox.len());
+        read::prefetch(&mut self.cx, &inbox);
+        for (from, message) in &inbox {
+            if let Message::Request(request) = message
+                && !self.cx.policy.quota.has_forged(from.party(), self.cx.now)
+            {
+                self.expect_signatures(from.party(), request);
+            }
+        }
+        self.cx.verifier.verify_expected();
+        for (from, message) in inbox.drain(..) {
+            // A bad signature is free to make and dear to find out, and no honest party sends one.
+            if !self.cx.policy.quota.is_forging(from.party(), self.cx.now) {
+                let failures = self.cx.verifier.failures();
+                if self.txns.may_restore_for(&self.cx, &message) {
+                    self.meter_restoring(from, message);
+                } else {
+                    self.on_message(from, message);
+                }
+                let forgeries = self.cx.verifier.failures() - failures;
+                self.cx.policy.quota.charge_forgeries(from.party(), self.cx.now, forgeries);
+            }
+        }
+        self.inbox = inbox;
+    }
+
+    /// Queues the signatures that a request will need checked, so that one batch covers the tick.
+    fn expect_signatures(&mut self, sender: Party, request: &Request) {
+        let Replica { cx, txns, .. } = self;
+        let (header, certificates) = match request {
+            Request::Log { header, justification } if txns.wants_justification(cx, header) => {
+                (header, justification.certificates(header))
+            }
+            Request::Decide { header, evidence } if txns.wants_outcome(cx, header) => {
+                (header, evidence.certificates(header))
+            }
+            _ => return,
+        };
+        for (shard, certificate) in certificates {
+            for signature in certificate.signatures() {
+                if !cx.verifier.knows(shard, header.ts(), signature)
+                    && cx.policy.quota.charge_batching(sender, cx.now)
+                {
+                    cx.verifier.expect(sender, shard, header.ts(), signature);
+                }
+            }
+        }
+    }
+
+    /// A question of a few bytes can bring back a part of megabytes.
+    fn meter_restoring(&mut self, from: Address, message: Message) {
+        if self.cx.may_ask_for_work(from.party()) {
+            let before = self.txns.restored_bytes();
+            self.on_message(from, message);
+            self.cx.spend_work(from.party(), self.txns.restored_bytes() - before);
+        }
+    }
+
+    fn on_message(&mut self, from: Address, message: Message) {
+        match (from, message) {
+            (_, Message::Request(request)) => self.on_request(from, request),
+            (Address::Replica(_), Message::Reply(Reply::NewestSeal { seal: Some(seal), .. })) => {
+                self.epochs.on_foreign_seal(&mut self.cx, *seal);
+            }
+            (Address::Replica(sender), Message::Reply(reply)) => self.txns.on_reply(sender, reply),
+            (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.cx.me.shard => {
+                self.meter_peer(peer, *message);
+            }
+            _ => {}
+        }
+    }
+
+    fn on_request(&mut self, from: Address, request: Request) {
+        let Replica { cx, txns, reads, syncer, .. } = self;
+        let (subject, result) = match request {
+            Request::Read { tag, query, full } => {
+                (Subject::Tag(tag), reads.on_read(cx, txns, from, tag, query, full))
+            }
+            Request::Prepare { header, part } => {
+                self.guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part))
+            }
+            Request::Inquire { header } => {
+                self.guarded(from, &header, |txns, cx| txns.on_inquire(cx, from, &header))
+            }
+            Request::Log { header, justification } => {
+                let votes = Votes::Signed(justification);
+                self.guarded(from, &header, |txns, cx| txns.on_log(cx, from, &header, votes))
+            }
+            Request::LogRelayed { header, votes } => {
+                let votes = Votes::Relayed(votes);
+                self.guarded(from, &header, |txns, cx| txns.on_log(cx, from, &header, votes))
+            }
+            Request::FindHeader { tag, stamp } => {
+                (Subject::Tag(tag), epoch::on_find_header(cx, txns, from, tag, stamp))
+            }
+            Request::NewestSeal { tag } => {
+                let seal = cx.ledger.metadata().seal.clone().map(Box::new);
+                return cx.effects.reply(from, Reply::NewestSeal { tag, seal });
+            }
+            Request::Audit { tag, query } => {
+                (Subject::Tag(tag), syncer.on_audit(cx, from, tag, query))
+            }
+            Request::Health { tag } => (Subject::Tag(tag), self.on_health(from, tag)),
+            Request::Decide { header, evidence } => {
+                return txns.on_decide(cx, from, &header, &evidence);
+            }
+            Request::DecideRelayed { header, evidence, part } => {
+                return txns.on_decide_relayed(cx, from, &header, &evidence, part);
+            }
+            Request::Withdraw { header } => return txns.on_withdraw(cx, from, &header),
+            Request::Amendment { version } => {
+                return lifecycle::on_want_amendment(cx, from, version);
+            }
+            Request::Accuse(contradiction) => return equivocation::keep(cx, *contradiction),
+        };
+        if let Err(refusal) = result {
+            self.cx.effects.reply(from, Reply::Refused { subject, refusal });
+        }
+    }
+
+    /// Runs the `handler` of a request about a transaction, unless the seal has the answer.
+    fn guarded(
+        &mut self,
+        from: Address,
+        header: &Header,
+        handler: impl FnOnce(&mut Transactions, &mut Context) -> Result<(), Refusal>,
+    ) -> (Subject, Result<(), Refusal>) {
+        let cx = &mut self.cx;
+        let result = if header.charter() > cx.charter.version() {
+            Err(Refusal::NotReady)
+        } else if !cx.is_ours(header) {
+            Err(Refusal::Invalid)
+        } else if cx.epoch_of(header.stamp()) <= cx.sealed() {
+            self.epochs.answer_from_seal(cx, from, header)
+        } else if !cx.may_hear_of(header) {
+            Err(Refusal::NotReady)
+        } else if header.ts() > cx.clock + cx.charter.timing().horizon() {
+            Err(Refusal::TooFarAhead)
+        } else {
+            handler(&mut self.txns, cx)
+        };
+        (Subject::Transaction(header.id()), result)
+    }
+
+    fn on_health(&mut self, from: Address, tag: Tag) -> Result<(), Refusal> {
+        self.cx.require_work_budget(from)?;
+        self.cx.spend_work(from.party(), HEALTH_WORK_BYTES);
+        let health = Box::new(self.health());
+        self.cx.effects.reply(from, Reply::Health { tag, health });
+        Ok(())
+    }
+
+    /// A liar can sign each message under a fresh root, which costs it less than it costs its peers.
+    fn meter_peer(&mut self, peer: ReplicaId, message: Peer) {
+        let Some(topic) = Topic::of(&message).filter(|_| peer != self.cx.me) else {
+            return self.on_peer(peer, message);
+        };
+        if self.cx.policy.quota.may_be_verified(peer.seat, topic, self.cx.now) {
+            let before = self.cx.verifier.verifications();
+            self.on_peer(peer, message);
+            let count = self.cx.verifier.verifications() - before;
+            self.cx.policy.quota.charge_signatures(peer.seat, topic, self.cx.now, count);
+        }
+    }
+
+    fn on_peer(&mut self, peer: ReplicaId, message: Peer) {
+        let Replica { cx, txns, epochs, syncer, lifecycle, .. } = self;
+        match message {
+            Peer::Hello { nonce } => lifecycle.on_hello(cx, epochs, peer, nonce),
+            Peer::Welcome(welcome) => lifecycle.on_welcome(cx, peer, welcome),
+            Peer::Beacon(beacon) => epochs.on_beacon(cx, peer, beacon),
+            Peer::WantPage { tag, query, full } => syncer.on_want_page(cx, peer, tag, query, full),
+            _ if cx.is_starting() => {}
+            Peer::WantHandOver { .. } if cx.is_retired() => {}
+            Peer::Position(signed) => lifecycle.on_position(cx, peer, signed),
+            Peer::Witnessed(position) => cx.gate.lease.acknowledge(peer.seat, position),
+            Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
+            Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
+            Peer::Part { header, part } => txns.on_part(cx, &header, part),
+            Peer::Fallback { header, signed } => txns.on_fallback(cx, peer, &header, signed),
+            Peer::Propose { header, view, view_changes } => {
+                txns.on_proposal(cx, peer, &header, view, view_changes);
+            }
+            Peer::Report(signed) => epochs.on_report(cx, txns, peer, signed),
+            Peer::Seal(seal) => drop(epochs.offer_seal(cx, txns, seal)),
+            Peer::List { epoch, after } => epoch::on_list(cx, txns, peer, epoch, after),
+            Peer::Listing { epoch, committed, more } => {
+                epochs.on_listing(cx, txns, peer, epoch, committed, more);
+            }
+            Peer::Page { tag, digest, page } => syncer.on_page(cx, peer, tag, Some(digest), page),
+            Peer::NoPage { tag } => syncer.on_page(cx, peer, tag, None, None),
+            Peer::WantHandOver { fence, after } => {
+                lifecycle::on_want_hand_over(cx, txns, epochs, peer, fence, after);
+            }
+            Peer::HandOver(hand_over) => lifecycle.on_hand_over(cx, txns, epochs, peer, hand_over),
+        }
+    }
+}

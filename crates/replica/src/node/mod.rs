@@ -1,0 +1,217 @@
+//! The replica, and its tick.
+
+mod dispatch;
+mod heartbeat;
+mod replay;
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
+
+use crate::context::{Context, Finding, WalRecord};
+use crate::epoch::{self, Epochs};
+use crate::io::{Effects, Event, Events, Store, StoreError, Timer};
+use crate::lifecycle::Lifecycle;
+use crate::read::{Disclosure, Reads};
+use crate::safety::sign_gate::Moment;
+use crate::sync::Syncer;
+use crate::txn::{Transactions, equivocation};
+pub use replay::Recovery;
+
+/// One replica of one shard. See the [crate] for how to drive it.
+pub struct Replica<S> {
+    inbox: Vec<(Address, Message)>,
+    next_beat: Timestamp,
+    lifecycle: Lifecycle,
+    syncer: Syncer,
+    epochs: Epochs,
+    reads: Reads,
+    txns: Transactions,
+    cx: Context<S>,
+}
+
+impl<S: Store> Replica<S> {
+    fn new(cx: Context<S>, seed: u64) -> Replica<S> {
+        Replica {
+            inbox: Vec::new(),
+            next_beat: Timestamp::default(),
+            lifecycle: Lifecycle::new(seed),
+            syncer: Syncer::new(seed),
+            epochs: Epochs::default(),
+            reads: Reads::default(),
+            txns: Transactions::new(cx.charter.clone(), seed),
+            cx,
+        }
+    }
+
+    /// Queues a message for the next [`step`](Self::step).
+    pub fn receive(&mut self, from: Address, message: Message) {
+        if !self.lifecycle.is_vouching_out_of_turn(&self.cx, from, &message) {
+            self.inbox.push((from, message));
+        }
+    }
+
+    /// Does all that is due. After an error the replica must not be used again.
+    pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
+        self.cx.begin_tick(now);
+        let messages = self.inbox.len();
+        self.handle_inbox();
+        self.beat();
+        if self.cx.is_starting() {
+            // Peers with new keys cannot be heard until the chain has been followed.
+            self.step_finishers();
+            self.lifecycle.start_up(&mut self.cx, &mut self.txns, &mut self.epochs);
+            if !self.cx.is_starting() {
+                self.next_beat = self.cx.now;
+            }
+        }
+        if !self.cx.is_starting() {
+            self.work(messages);
+        }
+        self.collect_findings();
+        // Last, when the writes that these reads waited for are fully applied.
+        self.reads.answer_released(&mut self.cx, &mut self.txns);
+        self.end_tick()
+    }
+
+    /// The order matters. Each group acts on all that the groups before it have brought about.
+    fn work(&mut self, messages: usize) {
+        // Outcomes, which release locks.
+        self.txns.set_finishing_timers(&mut self.cx);
+        self.fire_timers();
+        self.step_finishers();
+
+        // What may be voted on: which epochs are open, what the store holds, which charter governs.
+        let Replica { cx, txns, epochs, syncer, lifecycle, .. } = self;
+        epochs.close_due(cx, txns);
+        if epochs.apply_for(cx, txns, messages) {
+            syncer.cancel_catch_up(cx);
+        }
+        syncer.catch_up(cx, txns, epochs);
+        lifecycle.rejoin(cx, txns);
+        lifecycle.prove_change(cx, txns);
+
+        // Votes and acks. A vote may raise a doubt, and the next tick begins by taking requests.
+        txns.settle_due(cx);
+        lifecycle.review_doubt(cx, txns);
+
+        // What has to wait until all else is settled.
+        epochs.report(cx, txns);
+        txns.spill(cx);
+        syncer.scrub(cx);
+    }
+
+    fn fire_timers(&mut self) {
+        while let Some((stamp, timer)) = self.cx.timers.pop_due(self.cx.now) {
+            match timer {
+                Timer::Reads => self.reads.stop_waiting_for(&mut self.cx, &mut self.txns, stamp),
+                timer => self.txns.on_timer(&mut self.cx, stamp, timer),
+            }
+        }
+    }
+
+    fn step_finishers(&mut self) {
+        if let Some(proof) = self.txns.step_finishers(&mut self.cx) {
+            self.lifecycle.on_change_proved(&self.cx, &mut self.txns, proof);
+        }
+        self.lifecycle.adopt_charter(&mut self.cx, &self.txns, &mut self.epochs);
+    }
+
+    fn collect_findings(&mut self) {
+        let Replica { cx, epochs, syncer, .. } = self;
+        while let Some(finding) = cx.next_finding() {
+            match finding {
+                Finding::Page(order, cut) => syncer.deliver_page(cx, order, cut),
+                Finding::Ids(epoch, ids) => epochs.on_recalled(cx, epoch, ids),
+                Finding::Header { from, tag, header } => epoch::send_header(cx, from, tag, header),
+            }
+        }
+    }
+
+    /// The one way out for all that a tick has produced.
+    fn end_tick(&mut self) -> Result<Effects, StoreError> {
+        let cx = &mut self.cx;
+        cx.ledger.check()?;
+        let mut effects = std::mem::take(&mut cx.effects);
+        if !cx.is_starting() {
+            if let Some(hard_state) = cx.gate.take_unlogged() {
+                // The store is never past `sealed`, so the newest copy is never pruned.
+                effects.log(hard_state.sealed + 1, &WalRecord::HardState(Box::new(hard_state)));
+            }
+            effects.prune_log(cx.ledger.store().durable());
+        }
+        let sealed = self.epochs.newest_seal(cx).map(|seal| seal.report);
+        let moment = Moment { now: cx.now, shard_clock: cx.clock, sealed };
+        if effects.withhold_unless(|statement| cx.gate.may_sign(statement, &cx.charter, &moment)) {
+            cx.events.note(Event::SignatureWithheld);
+        }
+        Ok(effects)
+    }
+
+    /// When to [`step`](Self::step) again if nothing arrives. It may be in the past.
+    pub fn next_wake(&self) -> Timestamp {
+        let mut wake = self.cx.wake().min(self.txns.finishers_wake());
+        if !self.cx.is_starting() {
+            wake = wake.min(self.cx.timers.next());
+        }
+        if self.inbox.is_empty() { wake } else { self.cx.now }
+    }
+
+    pub fn health(&self) -> Health {
+        let cx = &self.cx;
+        let event = |event: &Event| (event.name().to_owned(), cx.events.count(*event));
+        Health {
+            phase: cx.phase(),
+            clock: cx.now,
+            charter: cx.charter.version(),
+            closed: cx.closed(),
+            applied: cx.ledger.applied(),
+            fence: cx.gate.hard_state().fence,
+            transactions: self.txns.len() as u64,
+            undecided: self.txns.unsettled().len() as u64,
+            verifications: cx.verifier.verifications(),
+            events: Event::ALL.iter().map(event).collect(),
+            contradictions: equivocation::kept(cx),
+        }
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.cx.phase()
+    }
+
+    /// The chain of charters. When a [`step`](Self::step) has made it longer, the driver must store
+    /// it durably before it acts on that step's effects, and give it to every later start.
+    pub fn charter(&self) -> &Arc<Charter> {
+        &self.cx.charter
+    }
+
+    /// The version of the charter whose replicas we are to be connected with. It goes for other
+    /// shards' seats too, since we need their old keys only for what we have yet to seal.
+    pub fn seats(&self) -> &Arc<Charter> {
+        self.lifecycle.seats(&self.cx)
+    }
+
+    /// Whether our seat is another key's by now. We then stay only to settle our own time, and must
+    /// not be counted on for anything that our successor might do unknown to us.
+    pub fn is_retired(&self) -> bool {
+        self.cx.is_retired()
+    }
+
+    /// The reads that were answered since the last call. None are kept until the first, so a driver
+    /// that wants them calls this before its first step, and after each.
+    pub fn take_disclosures(&mut self) -> Vec<Disclosure> {
+        self.reads.take_disclosures()
+    }
+
+    pub fn events(&self) -> &Events {
+        &self.cx.events
+    }
+
+    pub fn store(&self) -> &S {
+        self.cx.ledger.store()
+    }
+
+    pub fn into_store(self) -> S {
+        self.cx.ledger.into_store()
+    }
+}

@@ -1,0 +1,65 @@
+//! Rebuilding a replica from its disk.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
+
+use super::Replica;
+use crate::context::{Context, WalRecord};
+use crate::io::{Effects, Store};
+
+/// A replica that is reading its log.
+pub struct Recovery<S>(Replica<S>);
+
+impl<S: Store> Recovery<S> {
+    /// The `seed` must be different at every start.
+    pub fn new(mac_keys: Arc<MacKeys>, verifier: Verifier, store: S, seed: u64) -> Recovery<S> {
+        let mut replica = Replica::new(Context::new(mac_keys, verifier, store, seed), seed);
+        if let Some(seal) = replica.cx.ledger.metadata().seal.clone() {
+            replica.epochs.keep_seal(&mut replica.cx, &mut replica.txns, seal);
+        }
+        Recovery(replica)
+    }
+
+    /// Sets how much its transactions may take in memory before old ones are moved to the store.
+    pub fn spill_beyond(&mut self, bytes: usize) {
+        self.0.txns.spill_beyond(bytes);
+    }
+
+    /// Has it vote on and ack closed transactions behind its fence, if the fence is earlier than
+    /// `time`. It may contradict what it has forgotten, and so is its shard's one fault for those.
+    pub fn waive_fence_before(&mut self, time: Timestamp) {
+        self.0.cx.gate.waive_fence_before(time);
+    }
+
+    /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
+    /// length fits in memory.
+    pub fn replay(&mut self, record: &[u8]) {
+        let Replica { cx, txns, epochs, .. } = &mut self.0;
+        match decode_stored(record) {
+            Err(_) => self.log_is_damaged(),
+            Ok(WalRecord::Transaction { name, part, fact }) => {
+                if !txns.replay(cx, name, part, fact) {
+                    self.log_is_damaged();
+                }
+            }
+            Ok(WalRecord::Sealed(seal)) => epochs.keep_seal(cx, txns, seal),
+            Ok(WalRecord::HardState(logged)) => {
+                cx.gate.replay(*logged);
+                while epochs.apply_next(cx, txns) || txns.spill(cx) {}
+            }
+        }
+    }
+
+    /// The log cannot be trusted, so the replica will rejoin as one with a stale disk.
+    pub fn log_is_damaged(&mut self) {
+        self.0.lifecycle.note_damaged_log();
+    }
+
+    pub fn start(self, now: Timestamp) -> Replica<S> {
+        let mut replica = self.0;
+        (replica.cx.now, replica.cx.effects) = (now, Effects::default());
+        replica.txns.end_replay();
+        replica
+    }
+}

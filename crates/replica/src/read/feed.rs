@@ -1,0 +1,132 @@
+//! Pages of the change feed, cut from the history when they are asked for.
+//!
+//! A page depends only on the query, on the changes that its asker may read, and on the seals, which
+//! are public. So honest replicas cut it alike, and it tells nothing of anyone else's keys.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::{
+    Address, Change, Entry, Epoch, FeedPage, FeedQuery, Key, Kind, Place, Refusal, limits,
+};
+
+use crate::context::Context;
+use crate::io::Event;
+use crate::state::{page_format, schema};
+
+/// A page ends with the epoch that takes its span to this weight. An empty epoch weighs little, so
+/// idle stretches pass quickly. Any other weighs as many transactions as its seal counts, but no
+/// less than a floor, because a few transactions can write very many keys.
+const SPAN_WEIGHT: u32 = 8_192;
+const EMPTY_EPOCH_WEIGHT: u32 = 4;
+const LEAST_EPOCH_WEIGHT: u32 = 512;
+
+/// The first changes in a run of whole epochs: no more than fit in a page.
+struct Span {
+    changed: BTreeSet<(Epoch, Key)>,
+    last: Epoch,
+    weight: u32,
+    bytes_read: usize,
+}
+
+impl Span {
+    fn is_full(&self) -> bool {
+        self.changed.len() == limits::SCAN_ROWS
+    }
+
+    /// Slices end where other members' writes make them, so their order must not show.
+    fn add(&mut self, key: &str) {
+        self.changed.insert((self.last, key.into()));
+        if self.changed.len() > limits::SCAN_ROWS {
+            self.changed.pop_last();
+        }
+    }
+
+    /// Takes in the next epoch, unless the span is long enough or the history has a gap.
+    fn extend(&mut self, epoch: Epoch, transactions: u32) -> ControlFlow<()> {
+        if self.is_full() || self.weight >= SPAN_WEIGHT || epoch != self.last + 1 {
+            return ControlFlow::Break(());
+        }
+        self.last = epoch;
+        self.weight += match transactions {
+            0 => EMPTY_EPOCH_WEIGHT,
+            _ => transactions.clamp(LEAST_EPOCH_WEIGHT, SPAN_WEIGHT),
+        };
+        ControlFlow::Continue(())
+    }
+}
+
+pub(super) fn feed_page(
+    cx: &mut Context,
+    from: Address,
+    query: &FeedQuery,
+) -> Result<FeedPage, Refusal> {
+    let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+    let charter = cx.charter.at(cx.now);
+    let scope = charter.scope(query.prefix.as_str()).map_err(Refusal::Denied)?;
+    if !(Epoch(1)..=query.through).contains(&query.from.epoch) {
+        return Err(Refusal::Invalid);
+    }
+    if query.through > cx.ledger.applied() {
+        return Err(Refusal::NotReady);
+    }
+    if query.from.epoch < cx.ledger.metadata().oldest {
+        return Err(Refusal::NotKept);
+    }
+    let member = charter.member(member);
+    let span = span(cx, query, |key| scope.shows(key, member));
+    let kind = scope.kind();
+    cx.spend_work(from.party(), span.bytes_read);
+    if span.last < query.from.epoch {
+        return Err(Refusal::NotKept);
+    }
+    cx.events.note(Event::FeedPage);
+    fill(cx, span, kind)
+}
+
+fn span(cx: &Context, query: &FeedQuery, shows: impl Fn(&str) -> bool) -> Span {
+    let (changed, last) = (BTreeSet::new(), query.from.epoch - 1);
+    let mut span = Span { changed, last, weight: 0, bytes_read: 0 };
+    let (from, before) =
+        (schema::history(query.from.epoch, 0), schema::history(query.through + 1, 0));
+    cx.ledger.store().scan(None, &from, &before, &mut |row, value| {
+        span.bytes_read += value.len();
+        if let Some(seal) = page_format::seal_in(row, value) {
+            return span.extend(seal.report.epoch, seal.report.count);
+        }
+        if schema::history_place(row).is_none_or(|(epoch, _)| epoch != span.last) {
+            return ControlFlow::Break(());
+        }
+        let is_whole = schema::visit_keys_of_slice(value, |key| {
+            if shows(key) && query.from.precedes(span.last, key) {
+                span.add(key);
+            }
+        });
+        if is_whole.is_none() {
+            cx.ledger.condemn("a row of history does not decode");
+        }
+        ControlFlow::Continue(())
+    });
+    span
+}
+
+/// A write-once record is the same at every later seal, so the newest state supplies it.
+fn fill(cx: &Context, span: Span, kind: Kind) -> Result<FeedPage, Refusal> {
+    let (mut changes, mut bytes, mut is_cut) = (Vec::new(), 0, span.is_full());
+    for (epoch, key) in span.changed {
+        if bytes > limits::SCAN_BYTES {
+            is_cut = true;
+            break;
+        }
+        let record = match (kind == Kind::WriteOnce).then(|| cx.ledger.entry(None, &key)) {
+            None => None,
+            Some(Entry::Record { stamp, value }) => Some((stamp, value)),
+            // Only damage can have lost it, and the scrub will repair that.
+            Some(_) => return Err(Refusal::NotReady),
+        };
+        bytes += record.as_ref().map_or(0, |(_, value)| value.len());
+        changes.push(Change { key, epoch, record });
+    }
+    let cut = changes.last().filter(|_| is_cut).map(Place::after);
+    Ok(FeedPage { changes, next: cut.unwrap_or(Place::start_of(span.last + 1)) })
+}

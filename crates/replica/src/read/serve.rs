@@ -1,0 +1,226 @@
+//! Answering a read, at once or when the write that it would miss has been decided.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ledgerline_commit::PARKED_FOR;
+use ledgerline_protocol::{
+    Access, Address, Answer, Key, MemberId, Phase, Query, Refusal, Reply, Stamp, Subject, Tag,
+    Target, Timestamp, Violation,
+};
+
+use super::feed::feed_page;
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::safety::vote_rules::Lock;
+use crate::txn::Transactions;
+
+/// How long a read waits for the outcome of a write: so many median latencies, or at least this.
+const PARK_LATENCIES: u32 = 8;
+const PARK_LEAST: Duration = Duration::from_millis(40);
+
+const PARKED_READS: usize = 16_384;
+
+/// What it costs to answer at all, in bytes of reading.
+const ANSWER_WORK_BYTES: usize = 256;
+
+struct Read {
+    from: Address,
+    tag: Tag,
+    query: Query,
+    full: bool,
+}
+
+struct Parked {
+    read: Read,
+    member: MemberId,
+    key: Key,
+    /// When it is answered at the latest.
+    until: Timestamp,
+    /// The key's last committed write when it began to wait for this writer.
+    follows: Option<Stamp>,
+}
+
+/// A read that was answered.
+#[derive(Clone, Debug)]
+pub struct Disclosure {
+    pub member: MemberId,
+    pub query: Query,
+    /// Whether the answer itself was sent, and not only its digest.
+    pub full: bool,
+    /// Those in the answer to a scan, or in a page of a feed.
+    pub keys: Vec<Key>,
+}
+
+#[derive(Default)]
+pub(crate) struct Reads {
+    /// Reads of a value that is about to change, by its writer. Answering at once would only earn
+    /// their readers an abort.
+    parked: BTreeMap<Stamp, Vec<Parked>>,
+    released: Vec<Parked>,
+    /// Of both together.
+    count: usize,
+    disclosures: Option<Vec<Disclosure>>,
+}
+
+/// Whether the charter of this moment lets us tell `member` the answer.
+fn check_right(cx: &Context, member: MemberId, query: &Query) -> Result<(), Refusal> {
+    if cx.gate.tenure.is_in_doubt(cx.now) || cx.is_retired() {
+        return Err(Refusal::NotReady);
+    }
+    let charter = cx.charter.at(cx.now);
+    let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
+    let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
+    if shard != cx.me.shard {
+        return Err(Refusal::Invalid);
+    }
+    if !may_read {
+        return Err(Refusal::Denied(Violation::MayNotRead));
+    }
+    Ok(())
+}
+
+fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
+    cx.ledger.locks().writes(key).next().map(|(stamp, _)| *stamp)
+}
+
+/// Another writer to wait for. A client sends its next update with the outcome of its last, and
+/// answers in between would only bring losers to hold it up. A write must have committed
+/// meanwhile, or a row of aborts could keep readers from a value that is not going to change.
+fn next_in_run(cx: &Context, Parked { read, key, until, follows, .. }: &Parked) -> Option<Stamp> {
+    cx.ledger.locks().last_writer(key).filter(|_| {
+        last_write(cx, key) > *follows && cx.now < *until && cx.may_ask_for_work(read.from.party())
+    })
+}
+
+impl Reads {
+    pub fn take_disclosures(&mut self) -> Vec<Disclosure> {
+        self.disclosures.replace(Vec::new()).unwrap_or_default()
+    }
+
+    fn disclose(&mut self, read: &Read, answer: &Answer) {
+        let (Some(disclosures), Address::Member { member, .. }) =
+            (&mut self.disclosures, read.from)
+        else {
+            return;
+        };
+        let keys = match answer {
+            Answer::Entry(_) => Vec::new(),
+            Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
+            Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
+        };
+        disclosures.push(Disclosure { member, query: read.query.clone(), full: read.full, keys });
+    }
+
+    pub fn on_read(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        from: Address,
+        tag: Tag,
+        query: Query,
+        full: bool,
+    ) -> Result<(), Refusal> {
+        let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
+        check_right(cx, member, &query)?;
+        let read = Read { from, tag, query, full };
+        if let Query { target: Target::Key(key), at: None } = &read.query
+            && let Some(writer) = cx.ledger.locks().last_writer(key)
+            && self.count < PARKED_READS
+            && cx.phase() == Phase::Serving
+        {
+            cx.events.note(Event::ReadParked);
+            cx.effects.reply(from, Reply::Parked { tag });
+            let (key, until, follows) = (key.clone(), cx.now + PARKED_FOR, last_write(cx, key));
+            self.park(cx, txns, Parked { read, member, key, until, follows }, writer);
+            return Ok(());
+        }
+        self.answer(cx, &read)
+    }
+
+    fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {
+        if let Some(holder) = cx.ledger.locks().prepared(&parked.key, Access::Write) {
+            txns.hasten(cx, holder, Some(parked.member));
+        }
+        // Readers with early timestamps may go on passing a waiting write for half of the grace.
+        let is_waiting = txns.get(writer).is_some_and(|it| it.lock() == Lock::Queued);
+        let least = if is_waiting { cx.charter.timing().grace() } else { PARK_LEAST };
+        let patience = (cx.policy.latency.median() * PARK_LATENCIES).max(least);
+        cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
+        self.count += 1;
+        self.parked.entry(writer).or_default().push(parked);
+    }
+
+    fn release(&mut self, cx: &mut Context, writer: Stamp) {
+        if let Some(reads) = self.parked.remove(&writer) {
+            cx.timers.cancel(writer, Timer::Reads);
+            self.released.extend(reads);
+        }
+    }
+
+    fn release_unlocked(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        txns.drain_unlocked().for_each(|writer| self.release(cx, writer));
+    }
+
+    /// The reads that wait for this writer have waited long enough.
+    pub fn stop_waiting_for(&mut self, cx: &mut Context, txns: &mut Transactions, writer: Stamp) {
+        self.release_unlocked(cx, txns);
+        self.release(cx, writer);
+    }
+
+    pub fn answer_released(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        self.release_unlocked(cx, txns);
+        for parked in std::mem::take(&mut self.released) {
+            self.count -= 1;
+            let Read { from, tag, .. } = parked.read;
+            if let Some(writer) = next_in_run(cx, &parked) {
+                cx.spend_work(from.party(), ANSWER_WORK_BYTES);
+                let follows = last_write(cx, &parked.key);
+                self.park(cx, txns, Parked { follows, ..parked }, writer);
+                continue;
+            }
+            // The charter may have changed while it waited.
+            let allowed = check_right(cx, parked.member, &parked.read.query);
+            if let Err(refusal) = allowed.and_then(|()| self.answer(cx, &parked.read)) {
+                cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
+            }
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, read: &Read) -> Result<(), Refusal> {
+        let Query { ref target, at } = read.query;
+        if cx.phase() != Phase::Serving {
+            return Err(Refusal::NotReady);
+        }
+        if let Some(epoch) = at.filter(|epoch| !cx.ledger.has_snapshot(*epoch)) {
+            return Err(if epoch > cx.ledger.applied() {
+                Refusal::NotReady
+            } else {
+                Refusal::NotKept
+            });
+        }
+        cx.require_work_budget(read.from)?;
+        let (answer, contended) = match target {
+            Target::Key(key) => {
+                let changes = |access| cx.ledger.locks().prepared(key, access).is_some();
+                let contended = at.is_none() && (changes(Access::Write) || changes(Access::Add));
+                (Answer::Entry(cx.ledger.entry(at, key)), contended)
+            }
+            Target::Range { range, limit } => {
+                let (rows, more) = cx.ledger.scan(at, range, *limit as usize);
+                // Only a vote can confirm a range.
+                (Answer::Rows { rows, more }, at.is_none())
+            }
+            Target::Changes(query) => {
+                (Answer::Changes(Box::new(feed_page(cx, read.from, query)?)), false)
+            }
+        };
+        let work_bytes = ANSWER_WORK_BYTES + cx.ledger.take_work_bytes();
+        cx.spend_work(read.from.party(), work_bytes);
+        self.disclose(read, &answer);
+        let (tag, digest) = (read.tag, answer.digest());
+        let answer = read.full.then_some(answer);
+        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, contended });
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! **Invariant: a replica signs only while 3 peers have witnessed a position of its log from the
+//! last second.**
+//!
+//! A starting replica hears from 4 of its 5 peers, and so from an honest one among those 3. If its disk
+//! has lost more than that second, that peer's witnessed position proves it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::WITNESSES;
+use ledgerline_protocol::{Position, Seat, Tally, Timestamp};
+
+/// For how long a witnessed position lets a replica sign. It is also the most that a disk can lose
+/// and still pass for current.
+pub(crate) const LEASE: Duration = Duration::from_secs(1);
+
+pub(crate) const BEATS_PER_LEASE: u32 = 5;
+
+#[derive(Default)]
+pub(crate) struct Lease {
+    /// Our latest positions, and when each was taken.
+    sent: VecDeque<(Position, Timestamp)>,
+    /// When the newest position that each peer has witnessed was taken.
+    witnessed: Tally<Timestamp>,
+    expires: Timestamp,
+}
+
+impl Lease {
+    pub fn holds(&self, now: Timestamp) -> bool {
+        now < self.expires
+    }
+
+    pub(super) fn note_sent(&mut self, position: Position, now: Timestamp) {
+        self.sent.truncate(BEATS_PER_LEASE as usize);
+        self.sent.push_front((position, now));
+    }
+
+    pub fn acknowledge(&mut self, peer: Seat, position: Position) {
+        let taken = self.sent.iter().find(|(sent, _)| *sent == position).map(|(_, taken)| *taken);
+        if let Some(newest) = taken.max(self.witnessed.get(peer).copied()) {
+            self.witnessed.insert(peer, newest);
+        }
+        if let Some(taken) = self.witnessed.reached_by(WITNESSES) {
+            self.expires = taken + LEASE;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_runs_from_when_a_position_was_taken_that_three_peers_have_witnessed() {
+        let (mut lease, second) = (Lease::default(), |n: u64| Timestamp(n * 1_000_000));
+        let position = |sequence| Position { sequence, ..Position::default() };
+        lease.note_sent(position(1), second(10));
+        lease.note_sent(position(2), second(20));
+        for (peer, sequence, expires) in [
+            (1, 2, second(0)),
+            (1, 2, second(0)),
+            (2, 2, second(0)),
+            (3, 7, second(0)),
+            (3, 1, second(11)),
+            (4, 2, second(21)),
+            (4, 1, second(21)),
+        ] {
+            lease.acknowledge(Seat::wrapping(peer), position(sequence));
+            assert_eq!(lease.expires, expires, "after peer {peer} witnessed {sequence}");
+        }
+        assert!(lease.holds(second(20)) && !lease.holds(second(21)));
+    }
+}

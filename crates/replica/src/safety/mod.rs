@@ -1,0 +1,24 @@
+//! The rules that promises 1 to 3 rest on. Each file opens with the invariant that it keeps.
+//!
+//! Everything here is pure, and uses nothing else in this crate. The other folders fetch what a rule
+//! needs and act on what it says. They may refuse, delay or vote abort for reasons of their own, but
+//! they cannot make a commit vote, an outcome or a signature that these rules have not allowed.
+//!
+//! | to see why | read |
+//! |---|---|
+//! | two conflicting transactions cannot both commit | [`vote_rules`] |
+//! | a replica never takes back what it has said | [`txn_state`] |
+//! | the log shard cannot decide both ways | [`view_change`] |
+//! | a replica learns only true outcomes | [`finality`] |
+//! | a seal is exactly what committed | [`seal_rules`] |
+//! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`] |
+//! | nothing commits under the wrong charter | [`tenure`] |
+
+pub(crate) mod finality;
+pub(crate) mod lease;
+pub(crate) mod seal_rules;
+pub(crate) mod sign_gate;
+pub(crate) mod tenure;
+pub(crate) mod txn_state;
+pub(crate) mod view_change;
+pub(crate) mod vote_rules;

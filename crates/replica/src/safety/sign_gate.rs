@@ -1,0 +1,292 @@
+//! **Invariant: a replica signs nothing about a time for which it may have forgotten what it said.**
+//!
+//! Every statement passes [`Gate::may_sign`] on its way out, whatever produced it. A replica that finds
+//! its disk stale sets a *fence* past all that it can have signed, and stays silent about that time
+//! for good. To the other replicas it has then merely been slow. The hard state only moves forward.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{
+    Charter, Epoch, Phase, Position, PublicKey, Report, Seat, Signed, Statement, Tally, Timestamp,
+    Verified,
+};
+
+use super::lease::Lease;
+use super::seal_rules;
+use super::tenure::Tenure;
+
+/// A replica that is catching up goes on serving while it is no more than this many epochs behind.
+const TOLERATED_LAG_EPOCHS: u64 = 4;
+
+/// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
+/// in parts and outcomes, since having to fetch or copy them all would only add to its load.
+const BRIEF_LAPSE: Duration = Duration::from_secs(2);
+
+/// All that a replica must remember apart from transactions. It is logged whole whenever any of it
+/// changes, so that pruning can drop every earlier copy.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct HardState {
+    pub position: Position,
+    /// It will never again vote commit in this epoch, or before.
+    pub closed: Epoch,
+    /// It has seen this epoch's seal, and so may have pruned its votes up to here.
+    pub sealed: Epoch,
+    /// It signs nothing about this time, or before.
+    pub fence: Timestamp,
+    /// It has found its disk stale, and has not rejoined yet.
+    pub stale: bool,
+    /// Each peer's newest position.
+    pub witnessed: Tally<Signed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// It does not know yet whether its disk is current, and must not write to its log.
+    Starting,
+    /// Its disk was stale, and it awaits a hand-over.
+    Rejoining,
+    Running,
+}
+
+/// The clocks, and the newest seal, at the moment of signing.
+pub(crate) struct Moment {
+    pub now: Timestamp,
+    pub shard_clock: Timestamp,
+    pub sealed: Option<Report>,
+}
+
+pub(crate) struct Gate {
+    pub lease: Lease,
+    pub tenure: Tenure,
+    stage: Stage,
+    hard: HardState,
+    is_unlogged: bool,
+    /// It may not serve until the store has reached this epoch.
+    resume_at: Epoch,
+    is_catching_up: bool,
+    /// Its operator has waived its fence, if that is earlier than this.
+    waived_before: Timestamp,
+}
+
+impl Gate {
+    pub fn new(charter: &Charter, key: &PublicKey) -> Gate {
+        Gate {
+            lease: Lease::default(),
+            tenure: Tenure::new(charter, key),
+            stage: Stage::Starting,
+            hard: HardState::default(),
+            is_unlogged: false,
+            resume_at: Epoch(0),
+            is_catching_up: false,
+            waived_before: Timestamp::default(),
+        }
+    }
+
+    pub fn may_sign(&self, statement: &Statement, charter: &Charter, moment: &Moment) -> bool {
+        let earliest_time = statement.time(charter);
+        match (statement, moment.sealed) {
+            (Statement::Position(_), _) => return true,
+            _ if !self.tenure.speaks_for(earliest_time) => return false,
+            // It repeats what a seal says, whatever we may have forgotten.
+            (Statement::Report(report), Some(sealed))
+                if seal_rules::is_proved_by(*report, sealed) =>
+            {
+                return self.lease.holds(moment.now);
+            }
+            _ => {}
+        }
+        self.stage == Stage::Running
+            && self.lease.holds(moment.now)
+            && !self.is_silenced(earliest_time, charter)
+            && earliest_time <= moment.shard_clock.max(charter.end_of(self.hard.closed))
+    }
+
+    /// Whether we may have lost votes about `time`. A fence at the start of our tenure is only for
+    /// our predecessor's, and that moment is the first that is ours.
+    pub fn is_fenced(&self, time: Timestamp) -> bool {
+        let fence = self.hard.fence;
+        time < fence || (time == fence && fence != self.tenure.seated_at())
+    }
+
+    /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.
+    pub fn is_silenced(&self, time: Timestamp, charter: &Charter) -> bool {
+        // A waiver is for a loss that was known when it was given, and a later one voids it.
+        let is_waived =
+            self.hard.fence < self.waived_before && time < charter.end_of(self.hard.closed);
+        self.is_fenced(time) && !is_waived
+    }
+
+    /// Only a replica that is [`Phase::Serving`] votes, or answers reads.
+    pub fn phase(&self, now: Timestamp, applied: Epoch) -> Phase {
+        let far_behind = self.is_catching_up && self.hard.sealed > applied + TOLERATED_LAG_EPOCHS;
+        match self.stage {
+            Stage::Starting => Phase::Starting,
+            Stage::Rejoining => Phase::Rejoining,
+            Stage::Running if applied < self.resume_at || far_behind => Phase::CatchingUp,
+            Stage::Running if !self.lease.holds(now) => Phase::Isolated,
+            Stage::Running => Phase::Serving,
+        }
+    }
+
+    /// Whether we serve, or probably will in a moment.
+    pub fn is_listening(&self, now: Timestamp, applied: Epoch) -> bool {
+        match self.phase(now, applied) {
+            Phase::Isolated => self.lease.holds(now - BRIEF_LAPSE),
+            phase => phase == Phase::Serving,
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub fn hard_state(&self) -> &HardState {
+        &self.hard
+    }
+
+    pub fn resume_at(&self) -> Epoch {
+        self.resume_at
+    }
+
+    /// We will not serve until the store has reached the newest seal that we have seen.
+    pub fn resume_at_newest_seal(&mut self) {
+        self.resume_at = self.hard.sealed;
+    }
+
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
+    }
+
+    pub fn waive_fence_before(&mut self, time: Timestamp) {
+        self.waived_before = time;
+    }
+
+    /// Our peers have shown that our disk is current.
+    pub fn resume(&mut self) {
+        assert!(self.stage == Stage::Starting && !self.hard.stale, "a stale disk must rejoin");
+        self.stage = Stage::Running;
+    }
+
+    pub fn become_stale(&mut self, fence: Timestamp) {
+        self.stage = Stage::Rejoining;
+        let hard = self.change();
+        (hard.stale, hard.fence) = (true, hard.fence.max(fence));
+    }
+
+    /// We have taken over all that we may have voted for behind the fence.
+    pub fn rejoin(&mut self) {
+        assert_eq!(self.stage, Stage::Rejoining);
+        self.stage = Stage::Running;
+        self.resume_at_newest_seal();
+        self.change().stale = false;
+    }
+
+    pub fn close_through(&mut self, epoch: Epoch) {
+        assert!(epoch > self.hard.closed, "a closed epoch never opens again");
+        self.change().closed = epoch;
+    }
+
+    pub fn note_sealed(&mut self, epoch: Epoch) {
+        if epoch > self.hard.sealed {
+            self.change().sealed = epoch;
+        }
+    }
+
+    pub fn begin_positions(&mut self, started: Timestamp) {
+        assert!(started >= self.hard.position.started, "positions never go back");
+        self.change().position = Position { started, sequence: 0 };
+    }
+
+    pub fn next_position(&mut self, now: Timestamp) -> Position {
+        self.change().position.sequence += 1;
+        self.lease.note_sent(self.hard.position, now);
+        self.hard.position
+    }
+
+    pub fn witness(&mut self, position: Verified<Signed>) {
+        self.change().witnessed.insert(position.signature.seat, position.into_inner());
+    }
+
+    pub fn forget_witnessed(&mut self, seat: Seat) {
+        self.change().witnessed.remove(seat);
+    }
+
+    /// The store, or a seal earlier in the log, may already have shown us more than was `logged`.
+    pub fn replay(&mut self, logged: HardState) {
+        let hard = self.change();
+        let (closed, sealed) = (hard.closed.max(logged.closed), hard.sealed.max(logged.sealed));
+        *hard = HardState { closed, sealed, ..logged };
+    }
+
+    /// The hard state, if it has changed. It must be logged before anything of this tick is signed.
+    pub fn take_unlogged(&mut self) -> Option<HardState> {
+        std::mem::take(&mut self.is_unlogged).then(|| self.hard.clone())
+    }
+
+    fn change(&mut self) -> &mut HardState {
+        self.is_unlogged = true;
+        &mut self.hard
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Decision, Stamp};
+    use ledgerline_samples::{TS, charter, replica};
+
+    use super::*;
+    use crate::safety::lease::LEASE;
+
+    const MICROSECOND: Duration = Duration::from_micros(1);
+
+    /// One whose position has just been witnessed, at `TS`.
+    fn witnessed() -> Gate {
+        let mut gate = Gate::new(charter(), &charter().replica(replica(0, 0)).key);
+        let position = gate.next_position(TS);
+        replica(0, 0).peers().for_each(|peer| gate.lease.acknowledge(peer.seat, position));
+        gate
+    }
+
+    fn may_vote(gate: &Gate, ts: Timestamp, now: Timestamp) -> bool {
+        let stamp = Stamp { ts, ..Stamp::default() };
+        let vote = Statement::Vote { stamp, decision: Decision::Commit };
+        gate.may_sign(&vote, charter(), &Moment { now, shard_clock: now, sealed: None })
+    }
+
+    #[test]
+    fn it_signs_only_while_running_under_a_lease_and_never_about_the_future() {
+        let mut gate = witnessed();
+        assert!(!may_vote(&gate, TS, TS));
+        gate.resume();
+        for (ts, now, may) in
+            [(TS, TS, true), (TS + MICROSECOND, TS, false), (TS, TS + LEASE, false)]
+        {
+            assert_eq!(may_vote(&gate, ts, now), may, "about {ts:?} at {now:?}");
+        }
+    }
+
+    #[test]
+    fn after_a_loss_it_signs_only_past_its_fence_and_only_once_it_has_rejoined() {
+        let (mut gate, later) = (witnessed(), TS + MICROSECOND);
+        gate.become_stale(TS);
+        gate.become_stale(TS - LEASE);
+        assert!(!may_vote(&gate, later, later));
+        gate.rejoin();
+        assert!(may_vote(&gate, later, later) && !may_vote(&gate, TS, later));
+    }
+
+    #[test]
+    fn a_waiver_covers_only_closed_epochs_and_only_the_loss_that_it_was_given_for() {
+        for (waived_before, closed, may) in
+            [(TS + LEASE, 9, true), (TS + LEASE, 1, false), (TS, 9, false)]
+        {
+            let mut gate = witnessed();
+            gate.become_stale(TS);
+            gate.rejoin();
+            gate.close_through(Epoch(closed));
+            gate.waive_fence_before(waived_before);
+            assert_eq!(may_vote(&gate, TS, TS), may, "{waived_before:?}, closed {closed}");
+        }
+    }
+}

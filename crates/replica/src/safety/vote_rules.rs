@@ -1,0 +1,229 @@
+//! **Invariant: a replica never votes commit on a transaction while one that conflicts with it is
+//! prepared there, nor on one whose reads or place in the order a committed one has overtaken.**
+//!
+//! Every commit has 4 voters in each shard, so two committed transactions that conflict share an
+//! honest one. By this invariant it voted for the second only once the first was decided, and only
+//! if the second had seen the first's writes. So they are serializable, in the order of their stamps.
+//!
+//! A vote is cast with a [`Ballot`], and only this file can make one that says commit.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{
+    Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Version,
+};
+
+use super::finality::Decided;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Vote {
+    Commit,
+    Abort(Reason),
+}
+
+impl Vote {
+    pub fn into_parts(self) -> (Decision, Option<Reason>) {
+        match self {
+            Vote::Commit => (Decision::Commit, None),
+            Vote::Abort(reason) => (Decision::Abort, Some(reason)),
+        }
+    }
+}
+
+/// A vote that may be cast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Ballot(Vote);
+
+impl Ballot {
+    /// Voting abort is always safe.
+    pub fn abort(reason: Reason) -> Ballot {
+        Ballot(Vote::Abort(reason))
+    }
+
+    /// So is voting for an outcome that is final. Its author may need the vote for a proof.
+    pub fn echo(outcome: Decided) -> Ballot {
+        match outcome.decision() {
+            Decision::Commit => Ballot(Vote::Commit),
+            Decision::Abort => Ballot::abort(Reason::Overtaken),
+        }
+    }
+
+    pub fn vote(self) -> Vote {
+        self.0
+    }
+}
+
+/// How firmly a transaction holds its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Lock {
+    #[default]
+    None,
+    /// It is waiting its turn. Later ones queue behind it, and earlier ones pass it.
+    Queued,
+    /// We voted commit, and it is undecided.
+    Prepared,
+    /// Nothing that comes before it may commit any more.
+    Committed,
+}
+
+/// A conflicting transaction that stands in the way. The greatest is the one that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Obstacle {
+    /// It must be waited for. Waits run only from later to earlier, so they form no cycle.
+    Earlier(Stamp),
+    /// It has overtaken.
+    Later(Stamp),
+}
+
+/// What the `other` transaction's lock on a key means for `mine`, if the two conflict there.
+pub(crate) fn obstacle(mine: Stamp, other: Stamp, lock: Lock) -> Option<Obstacle> {
+    match lock {
+        Lock::Queued | Lock::Prepared if other < mine => Some(Obstacle::Earlier(other)),
+        Lock::Prepared | Lock::Committed if other > mine => Some(Obstacle::Later(other)),
+        _ => None,
+    }
+}
+
+/// How a read compares with the newest committed version, from best to worst.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Freshness {
+    Current,
+    /// It read a record that is newer than ours, and so written by this transaction.
+    Ahead(Stamp),
+    /// A counter, a range or an absence differs. A transaction that is prepared may yet explain it.
+    Different,
+    Stale,
+}
+
+pub(crate) fn freshness(read: Version, ours: Version) -> Freshness {
+    match (read, ours) {
+        (read, ours) if read == ours => Freshness::Current,
+        (Version::Written(read), Version::Written(ours)) if read < ours => Freshness::Stale,
+        (Version::Written(read), _) => Freshness::Ahead(read),
+        _ => Freshness::Different,
+    }
+}
+
+/// A part that obeys rules 1 and 2.
+pub(crate) struct Admitted(());
+
+/// Rule 1: the part obeys the limits and the tables. Rule 2: its epoch is not closed.
+pub(crate) fn admit(
+    charter: &Charter,
+    shard: ShardId,
+    closed: Epoch,
+    header: &Header,
+    part: &Part,
+) -> Result<Admitted, Reason> {
+    part.check(charter, header, shard).map_err(Reason::Denied)?;
+    if charter.epoch_of(header.ts()) <= closed {
+        return Err(Reason::Closed);
+    }
+    Ok(Admitted(()))
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Ruling {
+    Cast(Ballot),
+    /// Vote abort, because of this later transaction.
+    Overtaken(Stamp),
+    WaitFor(Stamp),
+    /// It read this transaction's write, which we do not have.
+    Behind(Stamp),
+}
+
+/// Rule 3: every read is current. Rule 4: it comes after every committed transaction that it
+/// conflicts with. Rule 5: nothing that it conflicts with is undecided.
+///
+/// `obstacle` and `reads` are the worst among all of the part's keys and ranges.
+pub(crate) fn rule(
+    _: Admitted,
+    obstacle: Option<Obstacle>,
+    reads: impl FnOnce() -> Freshness,
+) -> Ruling {
+    let earlier = match obstacle {
+        Some(Obstacle::Later(later)) => return Ruling::Overtaken(later),
+        Some(Obstacle::Earlier(earlier)) => Some(earlier),
+        None => None,
+    };
+    let stale = Ruling::Cast(Ballot::abort(Reason::StaleRead));
+    match (reads(), earlier) {
+        (Freshness::Stale, _) => stale,
+        (_, Some(earlier)) => Ruling::WaitFor(earlier),
+        (Freshness::Current, None) => Ruling::Cast(Ballot(Vote::Commit)),
+        (Freshness::Ahead(writer), None) => Ruling::Behind(writer),
+        (Freshness::Different, None) => stale,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::{Digest, Timestamp};
+    use ledgerline_samples::{charter, payment};
+
+    use super::*;
+
+    fn at(ts: u64) -> Stamp {
+        Stamp { ts: Timestamp(ts), ..Stamp::default() }
+    }
+
+    #[test]
+    fn a_lock_holds_up_later_transactions_and_refuses_earlier_ones() {
+        let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
+        for (lock, from_before, from_after) in [
+            (Lock::None, None, None),
+            (Lock::Queued, earlier, None),
+            (Lock::Prepared, earlier, later),
+            (Lock::Committed, None, later),
+        ] {
+            assert_eq!(obstacle(at(2), at(1), lock), from_before, "{lock:?}");
+            assert_eq!(obstacle(at(2), at(3), lock), from_after, "{lock:?}");
+            assert_eq!(obstacle(at(2), at(2), lock), None, "{lock:?} is its own");
+        }
+        assert!(Obstacle::Later(at(0)) > Obstacle::Earlier(at(9)));
+    }
+
+    #[test]
+    fn only_the_very_version_that_we_hold_is_current() {
+        let (written, adds) = (|ts| Version::Written(at(ts)), |n| Version::Adds(Digest([n; 32])));
+        for (read, ours, expected) in [
+            (written(2), written(2), Freshness::Current),
+            (Version::Absent, Version::Absent, Freshness::Current),
+            (adds(1), adds(1), Freshness::Current),
+            (written(1), written(2), Freshness::Stale),
+            (written(3), written(2), Freshness::Ahead(at(3))),
+            (written(3), Version::Absent, Freshness::Ahead(at(3))),
+            (Version::Absent, written(2), Freshness::Different),
+            (adds(1), adds(2), Freshness::Different),
+        ] {
+            assert_eq!(freshness(read, ours), expected, "{read:?} against {ours:?}");
+        }
+    }
+
+    #[test]
+    fn commit_takes_current_reads_and_no_obstacle() {
+        let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
+        let stale = || Ruling::Cast(Ballot::abort(Reason::StaleRead));
+        for (obstacle, reads, expected) in [
+            (None, Freshness::Current, Ruling::Cast(Ballot(Vote::Commit))),
+            (None, Freshness::Ahead(at(1)), Ruling::Behind(at(1))),
+            (None, Freshness::Different, stale()),
+            (None, Freshness::Stale, stale()),
+            (earlier, Freshness::Current, Ruling::WaitFor(at(1))),
+            (earlier, Freshness::Different, Ruling::WaitFor(at(1))),
+            (earlier, Freshness::Stale, stale()),
+            (later, Freshness::Current, Ruling::Overtaken(at(3))),
+        ] {
+            assert_eq!(rule(Admitted(()), obstacle, || reads), expected, "{obstacle:?}");
+        }
+    }
+
+    #[test]
+    fn nothing_is_admitted_into_a_closed_epoch_or_another_shard() {
+        let (header, parts) = (payment().header, payment().parts);
+        let epoch = charter().epoch_of(header.ts());
+        let refusal = |shard, closed| admit(charter(), shard, closed, &header, &parts[0].1).err();
+        assert_eq!(refusal(parts[0].0, epoch - 1), None);
+        assert_eq!(refusal(parts[0].0, epoch), Some(Reason::Closed));
+        assert!(matches!(refusal(parts[1].0, epoch - 1), Some(Reason::Denied(_))));
+    }
+}

@@ -1,0 +1,431 @@
+//! Committed data: the store, which holds what is sealed, under the writes that committed since.
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Bound, ControlFlow};
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use ledgerline_protocol::{
+    Entry, Epoch, Key, KeyRange, Row, Seal, Selection, Stamp, Timestamp, Version, Write,
+    decode_stored, limits,
+};
+
+use super::bloom::Bloom;
+use super::conflicts::Locks;
+use super::row_cache::RowCache;
+use super::schema::{self, History, Metadata, Stored};
+use crate::io::{Change, Store, StoreError};
+
+/// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
+/// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
+const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
+const SNAPSHOTS: usize = 16_384;
+
+/// Keys that a scan looks ahead at a time.
+const SCAN_STRIDE: usize = 128;
+
+/// What it costs to look at one key, and at one lock or unsealed write, in bytes of reading.
+const KEY_WORK_BYTES: usize = 512;
+const WRITE_WORK_BYTES: usize = 32;
+
+pub(crate) struct Ledger<S: ?Sized> {
+    metadata: Metadata,
+    /// The epoch that is being moved into the store.
+    applying: Option<Epoch>,
+    /// An epoch that the log cannot rebuild if the store should lose it.
+    not_yet_durable: Option<Epoch>,
+    /// With them are the committed writes that are not in the store's data yet, nor spilled.
+    locks: Locks,
+    /// Exactly what the store's data holds now, for some keys.
+    cache: RefCell<RowCache>,
+    /// No transaction after this epoch is spilled. `None` if none is.
+    spilled_through: Option<Epoch>,
+    /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
+    spilled_keys: Bloom,
+    snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
+    damage: OnceCell<String>,
+    /// What looking at keys has cost, in bytes of reading.
+    work_bytes: Cell<usize>,
+    store: S,
+}
+
+impl<S: Store> Ledger<S> {
+    pub fn open(store: S, seed: u64) -> Ledger<S> {
+        let mut ledger = Ledger {
+            metadata: Metadata::default(),
+            applying: None,
+            not_yet_durable: None,
+            locks: Locks::default(),
+            cache: RowCache::new(seed).into(),
+            spilled_through: None,
+            spilled_keys: Bloom::default(),
+            snapshots: VecDeque::new(),
+            damage: OnceCell::new(),
+            work_bytes: Cell::new(0),
+            store,
+        };
+        ledger.metadata = ledger.get(None, &schema::start(schema::METADATA)).unwrap_or_default();
+        // The log has all that was spilled, and replaying it will spill again.
+        ledger.clear_spill();
+        if ledger.metadata.frontier == ledger.applied() && ledger.metadata.copying.is_none() {
+            ledger.pin();
+        }
+        ledger
+    }
+
+    pub fn into_store(self) -> S {
+        self.store
+    }
+}
+
+impl<S: Store + ?Sized> Ledger<S> {
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    pub fn metadata(&self) -> &Metadata {
+        &self.metadata
+    }
+
+    pub fn locks(&self) -> &Locks {
+        &self.locks
+    }
+
+    pub fn locks_mut(&mut self) -> &mut Locks {
+        &mut self.locks
+    }
+
+    pub fn applied(&self) -> Epoch {
+        self.metadata.applied()
+    }
+
+    /// We have all that committed through this epoch.
+    pub fn applied_or_applying(&self) -> Epoch {
+        self.applying.unwrap_or(self.applied())
+    }
+
+    /// The seal of an epoch that is in the history.
+    pub fn seal_of(&self, epoch: Epoch) -> Option<Seal> {
+        match self.get(None, &schema::history(epoch, 0))? {
+            History::Seal(seal) => Some(seal),
+            History::Slice { .. } => None,
+        }
+    }
+
+    /// Opens an epoch's history with its seal. Its slices follow, and then [`reach`](Self::reach).
+    pub fn begin_applying(&mut self, seal: &Seal) {
+        let epoch = seal.report.epoch;
+        (self.applying, self.metadata.frontier) = (Some(epoch), epoch);
+        self.write(vec![schema::put(schema::history(epoch, 0), &History::Seal(seal.clone()))]);
+    }
+
+    /// The store now holds exactly the state at `seal`.
+    pub fn reach(&mut self, seal: Seal) {
+        let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
+        (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);
+        self.applying = None;
+        self.write(Vec::new());
+        self.pin();
+    }
+
+    pub fn drop_history_before(&mut self, oldest: Epoch) {
+        self.metadata.oldest = oldest;
+        let (from, before) = (schema::start(schema::HISTORY), schema::history(oldest, 0));
+        self.write(vec![Change::DeleteRange { from, before }]);
+    }
+
+    /// Stores rows that were copied from the snapshot `at` an epoch.
+    pub fn write_copied(&mut self, at: Epoch, rows: Vec<Change>) {
+        self.metadata.frontier = at;
+        self.write(rows);
+    }
+
+    /// Where a full copy goes on after a restart. It is stored with the next write.
+    pub fn set_copying(&mut self, rest: Option<Selection>) {
+        self.metadata.copying = rest;
+    }
+
+    /// The same for the scrub.
+    pub fn set_scrubbing(&mut self, rest: Option<Selection>) {
+        self.metadata.scrubbing = rest;
+    }
+
+    pub fn flush(&mut self) {
+        self.store.flush();
+    }
+
+    /// The log cannot rebuild what has been applied, so the store has to make it durable.
+    pub fn rely_on_store(&mut self) {
+        self.not_yet_durable = Some(self.applied());
+        self.flush();
+    }
+
+    /// Whether the log and the store could rebuild all that has been applied.
+    pub fn is_durable(&mut self) -> bool {
+        let durable = self.store.durable();
+        self.not_yet_durable.take_if(|copied| durable >= Some(*copied));
+        self.not_yet_durable.is_none()
+    }
+
+    pub fn spilled_through(&self) -> Option<Epoch> {
+        self.spilled_through
+    }
+
+    /// Notes that a spilled transaction wrote `key`.
+    pub fn note_spilled_write(&mut self, key: &Key) {
+        self.spilled_keys.insert(key);
+    }
+
+    /// Stores the rows of spilled transactions, none of which is after the epoch `through`.
+    pub fn write_spilled(&mut self, through: Epoch, rows: Vec<Change>) {
+        self.spilled_through = self.spilled_through.max(Some(through));
+        self.write(rows);
+    }
+
+    pub fn delete_spilled(&mut self, deletions: Vec<Change>) {
+        self.store.write(deletions);
+    }
+
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.store.check()?;
+        self.damage.get().map_or(Ok(()), |damage| Err(StoreError::Damaged(damage.clone())))
+    }
+
+    /// Makes [`check`](Self::check) fail, and so gets the store emptied and refilled.
+    pub fn condemn(&self, why: &str) {
+        self.damage.get_or_init(|| why.to_owned());
+    }
+
+    pub fn parse<T: BorshDeserialize>(&self, row: &[u8]) -> Option<T> {
+        decode_stored(row).inspect_err(|_| self.condemn("a row does not decode")).ok()
+    }
+
+    pub fn get<T: BorshDeserialize>(&self, at: Option<Epoch>, key: &[u8]) -> Option<T> {
+        self.parse(&self.store.get(at, key)?)
+    }
+
+    /// Writes the batch together with the metadata, and keeps its data at hand.
+    pub fn write(&mut self, mut batch: Vec<Change>) {
+        let cache = self.cache.get_mut();
+        for change in batch.iter().filter(|change| schema::reaches_data(change)) {
+            match change {
+                Change::Put { key, value } => cache.put(&key[1..], Some(value)),
+                Change::Delete { key } => cache.put(&key[1..], None),
+                Change::DeleteRange { .. } => cache.clear(),
+            }
+        }
+        if self.damage.get().is_none() {
+            batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
+            self.store.write(batch);
+        }
+    }
+
+    pub fn clear_spill(&mut self) {
+        (self.spilled_through, self.spilled_keys) = Default::default();
+        self.store
+            .write(vec![schema::clear(schema::SPILLED), schema::clear(schema::SPILLED_WRITES)]);
+    }
+
+    /// Keeps the present state as the snapshot of the applied epoch.
+    fn pin(&mut self) {
+        self.store.pin(self.applied());
+        self.snapshots.push_back((self.applied(), None));
+        if self.snapshots.len() > SNAPSHOTS {
+            self.unpin_oldest();
+        }
+    }
+
+    pub fn has_snapshot(&self, epoch: Epoch) -> bool {
+        self.snapshots.binary_search_by_key(&epoch, |(pinned, _)| *pinned).is_ok()
+    }
+
+    /// The oldest epoch whose history a snapshot holds, whatever has been pruned since.
+    pub fn oldest_at(&self, snapshot: Epoch) -> Epoch {
+        self.get::<Metadata>(Some(snapshot), &schema::start(schema::METADATA))
+            .unwrap_or_default()
+            .oldest
+    }
+
+    /// Lets go of old snapshots, but never of the newest.
+    pub fn age_snapshots(&mut self, now: Timestamp) {
+        for (_, since) in self.snapshots.iter_mut().rev().take_while(|(_, since)| since.is_none()) {
+            *since = Some(now);
+        }
+        while self.snapshots.get(1).is_some_and(|(_, since)| *since < Some(now - SNAPSHOT_LIFE)) {
+            self.unpin_oldest();
+        }
+    }
+
+    fn unpin_oldest(&mut self) {
+        if let Some((epoch, _)) = self.snapshots.pop_front() {
+            self.store.unpin(epoch);
+        }
+    }
+
+    /// Drops all data and history, to make way for a full copy from the snapshot `at` an epoch.
+    pub fn empty_for_copy(&mut self, at: Epoch) {
+        while !self.snapshots.is_empty() {
+            self.unpin_oldest();
+        }
+        let copying = Some(Selection::Data { after: None });
+        self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
+        self.write(vec![schema::clear(schema::DATA), schema::clear(schema::HISTORY)]);
+        // What was durable is being destroyed, and the store must stop claiming it.
+        self.store.pin(Epoch(0));
+        self.store.unpin(Epoch(0));
+    }
+
+    /// What the store's data holds for a key now.
+    pub fn stored(&self, key: &Key) -> Option<Stored> {
+        self.with_row(key, |row| self.parse(row))
+    }
+
+    fn with_row<T>(&self, key: &Key, look: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
+        if let Some(cached) = self.cache.borrow().get(key.as_str().as_bytes()) {
+            return look(cached?);
+        }
+        // An absent key is not worth keeping: most are about to be created.
+        let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
+        self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(&row));
+        look(&row)
+    }
+
+    /// Whether a key can be looked at without asking the store.
+    pub fn is_at_hand(&self, key: &Key) -> bool {
+        self.locks.writes(key).next().is_some()
+            || self.cache.borrow().get(key.as_str().as_bytes()).is_some()
+    }
+
+    /// Fetches the keys' rows together into the cache, and returns their sizes.
+    pub fn bring_to_hand<'a>(&mut self, keys: impl Iterator<Item = &'a Key> + Clone) -> Vec<usize> {
+        let wanted = keys.clone().map(|key| schema::keyed(schema::DATA, key.as_str()));
+        let found = self.store.get_together(wanted.collect());
+        let keep = |(key, row): (&Key, Option<Vec<u8>>)| {
+            self.cache.get_mut().put(key.as_str().as_bytes(), row.as_deref());
+            row.map_or(0, |row| row.len())
+        };
+        keys.zip(found).map(keep).collect()
+    }
+
+    /// What a key holds in a snapshot, or now.
+    pub fn entry(&self, at: Option<Epoch>, key: &Key) -> Entry {
+        self.look_at(at, key).map_or(Entry::Absent, Entry::from)
+    }
+
+    /// Nearly always the store has the newest write, and then its value is not even copied.
+    pub fn version(&self, key: &Key) -> Version {
+        if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
+            return self.look_at(None, key).map_or(Version::Absent, |stored| stored.version());
+        }
+        let outline = self.with_row(key, |row| {
+            Stored::outline(row).or_else(|| self.parse(row).map(|it: Stored| (it.version(), 0)))
+        });
+        let (version, bytes) = outline.unwrap_or((Version::Absent, 0));
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes);
+        version
+    }
+
+    /// What entries, versions and scans have cost since the last call, so that someone pays for it.
+    pub fn take_work_bytes(&self) -> usize {
+        self.work_bytes.take()
+    }
+
+    fn look_at(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
+        let (stored, writes) = match at {
+            Some(_) => (self.get(at, &schema::keyed(schema::DATA, key.as_str())), 0),
+            None => self.newest(key),
+        };
+        let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
+        stored
+    }
+
+    /// The store is asked even where a recent write seems to settle the matter, if a catch-up may
+    /// have put something newer there.
+    fn newest(&self, key: &Key) -> (Option<Stored>, usize) {
+        let writes = self.unsealed_writes(key);
+        let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
+        let exact = self.metadata.frontier == self.metadata.base;
+        let stored = if overwritten && exact { None } else { self.stored(key) };
+        let apply = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
+        (writes.iter().fold(stored, apply), writes.len())
+    }
+
+    /// In serial order: all of a counter's adds, but only the last of a record's writes.
+    fn unsealed_writes(&self, key: &Key) -> Vec<(Stamp, Write)> {
+        let mut writes = Vec::new();
+        let mut take = |stamp: Stamp, write: Write| {
+            let earlier_ones_count = matches!(write, Write::Add(_));
+            writes.push((stamp, write));
+            if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        let _ = self.locks.writes(key).try_for_each(|(stamp, write)| take(*stamp, write.clone()));
+        if self.spilled_keys.may_hold(key) {
+            let from = schema::keyed(schema::SPILLED_WRITES, key.as_str());
+            let before = schema::after_keyed(schema::SPILLED_WRITES, key.as_str());
+            self.store.scan(None, &from, &before, &mut |_, row| match self.parse(row) {
+                Some((stamp, write)) => take(stamp, write),
+                None => ControlFlow::Break(()),
+            });
+        }
+        writes.sort_unstable_by_key(|(stamp, _)| *stamp);
+        writes
+    }
+
+    /// The first records in a range, within the scan limits, and whether there are more.
+    pub fn scan(&self, at: Option<Epoch>, range: &KeyRange, limit: usize) -> (Vec<Row>, bool) {
+        let limit = limit.clamp(1, limits::SCAN_ROWS);
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        let mut rest = range.clone();
+        loop {
+            let keys = self.next_keys(at, &rest);
+            let Some(last) = keys.last() else { return (found, false) };
+            rest.after = Some(last.clone());
+            for key in keys {
+                let Entry::Record { stamp, value } = self.entry(at, &key) else { continue };
+                if found.len() == limit || bytes > limits::SCAN_BYTES {
+                    return (found, true);
+                }
+                bytes += value.len();
+                found.push(Row { key, stamp, value });
+            }
+        }
+    }
+
+    /// The first keys in a range that have been written, whether or not they still exist.
+    fn next_keys(&self, at: Option<Epoch>, range: &KeyRange) -> Vec<Key> {
+        let mut keys = self.stored_keys(at, schema::DATA, range);
+        if at.is_none() {
+            let last = keys.last().filter(|_| keys.len() == SCAN_STRIDE).cloned();
+            let locked = (self.locks.keys_in(range))
+                .take_while(|key| last.as_ref().is_none_or(|last| *key < last))
+                .inspect(|_| self.work_bytes.update(|work| work + WRITE_WORK_BYTES));
+            let written = locked.filter(|key| self.locks.writes(key).next().is_some());
+            keys.extend(written.take(SCAN_STRIDE).cloned());
+            if self.spilled_through.is_some() {
+                keys.append(&mut self.stored_keys(None, schema::SPILLED_WRITES, range));
+            }
+        }
+        keys.into_iter().take(SCAN_STRIDE).collect()
+    }
+
+    fn stored_keys(&self, at: Option<Epoch>, space: u8, range: &KeyRange) -> BTreeSet<Key> {
+        let from = match range.start() {
+            Bound::Excluded(after) => schema::after_keyed(space, after),
+            _ => schema::keyed(space, range.prefix.as_str()),
+        };
+        // No text holds this byte, so it is past every key with the prefix.
+        let before = [schema::keyed(space, range.prefix.as_str()), vec![0xff]].concat();
+        let mut keys = BTreeSet::new();
+        if from < before {
+            self.store.scan(at, &from, &before, &mut |row, _| {
+                keys.extend(schema::key_of(row).filter(|key| range.contains(key.as_str())));
+                let within = schema::key_of(row).is_some_and(|key| keys.contains(&key));
+                let go_on = within && keys.len() < SCAN_STRIDE;
+                if go_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            });
+        }
+        keys
+    }
+}

@@ -1,0 +1,13 @@
+//! Committed data, the locks on it, and how it lies in the store.
+
+mod bloom;
+mod conflicts;
+mod key_map;
+mod ledger;
+pub(crate) mod page_format;
+mod row_cache;
+pub(crate) mod schema;
+mod unsealed;
+
+pub(crate) use conflicts::Handles;
+pub(crate) use ledger::Ledger;

@@ -1,0 +1,108 @@
+//! Pages of the store as it was at a seal, which every honest replica cuts alike.
+
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::{Digest, Key, Page, PageQuery, Seal, Selection, decode, encode};
+
+use super::schema::{self, History};
+use crate::io::Snapshot;
+
+/// A page ends with the row that takes it to either limit.
+pub(crate) const PAGE_BYTES: usize = 1 << 20;
+pub(crate) const PAGE_ROWS: usize = 2_048;
+
+/// Fewer, because each seal among them takes verifying.
+const HISTORY_PAGE_ROWS: usize = 128;
+
+/// What it costs to find one row, in bytes of reading.
+const ROW_WORK_BYTES: usize = 128;
+
+/// A page that has been cut.
+pub(crate) struct Cut {
+    pub digest: Digest,
+    /// What selects the next page, if there is one.
+    pub rest: Option<Selection>,
+    pub more: bool,
+    /// Only if it is to be sent.
+    pub page: Option<Page>,
+}
+
+fn is_seal_row(key: &[u8]) -> bool {
+    schema::history_place(key).is_some_and(|(_, row)| row == 0)
+}
+
+/// The seal in a row, if it is a seal's row.
+pub(crate) fn seal_in(key: &[u8], value: &[u8]) -> Option<Seal> {
+    match is_seal_row(key).then(|| decode(value)) {
+        Some(Ok(History::Seal(seal))) => Some(seal),
+        _ => None,
+    }
+}
+
+/// It covers a seal's report but not its signatures, which differ between honest replicas.
+pub(crate) fn digest(page: &Page) -> Digest {
+    if page.rows.first().is_none_or(|(key, _)| schema::history_place(key).is_none()) {
+        return page.digest();
+    }
+    let mut unsigned = page.clone();
+    for (key, value) in &mut unsigned.rows {
+        if let Some(seal) = value.as_deref().and_then(|value| seal_in(key, value)) {
+            *value = Some(encode(&History::Seal(Seal { signatures: Default::default(), ..seal })));
+        }
+    }
+    unsigned.digest()
+}
+
+/// What a page costs whoever asked for it, in bytes of reading.
+pub(crate) fn work_bytes(page: &Page) -> usize {
+    let values = page.rows.iter().filter_map(|(_, value)| value.as_ref());
+    (1 + page.rows.len()) * ROW_WORK_BYTES + values.map(Vec::len).sum::<usize>()
+}
+
+/// What comes after a page of data or of history.
+pub(crate) fn continuation(page: &Page) -> Option<Selection> {
+    let (last, _) = page.rows.last()?;
+    match schema::history_place(last) {
+        Some((epoch, row)) => Some(Selection::History { epoch, row: row.checked_add(1)? }),
+        None => Some(Selection::Data { after: Some(schema::key_of(last)?) }),
+    }
+}
+
+/// The first and last keys of a page of data, if more come after it.
+pub(crate) fn ends(page: &Page) -> Option<(Key, Key)> {
+    let ((first, _), (last, _)) = page.rows.first().zip(page.rows.last()).filter(|_| page.more)?;
+    schema::key_of(first).zip(schema::key_of(last))
+}
+
+/// The page that a query selects from its snapshot.
+pub(crate) fn cut(snapshot: &dyn Snapshot, query: &PageQuery) -> Page {
+    let is_history = matches!(query.selection, Selection::History { .. });
+    let most_rows = if is_history { HISTORY_PAGE_ROWS } else { PAGE_ROWS };
+    let (mut page, mut bytes) = (Page::default(), 0);
+    let mut add = |key: &[u8], value: Option<Vec<u8>>| {
+        // Honest replicas hold a seal with different signatures, so its size must not count.
+        let counted = value.as_ref().filter(|_| !is_seal_row(key));
+        bytes += key.len() + counted.map_or(0, Vec::len);
+        page.rows.push((key.to_vec(), value));
+        page.more = page.rows.len() >= most_rows || bytes >= PAGE_BYTES;
+        if page.more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    let (from, before) = match &query.selection {
+        Selection::Keys(keys) => {
+            let mut rows = keys.iter().map(|key| schema::keyed(schema::DATA, key.as_str()));
+            let _ = rows.try_for_each(|row| add(&row, snapshot.get(&row)));
+            return page;
+        }
+        Selection::Data { after: None } => (schema::start(schema::DATA), schema::end(schema::DATA)),
+        Selection::Data { after: Some(key) } => {
+            (schema::after_keyed(schema::DATA, key.as_str()), schema::end(schema::DATA))
+        }
+        Selection::History { epoch, row } => {
+            (schema::history(*epoch, *row), schema::history(query.at + 1, 0))
+        }
+    };
+    if from < before {
+        snapshot.scan(&from, &before, &mut |key, value| add(key, Some(value.to_vec())));
+    }
+    page
+}

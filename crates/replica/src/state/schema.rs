@@ -1,0 +1,217 @@
+//! The layout of the store. A row's first byte says which space it is in.
+//!
+//! Data and history are the same on every honest replica at a given seal, so peers can copy and
+//! compare them. The other spaces are private.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{
+    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Value, Version,
+    Write, encode,
+};
+
+use crate::io::Change;
+
+/// A key's record or counter: [`Stored`].
+pub(crate) const DATA: u8 = b'd';
+/// An epoch's seal and then its slices: [`History`].
+pub(crate) const HISTORY: u8 = b'h';
+/// The one [`Metadata`].
+pub(crate) const METADATA: u8 = b'm';
+/// A contradiction, by the replica that it convicts.
+pub(crate) const CONTRADICTIONS: u8 = b'c';
+/// A spilled transaction, by whether it has committed and then by its stamp.
+pub(crate) const SPILLED: u8 = b't';
+/// A spilled transaction's write, by its key and then newest first.
+pub(crate) const SPILLED_WRITES: u8 = b'w';
+
+const STAMP_BYTES: usize = 40;
+
+pub(crate) fn start(space: u8) -> Vec<u8> {
+    vec![space]
+}
+
+pub(crate) fn end(space: u8) -> Vec<u8> {
+    vec![space + 1]
+}
+
+pub(crate) fn clear(space: u8) -> Change {
+    Change::DeleteRange { from: start(space), before: end(space) }
+}
+
+pub(crate) fn put(key: Vec<u8>, value: &impl BorshSerialize) -> Change {
+    Change::Put { key, value: encode(value) }
+}
+
+pub(crate) fn data(key: &Key, stored: Option<&Stored>) -> Change {
+    let key = keyed(DATA, key.as_str());
+    match stored {
+        Some(stored) => put(key, stored),
+        None => Change::Delete { key },
+    }
+}
+
+/// Whether a change could alter any row in [`DATA`].
+pub(crate) fn reaches_data(change: &Change) -> bool {
+    match change {
+        Change::Put { key, .. } | Change::Delete { key } => key.first() == Some(&DATA),
+        Change::DeleteRange { from, before } => *from < end(DATA) && *before > start(DATA),
+    }
+}
+
+/// The start of the rows for `key` in [`DATA`] or [`SPILLED_WRITES`].
+pub(crate) fn keyed(space: u8, key: &str) -> Vec<u8> {
+    [&[space], key.as_bytes()].concat()
+}
+
+/// Past every row for `key`, and before those of any other: valid keys hold no control characters.
+pub(crate) fn after_keyed(space: u8, key: &str) -> Vec<u8> {
+    [&[space], key.as_bytes(), &[1]].concat()
+}
+
+/// The key of a row in [`DATA`] or [`SPILLED_WRITES`].
+pub(crate) fn key_of(row: &[u8]) -> Option<Key> {
+    let key = row.get(1..)?.split(|byte| *byte == 0).next()?;
+    str::from_utf8(key).ok().map(Key::from)
+}
+
+pub(crate) fn history(epoch: Epoch, row: u32) -> Vec<u8> {
+    [&[HISTORY][..], &epoch.0.to_be_bytes(), &row.to_be_bytes()].concat()
+}
+
+/// The epoch and number of a row in [`HISTORY`].
+pub(crate) fn history_place(row: &[u8]) -> Option<(Epoch, u32)> {
+    let (epoch, number) = row.strip_prefix(&[HISTORY])?.split_first_chunk()?;
+    Some((Epoch(u64::from_be_bytes(*epoch)), u32::from_be_bytes(number.try_into().ok()?)))
+}
+
+pub(crate) fn contradiction(accused: ReplicaId) -> Vec<u8> {
+    encode(&(CONTRADICTIONS, accused))
+}
+
+fn sortable(stamp: Stamp) -> impl Iterator<Item = u8> {
+    stamp.ts.0.to_be_bytes().into_iter().chain(stamp.id.0.0)
+}
+
+pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
+    [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
+}
+
+pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {
+    let mut row = keyed(SPILLED_WRITES, key.as_str());
+    row.reserve(1 + STAMP_BYTES);
+    row.extend([0].into_iter().chain(sortable(stamp).map(|byte| !byte)));
+    row
+}
+
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Stored {
+    Record {
+        stamp: Stamp,
+        value: Value,
+    },
+    /// `stamp` is the last add's. Every earlier add is counted, and no later one.
+    Counter {
+        stamp: Stamp,
+        total: i128,
+        adds: Digest,
+    },
+}
+
+impl Stored {
+    pub fn stamp(&self) -> Stamp {
+        let (Stored::Record { stamp, .. } | Stored::Counter { stamp, .. }) = self;
+        *stamp
+    }
+
+    pub fn value_bytes(&self) -> usize {
+        if let Stored::Record { value, .. } = self { value.len() } else { 0 }
+    }
+
+    /// The version and the value's length in an encoded [`Stored::Record`], if that is what it is.
+    pub fn outline(row: &[u8]) -> Option<(Version, usize)> {
+        const RECORD_VARIANT: u8 = 0;
+        let mut rest = row.strip_prefix(&[RECORD_VARIANT])?;
+        let (stamp, value_bytes) = <(Stamp, u32)>::deserialize(&mut rest).ok()?;
+        (rest.len() == value_bytes as usize).then_some((Version::Written(stamp), rest.len()))
+    }
+
+    /// What a key holds after a write. A write that is already reflected changes nothing, so that
+    /// applying an epoch can be interrupted and begun again.
+    pub fn after(before: Option<Stored>, stamp: Stamp, write: &Write) -> Option<Stored> {
+        match (before, write) {
+            (Some(newer), _) if newer.stamp() >= stamp => Some(newer),
+            (_, Write::Put(value)) => Some(Stored::Record { stamp, value: value.clone() }),
+            (_, Write::Delete) => None,
+            (before, Write::Add(amount)) => {
+                let (total, adds) = match before {
+                    Some(Stored::Counter { total, adds, .. }) => (total, adds),
+                    _ => Default::default(),
+                };
+                let adds = Hasher::new("adds").with(&adds).with(&stamp.id).finish();
+                Some(Stored::Counter { stamp, total: total.saturating_add((*amount).into()), adds })
+            }
+        }
+    }
+
+    pub fn version(&self) -> Version {
+        match self {
+            Stored::Record { stamp, .. } => Version::Written(*stamp),
+            Stored::Counter { adds, .. } => Version::Adds(*adds),
+        }
+    }
+}
+
+impl From<Stored> for Entry {
+    fn from(stored: Stored) -> Entry {
+        match stored {
+            Stored::Record { stamp, value } => Entry::Record { stamp, value },
+            Stored::Counter { total, adds, .. } => Entry::Counter { total, adds },
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum History {
+    /// Row 0. Honest replicas agree on its report, but not on whose signatures it has.
+    Seal(Seal),
+    /// Some of the epoch's committed transactions in serial order, and the keys that they wrote.
+    /// The keys come first, for [`visit_keys_of_slice`].
+    Slice { keys: Vec<Key>, headers: Vec<Header> },
+}
+
+/// Visits the keys of an encoded [`History::Slice`] where they lie, or fails if it is not one.
+/// Decoding it would allocate each key and hash each header.
+pub(crate) fn visit_keys_of_slice(row: &[u8], mut visit: impl FnMut(&str)) -> Option<()> {
+    const SLICE_VARIANT: u8 = 1;
+    let (count, mut rest) = row.strip_prefix(&[SLICE_VARIANT])?.split_first_chunk()?;
+    for _ in 0..u32::from_le_bytes(*count) {
+        let (length, after) = rest.split_first_chunk()?;
+        let (key, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        visit(str::from_utf8(key).ok()?);
+        rest = after;
+    }
+    Some(())
+}
+
+/// How far the store has come. It changes in the same batch as the rows that it describes.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Metadata {
+    /// The seal of the newest epoch that the store holds in full.
+    pub seal: Option<Seal>,
+    /// Every key holds what it did at some seal from `base` through `frontier`. Where the two are
+    /// the same, the store is exactly the state at that seal.
+    pub base: Epoch,
+    pub frontier: Epoch,
+    /// The rest of a full copy of the data that is under way.
+    pub copying: Option<Selection>,
+    /// History before this epoch is gone.
+    pub oldest: Epoch,
+    /// Where the scrub goes on.
+    pub scrubbing: Option<Selection>,
+}
+
+impl Metadata {
+    pub fn applied(&self) -> Epoch {
+        self.seal.as_ref().map_or(Epoch(0), |seal| seal.report.epoch)
+    }
+}

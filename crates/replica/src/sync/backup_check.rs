@@ -1,0 +1,251 @@
+//! Examining a copy of a store, such as a backup, with no replica running on it.
+//!
+//! A seal covers ids, an id covers a header, and a header covers the hashes of its parts. But parts
+//! are not kept, so seals show which transactions committed and not what they wrote. Only a second
+//! member's copy can vouch for a value.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use ledgerline_protocol::{
+    Charter, Digest, Entry, Epoch, Key, Kind, Report, Seal, SealedIds, Verifier, decode_stored,
+};
+
+use crate::io::{Store, StoreError};
+use crate::state::schema::{self, History, Metadata, Stored};
+
+/// A store that holds the state at one seal, and perhaps part of the next epoch. A busy replica is
+/// applying an epoch most of the time.
+pub struct SealedCopy<S> {
+    store: S,
+    seal: Seal,
+    oldest: Epoch,
+    /// The newest epoch that it holds any of.
+    frontier: Epoch,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("a row does not decode")]
+    Undecodable,
+    #[error("the store has no seal yet, or is in the midst of catching up")]
+    BetweenSeals,
+    #[error("the seal of epoch {0} is missing, or is not signed by a quorum of this charter")]
+    Unsealed(Epoch),
+    #[error("the seal of epoch {0} does not belong to the chain")]
+    BrokenChain(Epoch),
+    #[error("the headers of epoch {0} are not the ones that were sealed")]
+    Headers(Epoch),
+    #[error("a key that was written in epoch {0} is lost, older, or by no sealed transaction")]
+    Overwritten(Epoch),
+    #[error("{0} keys claim a writer that the history does not have")]
+    Unaccounted(u64),
+    #[error("the two copies are not of one shard's chain of seals")]
+    Unrelated,
+    #[error("the two copies disagree on {0} keys, so one of them has been altered")]
+    Disputed(u64),
+}
+
+/// What [`SealedCopy::check`] went through.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Checked {
+    pub seals: u64,
+    pub transactions: u64,
+    pub keys: u64,
+    /// Of those, the ones whose last writer is under one of the seals.
+    pub keys_under_seals: u64,
+    /// And the ones that were last written in the epoch after them. The rest are older.
+    pub keys_after_seals: u64,
+}
+
+/// How two copies stand to each other.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Compared {
+    /// Keys that hold the same in both.
+    pub same: u64,
+    /// Keys that one says were written or deleted after the other's seal. Its word is all there is.
+    pub changed: u64,
+}
+
+impl<S: Store> SealedCopy<S> {
+    pub fn open(store: S) -> Result<SealedCopy<S>, Flaw> {
+        let metadata: Metadata = get(&store, &schema::start(schema::METADATA))?.unwrap_or_default();
+        let is_near = metadata.frontier <= metadata.applied() + 1 && metadata.copying.is_none();
+        let seal = metadata.seal.filter(|_| is_near).ok_or(Flaw::BetweenSeals)?;
+        Ok(SealedCopy {
+            store,
+            seal,
+            oldest: metadata.oldest.max(Epoch(1)),
+            frontier: metadata.frontier,
+        })
+    }
+
+    /// What the copy says that its newest seal is about.
+    pub fn report(&self) -> Report {
+        self.seal.report
+    }
+
+    /// Reads every row of history and data, and holds them against the seals.
+    pub fn check(&self, verifier: &mut Verifier) -> Result<Checked, Flaw> {
+        let (charter, newest) = (verifier.charter().clone(), self.report());
+        let mut checked = Checked::default();
+        let mut previous = (self.oldest == Epoch(1)).then_some(Digest::default());
+        for epoch in (self.oldest.0..=newest.epoch.0).map(Epoch) {
+            let seal = self.seal_of(epoch)?.and_then(|seal| seal.verify(verifier).ok());
+            let report = seal.ok_or(Flaw::Unsealed(epoch))?.report;
+            let is_next = previous.is_none_or(|previous| previous == report.previous);
+            if !is_next || (report.shard, report.epoch) != (newest.shard, epoch) {
+                return Err(Flaw::BrokenChain(epoch));
+            }
+            previous = Some(report.digest());
+            checked.seals += 1;
+            checked.transactions += u64::from(report.count);
+            checked.keys_under_seals += self.check_epoch(&charter, &report)?;
+        }
+        if previous != Some(newest.digest()) {
+            return Err(Flaw::BrokenChain(newest.epoch));
+        }
+        let mut claimed = 0_u64;
+        self.visit_stored(|_, stored| {
+            checked.keys += 1;
+            match charter.epoch_of(stored.stamp().ts) {
+                epoch if epoch == self.frontier && epoch > newest.epoch => {
+                    checked.keys_after_seals += 1
+                }
+                epoch => claimed += u64::from(epoch >= self.oldest),
+            }
+            Ok::<_, Flaw>(())
+        })?;
+        match claimed.abs_diff(checked.keys_under_seals) {
+            0 => Ok(checked),
+            surplus => Err(Flaw::Unaccounted(surplus)),
+        }
+    }
+
+    /// Counts the keys that were last written in this epoch.
+    fn check_epoch(&self, charter: &Charter, report: &Report) -> Result<u64, Flaw> {
+        let epoch = report.epoch;
+        let (mut stamps, mut written) = (Vec::new(), BTreeSet::new());
+        let (first, before) = (schema::history(epoch, 1), schema::history(epoch + 1, 0));
+        self.visit(&first, &before, |_, row| match decode_stored(row) {
+            Ok(History::Slice { keys, headers }) => {
+                stamps.extend(headers.iter().map(|header| header.stamp()));
+                written.extend(keys);
+                Ok(())
+            }
+            _ => Err(Flaw::Undecodable),
+        })?;
+        if !stamps.is_sorted() || !SealedIds::new(stamps.iter().map(|it| it.id)).matches(report) {
+            return Err(Flaw::Headers(epoch));
+        }
+        let mut last_written = 0;
+        for key in written {
+            match self.stored(&key)?.map(|stored| stored.stamp()) {
+                Some(stamp) if stamps.binary_search(&stamp).is_ok() => last_written += 1,
+                Some(stamp) if charter.epoch_of(stamp.ts) > epoch => {}
+                None if kind_of(charter, &key) == Some(Kind::Record) => {}
+                _ => return Err(Flaw::Overwritten(epoch)),
+            }
+        }
+        Ok(last_written)
+    }
+
+    /// Holds the data against another member's copy of the same shard, of any age.
+    pub fn compare(&self, other: &SealedCopy<S>, charter: &Charter) -> Result<Compared, Flaw> {
+        if self.report().epoch > other.report().epoch {
+            return other.compare(self, charter);
+        }
+        let (older, newer, report) = (self, other, self.report());
+        let diverges = newer.seal_of(report.epoch)?.is_some_and(|seal| seal.report != report);
+        if diverges || newer.report().shard != report.shard {
+            return Err(Flaw::Unrelated);
+        }
+        // Whether `copy` can have come to hold this for a key by a write that `other` has not applied.
+        let is_ahead = |copy: &Self, other: &Self, kind, held: Option<&Stored>| match held {
+            Some(stored) => charter.epoch_of(stored.stamp().ts) > other.report().epoch,
+            None => kind == Some(Kind::Record) && copy.frontier > other.report().epoch,
+        };
+        let (mut compared, mut disputed) = (Compared::default(), 0);
+        let mut judge = |key: &Key, before: Option<&Stored>, after: Option<&Stored>| {
+            let kind = kind_of(charter, key);
+            let is_rewritten = kind == Some(Kind::WriteOnce) && before.and(after).is_some();
+            let has_moved =
+                is_ahead(newer, older, kind, after) || is_ahead(older, newer, kind, before);
+            if before == after {
+                compared.same += 1;
+            } else if has_moved && !is_rewritten {
+                compared.changed += 1;
+            } else {
+                disputed += 1;
+            }
+        };
+        older.visit_stored(|key, before| {
+            newer.stored(&key).map(|after| judge(&key, Some(&before), after.as_ref()))
+        })?;
+        newer.visit_stored(|key, after| {
+            if older.stored(&key)?.is_none() {
+                judge(&key, None, Some(&after));
+            }
+            Ok::<_, Flaw>(())
+        })?;
+        if disputed > 0 { Err(Flaw::Disputed(disputed)) } else { Ok(compared) }
+    }
+
+    /// Visits every record and counter, in the order of their keys.
+    pub fn visit_entries<E: From<Flaw>>(
+        &self,
+        mut visit: impl FnMut(Key, Entry) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit_stored(|key, stored| visit(key, stored.into()))
+    }
+
+    fn visit_stored<E: From<Flaw>>(
+        &self,
+        mut visit: impl FnMut(Key, Stored) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.visit(&schema::start(schema::DATA), &schema::end(schema::DATA), |row, value| {
+            let (key, stored) =
+                schema::key_of(row).zip(decode_stored(value).ok()).ok_or(Flaw::Undecodable)?;
+            visit(key, stored)
+        })
+    }
+
+    fn visit<E: From<Flaw>>(
+        &self,
+        from: &[u8],
+        before: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut result = Ok(());
+        self.store.scan(None, from, before, &mut |key, value| {
+            result = visit(key, value);
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        self.store.check().map_err(Flaw::Store)?;
+        result
+    }
+
+    fn stored(&self, key: &Key) -> Result<Option<Stored>, Flaw> {
+        get(&self.store, &schema::keyed(schema::DATA, key.as_str()))
+    }
+
+    fn seal_of(&self, epoch: Epoch) -> Result<Option<Seal>, Flaw> {
+        match get(&self.store, &schema::history(epoch, 0))? {
+            Some(History::Seal(seal)) => Ok(Some(seal)),
+            Some(History::Slice { .. }) => Err(Flaw::Undecodable),
+            None => Ok(None),
+        }
+    }
+}
+
+fn get<T: borsh::BorshDeserialize>(store: &impl Store, key: &[u8]) -> Result<Option<T>, Flaw> {
+    let row = store.get(None, key);
+    store.check()?;
+    row.map(|row| decode_stored(&row).map_err(|_| Flaw::Undecodable)).transpose()
+}
+
+fn kind_of(charter: &Charter, key: &Key) -> Option<Kind> {
+    charter.locate(key).ok().map(|location| location.kind())
+}

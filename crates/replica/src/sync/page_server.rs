@@ -1,0 +1,83 @@
+//! Cutting pages for peers, auditors and the scrub.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{PageQuery, Party, Peer, Refusal, ReplicaId, Selection, Tag};
+
+use super::Syncer;
+use super::audit::Tallying;
+use crate::context::{Context, Finding};
+use crate::state::page_format::{self, Cut};
+
+pub(super) enum Purpose {
+    Peer { peer: ReplicaId, tag: Tag, full: bool },
+    Audit(Tallying),
+    Scrub(PageQuery),
+}
+
+/// The pages that the store is cutting, by number.
+#[derive(Default)]
+pub(super) struct Orders {
+    purposes: BTreeMap<u64, Purpose>,
+    next: u64,
+}
+
+impl Syncer {
+    pub fn on_want_page(
+        &mut self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        tag: Tag,
+        query: PageQuery,
+        full: bool,
+    ) {
+        let purpose = Purpose::Peer { peer, tag, full };
+        if self.order_page(cx, Party::Replica(peer), query, purpose).is_err() {
+            cx.effects.tell(peer, Peer::NoPage { tag });
+        }
+    }
+
+    pub(super) fn order_page(
+        &mut self,
+        cx: &mut Context,
+        payer: Party,
+        query: PageQuery,
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        if query.at > cx.ledger.applied() {
+            return Err(Refusal::NotReady);
+        }
+        let is_pruned = |epoch| epoch < cx.ledger.oldest_at(query.at);
+        if !cx.ledger.has_snapshot(query.at)
+            || matches!(query.selection, Selection::History { epoch, .. } if is_pruned(epoch))
+        {
+            return Err(Refusal::NotKept);
+        }
+        let (order, is_to_send) =
+            (self.orders.next, matches!(purpose, Purpose::Peer { full: true, .. }));
+        cx.read_in_background(payer, query.at, move |snapshot| {
+            let page = page_format::cut(snapshot, &query);
+            let work_bytes = page_format::work_bytes(&page);
+            let cut = Cut {
+                digest: page_format::digest(&page),
+                rest: page_format::continuation(&page).filter(|_| page.more),
+                more: page.more,
+                page: is_to_send.then_some(page),
+            };
+            (Finding::Page(order, cut), work_bytes)
+        })?;
+        self.orders.purposes.insert(order, purpose);
+        self.orders.next += 1;
+        Ok(())
+    }
+
+    pub fn deliver_page(&mut self, cx: &mut Context, order: u64, cut: Cut) {
+        match self.orders.purposes.remove(&order).expect("it was ordered") {
+            Purpose::Peer { peer, tag, .. } => {
+                cx.effects.tell(peer, Peer::Page { tag, digest: cut.digest, page: cut.page });
+            }
+            Purpose::Audit(tallying) => self.tally_page(cx, tallying, cut),
+            Purpose::Scrub(query) => self.compare_page(cx, query, cut),
+        }
+    }
+}

@@ -1,0 +1,271 @@
+//! Deciding: the log shard's first ack, and learning outcomes.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Address, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party, Refusal,
+    Relayed, Reply,
+};
+
+use super::entry::{Pending, add_asker};
+use super::{Transactions, equivocation};
+use crate::context::Context;
+use crate::io::Event;
+use crate::safety::finality::Decided;
+use crate::safety::txn_state::Fact;
+use crate::safety::view_change::ViewState;
+
+/// The two forms in which votes reach the log shard.
+pub(crate) enum Votes {
+    Signed(Justification),
+    Relayed(Relayed),
+}
+
+/// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
+fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
+    cx.policy.quota.charge_forgeries(from.party(), cx.now, 1);
+    Refusal::Invalid
+}
+
+fn complain(cx: &mut Context, to: Address, header: &Header, signers: Garbled) {
+    cx.events.note(Event::MacsGarbled);
+    cx.effects.reply(to, Reply::Garbled { id: header.id(), signers });
+}
+
+impl Transactions {
+    pub fn on_log(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        votes: Votes,
+    ) -> Result<(), Refusal> {
+        if header.log_shard() != cx.me.shard {
+            return Err(Refusal::Invalid);
+        }
+        let stamp = header.stamp();
+        let known = self.load(cx, stamp);
+        let is_unknown = known.is_none();
+        let outcome = known.as_ref().and_then(|known| known.outcome_statement());
+        let view = known.and_then(|known| known.state.view());
+        cx.send_statement(from, header, outcome);
+        if let Some(view) = view {
+            cx.send_statement(from, header, view.ack(stamp));
+            if let Votes::Signed(second) = &votes
+                && let Some(first) = &self.table[&stamp].pending.justification
+            {
+                equivocation::compare(cx, header, first, second);
+            }
+            if outcome.is_none() {
+                add_asker(&mut self.load_or_add(cx, header).pending.ack_askers, from);
+                self.suspect_split(cx, stamp);
+            }
+            return Ok(());
+        }
+
+        let (justified, justification) = match votes {
+            Votes::Signed(votes) => {
+                let justified = votes.verify(header, &mut cx.verifier);
+                (justified.map_err(|_| reject_evidence(cx, from))?, Some(Box::new(votes)))
+            }
+            Votes::Relayed(votes) => match votes.justifies(header, &cx.mac_keys) {
+                Ok(justified) => (justified, None),
+                Err(signers) => {
+                    complain(cx, from, header, signers);
+                    return Ok(());
+                }
+            },
+        };
+        let from_author = from.party() == Party::Member(header.author());
+        if justified.decision() == Decision::Abort && !from_author && !cx.is_past_grace(header) {
+            cx.events.note(Event::AbortWithinGrace);
+            return Err(Refusal::WithinGrace);
+        }
+        if is_unknown
+            && justified.decision() == Decision::Abort
+            && !cx.policy.quota.charge_unknown(from.party(), cx.now)
+        {
+            return Err(Refusal::Throttled);
+        }
+        let pending = &mut self.load_or_add(cx, header).pending;
+        if pending.justified.is_none() {
+            (pending.justified, pending.justification) = (Some(justified), justification);
+        }
+        add_asker(&mut pending.ack_askers, from);
+        self.due.insert(stamp);
+        Ok(())
+    }
+
+    /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
+    pub(super) fn ack_if_justified(&mut self, cx: &mut Context, header: &Header) {
+        let transaction = self.load_or_add(cx, header);
+        if let (None, Some(justified)) = (transaction.state.view(), transaction.pending.justified) {
+            self.take_view(cx, header, ViewState::first(justified.decision()));
+        }
+        self.advance_fallback(cx, header);
+    }
+
+    /// Records a new view state, and tells everyone who is waiting to hear of it.
+    pub(super) fn take_view(&mut self, cx: &mut Context, header: &Header, view: ViewState) {
+        self.record(cx, header, Fact::view(view));
+        if let Some(ack) = view.ack(header.stamp()) {
+            for asker in std::mem::take(&mut self.load_or_add(cx, header).pending.ack_askers) {
+                cx.send_statement(asker, header, Some(ack));
+            }
+        }
+        self.announce_view(cx, header.stamp());
+    }
+
+    /// Whether votes for this transaction would be worth checking.
+    pub fn wants_justification(&self, cx: &Context, header: &Header) -> bool {
+        cx.may_hear_of(header)
+            && self.get(header.stamp()).is_none_or(|it| it.state.view().is_none())
+    }
+
+    /// Whether evidence about this transaction would be worth checking. While we are not listening,
+    /// catching up brings the news more cheaply, except about what we already hold.
+    pub fn wants_outcome(&self, cx: &Context, header: &Header) -> bool {
+        cx.may_learn_of(header)
+            && match self.table.get(&header.stamp()) {
+                Some(known) => known.state.outcome().is_none(),
+                None => cx.is_listening(),
+            }
+    }
+
+    pub fn on_decide(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        evidence: &Evidence,
+    ) {
+        self.hear_announcement(cx, from, header);
+        if !self.wants_outcome(cx, header) {
+            return;
+        }
+        match evidence.verify(header, &mut cx.verifier) {
+            Ok(outcome) => self.hear_outcome(cx, from, header, outcome),
+            Err(_) => _ = reject_evidence(cx, from),
+        }
+    }
+
+    pub fn on_decide_relayed(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        evidence: &Relayed,
+        part: Option<Arc<Part>>,
+    ) {
+        self.hear_announcement(cx, from, header);
+        if !self.wants_outcome(cx, header) {
+            return;
+        }
+        let outcome = match evidence.decides(header, &cx.mac_keys) {
+            Ok(outcome) => outcome,
+            Err(signers) => return complain(cx, from, header, signers),
+        };
+        // Whoever sent it, it is not voted on as a part: the outcome settles our vote.
+        if let Some(part) = part
+            && outcome.decision() == Decision::Commit
+            && header.names(cx.me.shard, &part)
+        {
+            cx.events.note(Event::PartDelivered);
+            self.keep_part(cx, header, part);
+        }
+        self.hear_outcome(cx, from, header, outcome);
+    }
+
+    fn hear_outcome(&mut self, cx: &mut Context, from: Address, header: &Header, outcome: Final) {
+        // Another shard shows any number of made-up transactions aborted, at no cost here. One that
+        // can no longer be prepared here is not worth remembering, and any other is paid for.
+        if outcome.decision() == Decision::Abort
+            && self.load(cx, header.stamp()).is_none()
+            && (cx.epoch_of(header.stamp()) <= cx.closed()
+                || !cx.policy.quota.charge_unknown(from.party(), cx.now))
+        {
+            return;
+        }
+        if from.party() == Party::Member(header.author()) {
+            self.note_latency(cx, header.stamp());
+        }
+        self.learn(cx, header, Decided::by_evidence(header.stamp(), outcome));
+    }
+
+    pub fn learn(&mut self, cx: &mut Context, header: &Header, outcome: Decided) {
+        let stamp = header.stamp();
+        assert_eq!(outcome.stamp(), stamp, "the outcome is another transaction's");
+        if !cx.may_learn_of(header) || self.load_or_add(cx, header).state.outcome().is_some() {
+            return;
+        }
+        self.account_for_delay(cx, stamp);
+        self.refund(cx, stamp);
+        self.stop_chasing(cx, stamp);
+        if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
+            self.keep_part(cx, header, part);
+        }
+        self.record(cx, header, Fact::outcome(outcome));
+
+        let transaction = self.load_or_add(cx, header);
+        let (outcome, lacks_part) =
+            (transaction.outcome_statement(), transaction.lacks_committed_part());
+        let Pending { vote_askers, ack_askers, justified, .. } =
+            std::mem::take(&mut transaction.pending);
+        // A request that came in this tick is still owed its vote or its ack.
+        transaction.pending.vote_askers = vote_askers.clone();
+        if transaction.state.view().is_none() {
+            transaction.pending.justified = justified;
+            transaction.pending.ack_askers = ack_askers.clone();
+        }
+        if !vote_askers.is_empty() {
+            self.due.insert(stamp);
+        }
+        for asker in vote_askers.into_iter().chain(ack_askers) {
+            cx.send_statement(asker, header, outcome);
+        }
+        if lacks_part {
+            self.fetch(cx, stamp);
+        }
+    }
+
+    /// Takes the part, which matches the header, of a transaction that we know to be committed.
+    pub(super) fn take_committed_part(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: Arc<Part>,
+    ) {
+        self.keep_part(cx, header, part);
+        let outcome = Decided::recalled(header.stamp(), &self.table[&header.stamp()].state);
+        self.record(cx, header, Fact::outcome(outcome.expect("it is known to be committed")));
+        self.fetches.remove(&header.stamp());
+        if !self.load_or_add(cx, header).pending.vote_askers.is_empty() {
+            self.due.insert(header.stamp());
+        }
+    }
+
+    /// Locks a transaction that a peer has listed in a hand-over, in place of a vote that we may have
+    /// lost. Says whether that is new, or `None` if we know its outcome.
+    pub fn take_over(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: Arc<Part>,
+    ) -> Option<bool> {
+        let transaction = self.load_or_add(cx, header);
+        if transaction.state.outcome().is_some() {
+            if transaction.lacks_committed_part() {
+                self.take_committed_part(cx, header, part);
+            }
+            return None;
+        }
+        let is_new = !transaction.state.is_handed_over();
+        if is_new {
+            cx.events.note(Event::HandedOver);
+            self.keep_part(cx, header, part);
+            self.record(cx, header, Fact::HANDED_OVER);
+            self.watch(cx, header.stamp());
+        }
+        Some(is_new)
+    }
+}

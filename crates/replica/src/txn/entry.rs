@@ -1,0 +1,142 @@
+//! What a replica holds about one transaction.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{
+    Address, Decision, Header, Justification, Justified, Listed, Part, ReplicaId, Stamp, Statement,
+    Timestamp,
+};
+use smallvec::SmallVec;
+
+use super::blame::Testimony;
+use crate::io::BySeat;
+use crate::safety::txn_state::TxnState;
+use crate::safety::vote_rules::Lock;
+use crate::state::Handles;
+
+/// The most connections that wait for one answer. Anyone beyond them asks again.
+const ASKERS: usize = 8;
+
+/// Nearly always just the author.
+type Askers = SmallVec<[Address; 1]>;
+
+/// The encoded fields are those that the log can rebuild, which is all that spilling has to keep.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Transaction {
+    pub(super) header: Header,
+    pub(super) part: Option<Arc<Part>>,
+    pub(super) part_logged: bool,
+    pub(super) state: TxnState,
+    /// What its part counts for against its author's quota.
+    #[borsh(skip)]
+    pub(super) weight: usize,
+    /// Whether its author has told us the outcome.
+    #[borsh(skip)]
+    pub(super) announced: bool,
+    /// The peers that have told us the outcome, and so need no help in reaching it.
+    #[borsh(skip)]
+    pub(super) known_to: BySeat<bool>,
+    #[borsh(skip)]
+    pub(super) lock: Lock,
+    #[borsh(skip)]
+    pub(super) handles: Handles,
+    #[borsh(skip)]
+    pub(super) pending: Pending,
+}
+
+/// What matters only until the transaction is decided.
+#[derive(Default)]
+pub(super) struct Pending {
+    /// Who is waiting for our vote, and for our ack.
+    pub vote_askers: Askers,
+    pub ack_askers: Askers,
+    /// The first justified decision that we were shown, and its votes if they were signed.
+    pub justified: Option<Justified>,
+    pub justification: Option<Box<Justification>>,
+    /// Whether its author's quota is paying for it.
+    pub charged: bool,
+    /// Whether it is to get an abort vote: its author has withdrawn it, or was not trusted with a key.
+    pub is_dismissed: bool,
+    /// Whether we have asked our peers for a version that it read.
+    pub waited_for_version: bool,
+    /// The transaction that it is queued behind.
+    pub waits_for: Option<Stamp>,
+    pub prepared_at: Option<Timestamp>,
+    /// When we first set about finishing it.
+    pub chased_at: Option<Timestamp>,
+    /// What replicas have told our finisher of why they have not voted.
+    pub testimonies: Vec<(ReplicaId, Testimony)>,
+    /// Since when it has been in the way of another member.
+    pub blocking_since: Option<Timestamp>,
+}
+
+pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
+    if askers.len() < ASKERS && !askers.contains(&asker) {
+        askers.push(asker);
+    }
+}
+
+impl Transaction {
+    pub(super) fn new(header: Header) -> Transaction {
+        Transaction {
+            header,
+            part: None,
+            part_logged: false,
+            state: TxnState::default(),
+            weight: 0,
+            announced: false,
+            known_to: BySeat::default(),
+            lock: Lock::None,
+            handles: Handles::default(),
+            pending: Pending::default(),
+        }
+    }
+
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub fn into_header(self) -> Header {
+        self.header
+    }
+
+    pub fn lock(&self) -> Lock {
+        self.lock
+    }
+
+    pub fn is_committed(&self) -> bool {
+        self.state.outcome() == Some(Decision::Commit)
+    }
+
+    pub fn committed_part(&self) -> Option<&Part> {
+        self.part.as_deref().filter(|_| self.is_committed())
+    }
+
+    pub fn lacks_committed_part(&self) -> bool {
+        self.is_committed() && self.part.is_none()
+    }
+
+    /// Whoever is still waiting for our vote or our ack.
+    pub fn askers(&self) -> impl Iterator<Item = Address> {
+        self.pending.vote_askers.iter().chain(&self.pending.ack_askers).copied()
+    }
+
+    /// What a hand-over says of it, if anything.
+    pub fn listed(&self) -> Option<Listed> {
+        let lock =
+            Some(self.due_lock()).filter(|it| matches!(it, Lock::Prepared | Lock::Committed))?;
+        let (header, part) = (self.header.clone(), self.part.clone()?);
+        Some(Listed { header, part, committed: lock == Lock::Committed })
+    }
+
+    /// The lock on its keys that follows from what is known of it.
+    pub(super) fn due_lock(&self) -> Lock {
+        if self.part.is_none() { Lock::None } else { self.state.lock().unwrap_or(self.lock) }
+    }
+
+    pub(super) fn outcome_statement(&self) -> Option<Statement> {
+        let stamp = self.header.stamp();
+        self.state.outcome().map(|decision| Statement::Outcome { stamp, decision })
+    }
+}

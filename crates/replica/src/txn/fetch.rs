@@ -1,0 +1,126 @@
+//! Asking peers for an outcome, or for a committed part, that did not reach us.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{
+    Decision, Header, Part, Party, Peer, ReplicaId, Signed, Stamp, Statement, Tally,
+};
+
+use super::Transactions;
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::safety::finality::Decided;
+use crate::safety::vote_rules::Lock;
+
+/// Attempts are this far apart at first, and further each time.
+const RETRY_STEP: Duration = Duration::from_millis(30);
+const LONGEST_RETRY: Duration = Duration::from_millis(500);
+
+/// A transaction that no one vouches for may not exist, so we ask for only so many, and so often.
+const UNVOUCHED_FETCHES: usize = 8_192;
+const UNVOUCHED_ATTEMPTS: u32 = 6;
+
+/// A part that comes before the outcome is kept only if it is small. Others are asked for again.
+const EARLY_PART_BYTES: usize = 16 << 10;
+
+#[derive(Default)]
+pub(super) struct Fetch {
+    attempts: u32,
+    outcomes: Tally<Decision>,
+    pub part: Option<Arc<Part>>,
+}
+
+impl Transactions {
+    /// Sets about getting whichever of the outcome and the part we lack.
+    pub fn fetch(&mut self, cx: &mut Context, stamp: Stamp) {
+        let committed = self.load(cx, stamp).is_some_and(|known| known.lacks_committed_part());
+        let has_room = committed || self.fetches.len() < UNVOUCHED_FETCHES;
+        if has_room && !self.fetches.contains_key(&stamp) {
+            self.fetches.insert(stamp, Box::default());
+            self.fetch_again(cx, stamp);
+        }
+    }
+
+    pub(super) fn fetch_again(&mut self, cx: &mut Context, stamp: Stamp) {
+        let known = self.table.get(&stamp);
+        let needs_outcome = known.is_none_or(|known| known.state.outcome().is_none());
+        let committed = known.is_some_and(|known| known.lacks_committed_part());
+        let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
+        if !committed && (!needs_outcome || fetch.attempts >= UNVOUCHED_ATTEMPTS) {
+            self.fetches.remove(&stamp);
+            return;
+        }
+        // One peer at a time is asked for the part, which may be large.
+        let needs_part = fetch.part.is_none() && known.is_none_or(|known| known.part.is_none());
+        let turn = (stamp.id.leader(0).index() + fetch.attempts as usize) % (REPLICAS - 1);
+        for (number, peer) in cx.me.peers().enumerate() {
+            let with_part = needs_part && number == turn;
+            if needs_outcome || with_part {
+                cx.effects.tell(peer, Peer::Fetch { stamp, with_part });
+            }
+        }
+        fetch.attempts += 1;
+        cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min(RETRY_STEP * fetch.attempts));
+    }
+
+    pub fn on_fetch(&mut self, cx: &mut Context, peer: ReplicaId, stamp: Stamp, with_part: bool) {
+        let may_send_part = with_part && cx.may_ask_for_work(Party::Replica(peer));
+        let Some(known) = self.load(cx, stamp) else { return };
+        let (header, outcome) = (known.header.clone(), known.outcome_statement());
+        let held = matches!(known.lock, Lock::Prepared | Lock::Committed);
+        if let Some(part) = known.part.clone().filter(|_| may_send_part && held) {
+            cx.spend_work(Party::Replica(peer), part.bytes());
+            cx.effects.tell(peer, Peer::Part { header: header.clone(), part });
+        }
+        if let Some(outcome) = outcome {
+            cx.effects.tell_signed([peer], outcome, |outcome| Peer::Outcome { header, outcome });
+        }
+    }
+
+    pub fn on_outcome(
+        &mut self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        header: &Header,
+        outcome: Signed,
+    ) {
+        let stamp = header.stamp();
+        let Statement::Outcome { stamp: about, decision } = outcome.statement else { return };
+        if about != stamp {
+            return;
+        }
+        if let Some(known) = self.load(cx, stamp).filter(|known| known.state.outcome().is_some()) {
+            known.known_to[peer.seat] = true;
+            return;
+        }
+        if self.fallbacks.contains_key(&stamp) {
+            self.fetch(cx, stamp);
+        }
+        if !self.fetches.contains_key(&stamp) || cx.verifier.verify(peer, outcome).is_err() {
+            return;
+        }
+        let outcomes = &mut self.fetches.get_mut(&stamp).expect("just seen").outcomes;
+        outcomes.insert(peer.seat, decision);
+        if let Some(outcome) = Decided::by_vouching(stamp, outcomes) {
+            cx.events.note(Event::OutcomeFetched);
+            self.learn(cx, header, outcome);
+        }
+    }
+
+    pub fn on_part(&mut self, cx: &mut Context, header: &Header, part: Arc<Part>) {
+        let stamp = header.stamp();
+        let wanted = self.fetches.contains_key(&stamp) && cx.may_learn_of(header);
+        if !wanted || !header.names(cx.me.shard, &part) {
+            return;
+        }
+        cx.events.note(Event::PartFetched);
+        if self.load(cx, stamp).is_some_and(|known| known.lacks_committed_part()) {
+            self.take_committed_part(cx, header, part);
+        } else if let Some(fetch) = self.fetches.get_mut(&stamp) {
+            // It did not come from its author, so it must never be voted on as if it had.
+            fetch.part = Some(part).filter(|part| part.bytes() <= EARLY_PART_BYTES);
+        }
+    }
+}

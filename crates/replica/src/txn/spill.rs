@@ -1,0 +1,264 @@
+//! Keeping memory bounded while seals are held up, by moving old transactions to the store.
+//!
+//! A spilled transaction is only a cache of the log. It comes back when anyone asks about it, and
+//! if it has committed, when its epoch is the next to be sealed. Anyone can make up the others without
+//! end, so they lie apart, where nothing has to go through them.
+
+use std::collections::VecDeque;
+use std::ops::{ControlFlow, Range};
+
+use ledgerline_protocol::{Epoch, Message, Peer, Request, Stamp};
+
+use super::{Transaction, Transactions};
+use crate::context::Context;
+use crate::io::{Change, Event};
+use crate::policy::quota::{self, TRANSACTION_BYTES};
+use crate::safety::vote_rules::Lock;
+use crate::state::page_format::PAGE_BYTES;
+use crate::state::schema;
+
+/// Closed epochs whose commits may wait in memory for their seals. Nothing else of theirs may, since
+/// anyone can go on adding aborted transactions to a closed epoch.
+const EPOCHS_IN_MEMORY: u64 = 3;
+
+/// More may, while they take no more than this. What is spilled is written, read and deleted again,
+/// which a replica that has a backlog to clear after an outage can least afford.
+const SPILL_BEYOND_BYTES: usize = 160 << 20;
+
+/// The room for what questions have brought back. They can come much faster than a sweep does.
+const RESTORED_BYTES: usize = 16 << 20;
+
+/// Transactions moved at a time.
+const BATCH: usize = 512;
+
+pub(super) struct Spill {
+    beyond_bytes: usize,
+    /// Every closed epoch through this one has been looked at for spilling.
+    swept_through: Epoch,
+    /// How far a sweep has got, if one is under way.
+    sweep_reached: Option<Stamp>,
+    /// What questions have lately brought back, each with `restored_bytes` as it was before.
+    restored: VecDeque<(Stamp, usize)>,
+    restored_bytes: usize,
+}
+
+impl Default for Spill {
+    fn default() -> Spill {
+        let (swept_through, sweep_reached, restored, restored_bytes) = Default::default();
+        Spill {
+            beyond_bytes: SPILL_BEYOND_BYTES,
+            swept_through,
+            sweep_reached,
+            restored,
+            restored_bytes,
+        }
+    }
+}
+
+/// The transaction that a message may have us look for.
+fn subject(message: &Message) -> Option<Stamp> {
+    match message {
+        Message::Request(Request::FindHeader { stamp, .. }) => Some(*stamp),
+        Message::Request(request) => request.header().map(|header| header.stamp()),
+        Message::Peer(peer) => match &**peer {
+            Peer::Fetch { stamp, .. } => Some(*stamp),
+            Peer::Outcome { header, .. }
+            | Peer::Part { header, .. }
+            | Peer::Fallback { header, .. }
+            | Peer::Propose { header, .. } => Some(header.stamp()),
+            _ => None,
+        },
+        Message::Reply(_) => None,
+    }
+}
+
+/// The rows that hold a spilled transaction's committed writes, where reads find them.
+fn write_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
+    let stamp = transaction.header.stamp();
+    let writes = transaction.committed_part().into_iter().flat_map(|part| part.writes());
+    writes.map(move |(key, write)| schema::put(schema::spilled_write(key, stamp), &(stamp, write)))
+}
+
+fn all_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
+    let row = schema::spilled(transaction.is_committed(), transaction.header.stamp());
+    write_rows(transaction).chain([schema::put(row, transaction)])
+}
+
+fn undo(change: Change) -> Change {
+    match change {
+        Change::Put { key, .. } => Change::Delete { key },
+        other => other,
+    }
+}
+
+fn first_to_spill_whole(cx: &Context) -> Epoch {
+    cx.ledger.applied() + 1 + EPOCHS_IN_MEMORY
+}
+
+fn delete_spilled(cx: &mut Context, transactions: &[Transaction]) {
+    cx.ledger.delete_spilled(transactions.iter().flat_map(all_rows).map(undo).collect());
+}
+
+impl Transactions {
+    pub fn spill_beyond(&mut self, bytes: usize) {
+        self.spill.beyond_bytes = bytes;
+    }
+
+    /// All that questions have ever brought back, so that a caller can tell what its own has cost.
+    pub fn restored_bytes(&self) -> usize {
+        self.spill.restored_bytes
+    }
+
+    /// Spills a batch if seals are held up and memory is short, and says whether there may be more to spill.
+    pub fn spill(&mut self, cx: &mut Context) -> bool {
+        let (first, last) = (first_to_spill_whole(cx), cx.closed());
+        let bytes = cx.policy.quota.held_bytes() + self.table.len() * TRANSACTION_BYTES;
+        if last < first || last <= self.spill.swept_through || bytes < self.spill.beyond_bytes {
+            return false;
+        }
+        // A sweep never turns back, or it would spill in every tick whatever had been asked about.
+        let Range { start, end } = cx.stamps(cx.ledger.applied() + 1, last);
+        let start =
+            self.spill.sweep_reached.take().filter(|it| (start..end).contains(it)).unwrap_or(start);
+        let old = self.table.range(start..end).filter(|(_, it)| self.may_spill(cx, it));
+        let stamps: Vec<Stamp> = old.map(|(stamp, _)| *stamp).take(BATCH).collect();
+        if stamps.len() < BATCH {
+            self.spill.swept_through = last;
+        } else {
+            self.spill.sweep_reached = stamps.last().copied();
+        }
+        if stamps.is_empty() {
+            return false;
+        }
+        self.move_out(cx, stamps);
+        cx.wake_by(cx.now);
+        true
+    }
+
+    fn move_out(&mut self, cx: &mut Context, stamps: Vec<Stamp>) {
+        cx.events.note(Event::Spilled);
+        let mut batch = Vec::new();
+        for stamp in stamps {
+            let mut transaction = self.evict(cx, stamp);
+            if !transaction.is_committed() {
+                (transaction.part, transaction.part_logged) = (None, false);
+            }
+            let writes = transaction.part.iter().flat_map(|part| part.writes());
+            writes.for_each(|(key, _)| cx.ledger.note_spilled_write(key));
+            batch.extend(all_rows(&transaction));
+        }
+        cx.ledger.write_spilled(cx.closed(), batch);
+    }
+
+    /// Of one in a closed epoch. Spilling one that is in the fallback would forget what our peers have
+    /// said of it. Whoever is still owed a vote on a commit asks again.
+    fn may_spill(&self, cx: &Context, transaction: &Transaction) -> bool {
+        let stamp = transaction.header.stamp();
+        let is_disputed = self.fallbacks.contains_key(&stamp)
+            && transaction.state.view().is_some()
+            && transaction.state.outcome().is_none();
+        let is_wanted = match transaction.is_committed() {
+            true => cx.epoch_of(stamp) < first_to_spill_whole(cx),
+            false => is_disputed || self.due.contains(&stamp),
+        };
+        !is_wanted && !self.unsettled.contains(&stamp)
+    }
+
+    fn may_be_spilled(&self, cx: &Context, stamp: Stamp) -> bool {
+        let is_within = |through| (cx.ledger.applied() + 1..=through).contains(&cx.epoch_of(stamp));
+        cx.ledger.spilled_through().is_some_and(is_within) && self.table.get(&stamp).is_none()
+    }
+
+    /// Whether acting on a message could bring a transaction back.
+    pub fn may_restore_for(&self, cx: &Context, message: &Message) -> bool {
+        cx.ledger.spilled_through().is_some()
+            && subject(message).is_some_and(|stamp| self.may_be_spilled(cx, stamp))
+    }
+
+    /// It may spill any other transaction that it has brought back.
+    pub(super) fn restore(&mut self, cx: &mut Context, stamp: Stamp) {
+        let get =
+            |committed| cx.ledger.get::<Transaction>(None, &schema::spilled(committed, stamp));
+        if self.may_be_spilled(cx, stamp)
+            && let Some(transaction) = get(true).or_else(|| get(false))
+        {
+            self.make_room_to_restore(cx);
+            self.bring_back(cx, vec![transaction]);
+            self.spill.restored.push_back((stamp, self.spill.restored_bytes));
+            self.spill.restored_bytes += self.table[&stamp].weight.max(TRANSACTION_BYTES);
+        }
+    }
+
+    fn make_room_to_restore(&mut self, cx: &mut Context) {
+        let total_bytes = self.spill.restored_bytes;
+        let is_old = |(_, before): &mut (Stamp, usize)| total_bytes - *before > RESTORED_BYTES;
+        while let Some((stamp, _)) = self.spill.restored.pop_front_if(is_old) {
+            if self.table.get(&stamp).is_some_and(|known| self.may_spill(cx, known)) {
+                self.move_out(cx, vec![stamp]);
+            }
+        }
+    }
+
+    pub(super) fn restore_commits(&mut self, cx: &mut Context, epoch: Epoch) {
+        let stamps = cx.stamps(epoch, epoch);
+        self.take_spilled_commits(cx, stamps, Self::bring_back);
+    }
+
+    /// Hands `take` a batch at a time. It does not look again where they were, which a store does slowly.
+    fn take_spilled_commits(
+        &mut self,
+        cx: &mut Context,
+        mut rest: Range<Stamp>,
+        take: fn(&mut Self, &mut Context, Vec<Transaction>),
+    ) {
+        loop {
+            let commits = self.spilled_commits(cx, rest.clone());
+            let Some(last) = commits.last() else { return };
+            rest.start = last.header.stamp().next();
+            take(self, cx, commits);
+        }
+    }
+
+    fn bring_back(&mut self, cx: &mut Context, transactions: Vec<Transaction>) {
+        cx.events.note(Event::Restored);
+        delete_spilled(cx, &transactions);
+        for mut transaction in transactions {
+            let (stamp, lock) = (transaction.header.stamp(), transaction.due_lock());
+            assert_ne!(lock, Lock::Prepared, "what is prepared is never spilled");
+            if let Some(part) = &transaction.part {
+                transaction.weight = quota::weight(part);
+                cx.policy.quota.hold(&transaction.header, transaction.weight);
+            }
+            self.table.get_or_add(stamp, || transaction);
+            self.set_lock(cx, stamp, lock);
+        }
+    }
+
+    /// What did not commit is left until the whole spill goes. Nothing looks for it in an applied epoch.
+    pub(super) fn drop_spilled_through(&mut self, cx: &mut Context, epoch: Epoch) {
+        match cx.ledger.spilled_through() {
+            None => {}
+            Some(through) if through <= epoch => cx.ledger.clear_spill(),
+            Some(_) => {
+                let stamps = cx.stamps(cx.ledger.applied() + 1, epoch);
+                self.take_spilled_commits(cx, stamps, |_, cx, it| delete_spilled(cx, &it));
+            }
+        }
+    }
+
+    /// The first batch of the spilled commits in a range.
+    pub fn spilled_commits(&self, cx: &Context, stamps: Range<Stamp>) -> Vec<Transaction> {
+        let (mut transactions, mut bytes) = (Vec::new(), 0);
+        if cx.ledger.spilled_through().is_some() && !stamps.is_empty() {
+            let (from, before) =
+                (schema::spilled(true, stamps.start), schema::spilled(true, stamps.end));
+            cx.ledger.store().scan(None, &from, &before, &mut |_, row| {
+                transactions.extend(cx.ledger.parse::<Transaction>(row));
+                bytes += row.len();
+                let full = transactions.len() >= BATCH || bytes >= PAGE_BYTES;
+                if full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+        }
+        transactions
+    }
+}
