@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, what we chose, and what we got wrong.
 
-**The baseline** is `5b92dd3`, tagged `baseline`: the first commit that settled claims on 16 shards and audited the result.
+**The baseline** is 5b92dd3: the first commit that settled claims on 16 shards and audited the result.
 On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5,000. Under attack it held 2,000, and 3,000 in one run of two, at
 7,900 µs of CPU and 107 verifications each. [The results](../docs/results.md) set it beside the present version.
 
@@ -17,6 +17,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Transactions that no one may decide](stranded-transactions.md)
 - [A feed that is cut on demand](change-feed.md)
 - [Backup, audit and formats](backup-and-audit.md)
+- [Giving the replica rooms](replica-layout.md)
 
 ## Speed, in the order in which the bottleneck moved
 
