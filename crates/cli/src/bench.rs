@@ -3,10 +3,11 @@
 
 use std::io::{self, Write};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use ledgerline_bench::Options as Arguments;
-use ledgerline_bench::{Report, Severable};
+use ledgerline_bench::{Distant, Report, Severable};
 use ledgerline_transport::read_charter;
 
 use crate::replica;
@@ -69,6 +70,10 @@ pub struct ReplicaArguments {
     #[arg(long, value_name = "FILE")]
     switch: PathBuf,
 
+    /// How far it is from members and from other replicas.
+    #[arg(long, default_value_t = 0, value_name = "MS")]
+    round_trip_ms: u64,
+
     #[command(flatten)]
     replica: replica::Arguments,
 }
@@ -76,5 +81,9 @@ pub struct ReplicaArguments {
 pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {
     let config = arguments.replica.config()?;
     let me = config.replica().context("the key is not a replica's")?;
-    Ok(ledgerline_server::run(config, Severable::new(me, arguments.switch))?)
+    let round_trip = Duration::from_millis(arguments.round_trip_ms);
+    Ok(ledgerline_server::run(
+        config,
+        Distant::new(me, Severable::new(me, arguments.switch), round_trip),
+    )?)
 }

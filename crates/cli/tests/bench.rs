@@ -15,7 +15,7 @@ use serde_json::Value;
 use tempfile::{TempDir, tempdir};
 
 /// Keys that outside tools depend on.
-const KEYS: [&str; 14] = [
+const KEYS: [&str; 15] = [
     "offered_per_s",
     "saved_per_s",
     "saved_share",
@@ -23,6 +23,7 @@ const KEYS: [&str; 14] = [
     "p99_ms",
     "max_ms",
     "fast_path_share",
+    "batched_share",
     "cpu_us_per_tx",
     "verifications_per_tx",
     "hostile_held_share",
@@ -260,4 +261,17 @@ fn a_shape_of_traffic_reports_its_hot_record_apart() {
     let report = clean_run(&tempdir().unwrap(), flags);
     let updates = number(&report["hot_record"], "offered");
     assert!(0.0 < updates && updates < number(&report, "offered") / 5.0, "{report}");
+}
+
+#[test]
+fn calls_at_a_distant_record_are_batched_unless_that_is_turned_off() {
+    for traffic in ["--traffic one-record", "--patients 1"] {
+        let flags =
+            format!("--shards 1 --members 6 --rate 200 --seconds 3 --round-trip-ms 40 {traffic}");
+        let report = clean_run(&tempdir().unwrap(), &flags);
+        assert!(number(&report, "batched_share") > 0.0, "{report}");
+        assert!(number(&report, "p50_ms") >= 40.0, "{report}");
+        let report = clean_run(&tempdir().unwrap(), &format!("{flags} --no-batches"));
+        assert_eq!(number(&report, "batched_share"), 0.0);
+    }
 }

@@ -64,6 +64,26 @@ async fn assert_denied(cheat: &Client, violation: Violation, writes: impl Fn(&Tr
 }
 
 #[tokio::test]
+async fn one_patients_adjudications_share_transactions_and_use_up_the_deductible_once() {
+    let (_cluster, exchange, _) = start().await;
+    let claims = Vec::from_iter((1..=30).map(|id| exchange.claim("r0", "ada", id)));
+    for claim in &claims {
+        save(&exchange.hospital, submit(claim)).await.unwrap();
+    }
+    let adjudications = Vec::from_iter(claims.iter().map(adjudicate));
+    let saving = adjudications.iter().map(|operation| operation.save(&exchange.insurer));
+    let saved = futures::future::try_join_all(saving).await.unwrap();
+    assert!(saved.iter().any(|saved| saved.expect_commit().calls > 1));
+    let count = |insurer_owes, patient_owes| {
+        saved
+            .iter()
+            .filter(|it| it.value == Ruling::Approved { insurer_owes, patient_owes })
+            .count()
+    };
+    assert_eq!((count(4_000, 6_000), count(8_000, 2_000)), (1, 29));
+}
+
+#[tokio::test]
 async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     let (_cluster, exchange, claim) = start().await;
     let Exchange { insurer, other_insurer, hospital, .. } = &exchange;

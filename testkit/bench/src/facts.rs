@@ -12,8 +12,11 @@ pub(crate) struct Facts {
     pub inherited: Vec<Reading>,
     /// One for each arrival.
     pub endings: Vec<Ending>,
-    /// Every transaction that committed: timed or not, honest or not.
+    /// Every transaction that committed: timed or not, honest or not. A batch is here once with its
+    /// writes, and once more with the reads of each later call.
     pub commits: Vec<Commit>,
+    /// Every call that may have been sent in a batch.
+    pub calls: Vec<Call>,
     /// What attempts read that did not commit.
     pub stray_reads: Vec<Reading>,
     /// What keys held once everything was decided.
@@ -85,18 +88,36 @@ pub(crate) enum Change {
     Add(i64),
 }
 
-impl Commit {
-    pub fn new(submission: &Submission, reads: Vec<Reading>) -> Commit {
-        let change = |write: &Write| match write {
+impl Change {
+    pub fn new(write: &Write) -> Change {
+        match write {
             Write::Put(value) => Change::Put(fingerprint(value)),
             Write::Delete => Change::Delete,
             Write::Add(amount) => Change::Add(*amount),
-        };
+        }
+    }
+}
+
+impl Commit {
+    pub fn new(submission: &Submission, reads: Vec<Reading>) -> Commit {
         let writes = submission.parts.iter().flat_map(|(_, part)| part.writes());
-        let writes = writes.map(|(key, write)| (key.clone(), change(write))).collect();
+        let writes = writes.map(|(key, write)| (key.clone(), Change::new(write))).collect();
         let header = &submission.header;
         Commit { author: header.author().0, stamp: header.stamp(), reads, writes }
     }
+}
+
+/// What one call of a batch did, by its own account.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Call {
+    /// The batch's.
+    pub stamp: Stamp,
+    /// Rises in the order in which calls ran.
+    pub turn: u64,
+    /// What it read of the committed state, and of the writes of the calls before it.
+    pub reads: Vec<Reading>,
+    pub inherited: Vec<Reading>,
+    pub writes: Vec<(Key, Change)>,
 }
 
 /// A transaction that may yet commit, with what it will have done if it does.
@@ -124,6 +145,8 @@ pub(crate) struct Ending {
 pub(crate) enum Outcome {
     Saved {
         fast_path: bool,
+        /// Whether it shared its transaction with another call.
+        batched: bool,
         shards: u16,
     },
     /// It still conflicted when its time was up.

@@ -12,6 +12,7 @@ use ledgerline_history::Operation;
 use serde::{Deserialize, Serialize};
 
 use crate::harbor::{Names, Record, Task};
+use crate::traffic::updates_hot_record;
 
 /// A member's place in the charter.
 pub(crate) type Member = u16;
@@ -24,6 +25,8 @@ pub(crate) struct Job {
     pub seed: u64,
     /// About the size of the largest values, by which reading them back is paced.
     pub largest_bytes: usize,
+    /// Whether calls that are queued for a deductible, or for the hot record, may share a transaction.
+    pub batches: bool,
     /// Keys that an earlier run may have written, each with a member that may read it.
     pub inherited: Vec<(Member, String)>,
     /// Keys to read back even if nothing is known to have written them.
@@ -105,6 +108,7 @@ impl Arrival {
     fn affinity(&self) -> u64 {
         match &self.work {
             Work::Harbor(task) => task.claim.plan.patient.into(),
+            Work::Trace(steps) if updates_hot_record(steps) => 0,
             Work::Trace(_) | Work::Contend(_) => self.id,
         }
     }
@@ -146,6 +150,7 @@ impl Job {
             seed: self.seed.rotate_left(32) ^ number,
             largest_bytes: self.largest_bytes,
             liars: self.liars.clone(),
+            batches: self.batches,
             ..Job::default()
         };
         let mut slices: Vec<Job> = (0..count as u64).map(empty).collect();

@@ -27,6 +27,7 @@ pub struct Service {
     /// How late the slowest 1% began. If it is large, the generators are what is slow.
     pub start_delay_p99_ms: f64,
     pub fast_path_share: f64,
+    pub batched_share: f64,
     pub cross_shard_share: f64,
     pub attempts_per_tx: f64,
     pub outcomes: BTreeMap<&'static str, u64>,
@@ -75,6 +76,7 @@ impl Service {
         };
         let (offered, saved) = (endings.len() as f64, count(Outcome::is_saved));
         let fast = count(|outcome| matches!(outcome, Outcome::Saved { fast_path: true, .. }));
+        let batched = count(|outcome| matches!(outcome, Outcome::Saved { batched: true, .. }));
         let crossing = count(|outcome| matches!(outcome, Outcome::Saved { shards: 2.., .. }));
         let mut outcomes = BTreeMap::new();
         endings.iter().for_each(|ending| *outcomes.entry(ending.outcome.name()).or_default() += 1);
@@ -101,6 +103,7 @@ impl Service {
             longest_to_end_ms: Sorted::of(&endings, |e| ms_since_due(e, e.end_us)).quantile(1_000),
             start_delay_p99_ms: Sorted::of(&endings, |e| ms_since_due(e, e.start_us)).quantile(990),
             fast_path_share: ratio(fast, saved),
+            batched_share: ratio(batched, saved),
             cross_shard_share: ratio(crossing, saved),
             attempts_per_tx: ratio(endings.iter().map(|e| f64::from(e.attempts)).sum(), offered),
             outcomes,
@@ -131,7 +134,7 @@ fn is_growing(endings: &[&Ending]) -> bool {
 mod tests {
     use super::*;
 
-    const SAVED: Outcome = Outcome::Saved { fast_path: true, shards: 2 };
+    const SAVED: Outcome = Outcome::Saved { fast_path: true, batched: false, shards: 2 };
 
     /// A thousand arrivals in two seconds, each with the time that it took and its outcome.
     fn service(ended: impl Fn(u64) -> (u64, Outcome)) -> Service {

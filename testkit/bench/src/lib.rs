@@ -8,6 +8,7 @@
 mod audit;
 mod backlog;
 mod clock;
+mod distant;
 mod facts;
 mod faults;
 mod filler;
@@ -33,6 +34,7 @@ mod trace;
 mod traffic;
 mod trial;
 
+pub use distant::Distant;
 pub use faults::Severable;
 pub use generator::generate;
 pub use options::Options;

@@ -57,6 +57,14 @@ pub struct Options {
     #[arg(value_parser = clap::value_parser!(u32).range(..=50_000_000))]
     pub backlog: u32,
 
+    /// Give every call a transaction of its own, even if others are queued for the same key.
+    #[arg(long)]
+    pub no_batches: bool,
+
+    /// Make the honest replicas this far from members and from each other.
+    #[arg(long, default_value_t = 0, value_name = "MS", conflicts_with = "slice")]
+    pub round_trip_ms: u16,
+
     /// One lying replica in each shard: none, silent, slow, abort, equivocate, stale, forge,
     /// bad-signatures, bad-macs, root-per-vote or mixed.
     #[arg(long, default_value = "none", value_name = "KIND")]

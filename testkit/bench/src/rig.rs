@@ -92,8 +92,10 @@ impl Rig {
         }
         let unchanged = liars.iter().all(|(replica, kind)| cluster.liar(*replica) == Some(kind));
         ensure!(
-            !cluster.is_running() || (unchanged && options.faults.is_empty()),
-            "--liars and --faults restart replicas: stop the cluster, and let the benchmark start it"
+            !cluster.is_running()
+                || (unchanged && options.faults.is_empty() && options.round_trip_ms == 0),
+            "--liars, --faults and --round-trip-ms restart replicas: stop the cluster, and let the \
+             benchmark start it"
         );
         let named = |name: &String| {
             let replica = charter.replicas().find(|replica| replica.to_string() == *name);
@@ -133,11 +135,13 @@ impl Rig {
         if is_running {
             return Ok(());
         }
-        for replica in self.honest().filter(|_| options.faults.iter().any(|it| it.needs_a_switch()))
-        {
+        let is_wrapped =
+            options.faults.iter().any(|it| it.needs_a_switch()) || options.round_trip_ms > 0;
+        for replica in self.honest().filter(|_| is_wrapped) {
             let switch = switch(&cluster, replica);
             std::fs::write(&switch, "")?;
-            let words = ["bench-replica", "--switch", &switch.to_string_lossy()];
+            let round_trip = format!("--round-trip-ms={}", options.round_trip_ms);
+            let words = ["bench-replica", "--switch", &switch.to_string_lossy(), &round_trip];
             cluster.set_subcommand(replica, words.map(String::from).into());
         }
         Ok(cluster.start(&self.binary)?)

@@ -111,7 +111,7 @@ async fn replay(trial: &Trial<'_>, trace: &Trace) -> Result<Report> {
     let Trial { rig, options, .. } = trial;
     ensure!(options.hostile_percent == 0.0, "in a trace, only `misbehave` makes members hostile");
     let mut job = trace::job(trace, &rig.charter, options.speed, rig.reused)?;
-    job.apart = options.traffic.map(|_| traffic::apart(trace)).unwrap_or_default();
+    job.apart = options.traffic.map(|shape| traffic::apart(shape, trace)).unwrap_or_default();
     // Before the run, so that a wrong path does not cost one.
     let create = |path: &Path| {
         File::create(path).with_context(|| format!("cannot write the history {}", path.display()))

@@ -52,14 +52,16 @@ impl Report {
         let [p50, p99, max, longest] =
             [service.p50_ms, service.p99_ms, service.max_ms, service.longest_to_end_ms].map(time);
         let growing = if service.latency_growing { ", and growing" } else { "" };
-        let attempts = service.attempts_per_tx;
+        let (attempts, batched) = (service.attempts_per_tx, percent(service.batched_share));
         let mut rows = vec![
             ("saved", format!("{saved:.0}/s of {offered:.0}/s offered: {share}")),
             ("latency", format!("p50 {p50}, p99 {p99}, max {max}{growing}")),
             ("outcomes", format!("{}; all ended within {longest}", counts(&service.outcomes))),
             (
                 "paths",
-                format!("{fast} fast, {crossing} across shards, {attempts:.3} attempts each"),
+                format!(
+                    "{fast} fast, {crossing} across shards, {batched} batched, {attempts:.3} attempts each"
+                ),
             ),
         ];
         rows.extend(self.apart.iter().map(|(apart, service)| {

@@ -19,7 +19,7 @@ const RECORDS: u32 = 50_000;
 const RECORD_BYTES: usize = 200;
 const DOCUMENT_BYTES: usize = 1_000;
 
-const HOT_RECORD: &str = "rec/r0/hot/record";
+pub(crate) const HOT_RECORD: &str = "rec/r0/hot/record";
 const STALLED_RECORDS: u32 = 64;
 
 /// What comes on top of the rate: updates a second of a much-read record, and of a contested one.
@@ -53,6 +53,8 @@ pub enum Traffic {
     HotUpdate,
     /// A fifth read one of 64 records, on which 30% of the members stall.
     HotStalls,
+    /// One member updates one record, and there is nothing else.
+    OneRecord,
     /// Each updates two of a million records, which follow Zipf 0.9.
     Zipf,
     /// As `zipf`, while 30% of the members stall on one transaction in three.
@@ -91,13 +93,17 @@ struct Drawing {
 }
 
 /// The transactions that are reported apart, by their ids.
-pub(crate) fn apart(trace: &Trace) -> BTreeMap<u64, Apart> {
+pub(crate) fn apart(traffic: Traffic, trace: &Trace) -> BTreeMap<u64, Apart> {
     let why = |operation: &Operation| match operation.key() {
-        HOT_RECORD if operation.writes() => Some(Apart::HotRecord),
+        HOT_RECORD if operation.writes() && traffic != Traffic::OneRecord => Some(Apart::HotRecord),
         key => key.ends_with("-stranded").then_some(Apart::Stranded),
     };
     let apart = |line: &Transaction| Some((line.id, line.operations().find_map(why)?));
     trace.transactions.iter().filter_map(apart).collect()
+}
+
+pub(crate) fn updates_hot_record(steps: &[Vec<Operation>]) -> bool {
+    steps.iter().flatten().any(|operation| matches!(operation, Update(key, _) if key == HOT_RECORD))
 }
 
 pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
@@ -153,7 +159,11 @@ impl Drawing {
     }
 
     fn author(&mut self) -> u32 {
-        if self.is_skewed() { 0 } else { self.random.random_range(0..self.honest) }
+        if self.traffic == Traffic::OneRecord || self.is_skewed() {
+            0
+        } else {
+            self.random.random_range(0..self.honest)
+        }
     }
 
     fn key(&self, table: &str, number: u64, name: &str) -> String {
@@ -221,6 +231,7 @@ impl Drawing {
                     it.warm_record(number, name)
                 });
             }
+            Traffic::OneRecord => return vec![Update(HOT_RECORD.into(), RECORD_BYTES)],
             Traffic::HotRead if self.random.random_bool(0.5) => HOT_RECORD.into(),
             Traffic::HotStalls if self.random.random_bool(0.2) => self.stalled_record(),
             _ => self.record("terms"),

@@ -3,6 +3,7 @@
 //! Stamp order is a valid serial order, so each key can be checked by itself: replay its committed
 //! writes in that order, and compare with every read of it and with what it holds in the end.
 
+mod batches;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,7 @@ use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use ledgerline_protocol::{Charter, Key, Kind, Stamp};
 
+use self::batches::check_batches;
 use crate::facts::{Change, Facts, Fingerprint, Held, Reading};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +34,10 @@ pub(crate) enum Breach {
     OutOfOrder(Key),
     #[error("{0} was written, and was not read back")]
     Unread(Key),
+    #[error("a call read {0} as other than the calls before it in its batch had left it")]
+    OutOfTurn(Key),
+    #[error("a batch did not commit what its calls had left in {0}")]
+    LeftOut(Key),
 }
 
 /// Something that happened to one key.
@@ -96,7 +102,8 @@ pub(crate) fn audit(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
         };
         keys.filter_map(check).collect::<Vec<_>>()
     });
-    check_money(charter, facts).chain(breaches.into_iter().flatten()).collect()
+    let breaches = breaches.into_iter().chain(in_parallel(facts.iter(), check_batches));
+    check_money(charter, facts).chain(breaches.flatten()).collect()
 }
 
 pub(crate) fn in_parallel<I: Send, O: Send>(

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Timestamp;
 
 use super::*;
-use crate::facts::Commit;
+use crate::facts::{Call, Commit};
 use crate::rig::charter_of;
 
 const STATUS: &str = "status/r0/p1/m5/m0/1";
@@ -145,6 +145,40 @@ fn a_stale_read_is_caught_if_its_transaction_committed() {
     );
     let early = commit(40, &[(PAYER, Held::Counter(-5))], &[]);
     check(|run| run.insurer.commits.push(early), &[Breach::OutOfOrder(PAYER.into())]);
+}
+
+/// Makes the adjudication a batch of two calls, with a status between them that is never stored.
+fn batch(run: &mut Run) -> &mut [Call] {
+    let stamp = run.insurer.commits[1].stamp;
+    let call = |turn, reads, inherited, contents| Call {
+        stamp,
+        turn,
+        reads,
+        inherited,
+        writes: vec![(STATUS.into(), Change::Put(contents))],
+    };
+    let status = |contents| vec![reading(STATUS, record(contents))];
+    run.insurer.calls = vec![call(8, vec![], status(50), 2), call(7, status(1), vec![], 50)];
+    &mut run.insurer.calls
+}
+
+#[test]
+fn each_call_of_a_batch_is_checked() {
+    check(|run| _ = batch(run), &[]);
+    let out_of_turn = [Breach::OutOfTurn(STATUS.into())];
+    check(|run| batch(run)[0].inherited[0].held = record(1), &out_of_turn);
+    let misses_a_write = |run: &mut Run| {
+        let call = &mut batch(run)[0];
+        (call.reads, call.inherited) = (vec![reading(STATUS, record(1))], vec![]);
+    };
+    check(misses_a_write, &out_of_turn);
+    let write = (PAYMENT.into(), Change::Put(9));
+    check(|run| batch(run)[1].writes.push(write), &[Breach::LeftOut(PAYMENT.into())]);
+    let leaks = |run: &mut Run| {
+        batch(run);
+        run.insurer.stray_reads.push(reading(STATUS, record(50)));
+    };
+    check(leaks, &[Breach::Uncommitted(STATUS.into())]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ mod loading;
 mod offering;
 mod reading;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::rc::Rc;
@@ -14,16 +14,17 @@ use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
 use anyhow::{Context, Result};
+use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Client, Error, Submission, read_charter};
 use ledgerline_cluster::Cluster;
-use ledgerline_protocol::{Epoch, MemberId};
+use ledgerline_protocol::{Epoch, MemberId, Stamp};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::sync::mpsc;
 use tokio::task::LocalSet;
 
-use crate::facts::{Commit, Doubt, Facts, Reading};
+use crate::facts::{Call, Commit, Doubt, Facts, Reading};
 use crate::job::{Job, Member};
 use crate::orders::{Files, Notice, Order};
 use hostile::{Gang, HostileClient};
@@ -77,6 +78,10 @@ struct Generator {
     gang: Gang,
     facts: RefCell<Facts>,
     doubts: RefCell<Vec<Doubt>>,
+    /// The batches whose writes have been noted.
+    batches: RefCell<HashSet<Stamp>>,
+    /// How many attempts have run that might join a batch.
+    turns: Cell<u64>,
     random: RefCell<Xoshiro256PlusPlus>,
 }
 
@@ -105,6 +110,8 @@ impl Generator {
             gang,
             facts: RefCell::default(),
             doubts: RefCell::default(),
+            batches: RefCell::default(),
+            turns: Cell::default(),
         })
     }
 
@@ -149,6 +156,16 @@ impl Generator {
 
     fn note_commit(&self, submission: &Submission, reads: Vec<Reading>) {
         self.facts.borrow_mut().commits.push(Commit::new(submission, reads));
+    }
+
+    /// Notes a call that may share its `submission`, and takes the writes out of that if another call
+    /// has brought them already.
+    fn note_call(&self, call: Call, submission: &mut Submission) {
+        let stamp = submission.header.stamp();
+        self.facts.borrow_mut().calls.push(Call { stamp, ..call });
+        if !self.batches.borrow_mut().insert(stamp) {
+            submission.parts.clear();
+        }
     }
 
     fn note_doubt(&self, submission: &Submission, reads: Vec<Reading>) {

@@ -17,11 +17,12 @@ use super::hostile::Command;
 use super::loading::put;
 use super::{Generator, tell};
 use crate::clock::{Clock, wall_clock};
-use crate::facts::{Ending, Outcome, Reading};
+use crate::facts::{Call, Change, Ending, Outcome, Reading};
 use crate::filler::labelled;
 use crate::harbor::{Stage, Task, pay_again};
 use crate::job::{Arrival, Raiding, Work};
 use crate::orders::Notice;
+use crate::traffic::{HOT_RECORD, updates_hot_record};
 
 /// For how long after it was due a transaction is retried. It also bounds how many are in flight.
 const RETRY_US: u64 = 5_000_000;
@@ -36,6 +37,8 @@ const SECOND_PAYMENTS: usize = 16;
 struct Attempts {
     count: Cell<u32>,
     last_reads: RefCell<Vec<Reading>>,
+    /// What the last attempt did, if it may be batched.
+    last_call: RefCell<Option<Call>>,
 }
 
 impl Generator {
@@ -94,7 +97,11 @@ impl Generator {
         };
         let end_us = clock.now_us();
         let reads = match &arrival.work {
-            Work::Trace(steps) => asked_for(steps, attempts.last_reads.take()),
+            Work::Trace(steps) => {
+                let call = attempts.last_call.take().filter(|_| outcome.is_saved());
+                let inherited = call.map(|call| call.inherited).unwrap_or_default();
+                asked_for(steps, [attempts.last_reads.take(), inherited].concat())
+            }
             Work::Harbor(_) | Work::Contend(_) => Vec::new(),
         };
         let attempts = attempts.count.get();
@@ -106,12 +113,42 @@ impl Generator {
         let steps = if let Work::Trace(steps) = &arrival.work { Some(steps) } else { None };
         if steps.is_some_and(|steps| steps.iter().all(Vec::is_empty)) {
             attempts.count.set(1);
-            return Outcome::Saved { fast_path: true, shards: 0 };
+            return Outcome::Saved { fast_path: true, batched: false, shards: 0 };
         }
-        let options = Options { timeout, skip_local_checks: steps.is_some(), ..Options::default() };
-        let attempt = |transaction| self.attempt(arrival, transaction, attempts);
+        let batch_on = self.batch_on(&arrival.work);
+        let is_batched = batch_on.is_some();
+        let options =
+            Options { timeout, batch_on, skip_local_checks: steps.is_some(), ..Options::default() };
+        let attempt = |transaction: Transaction| async move {
+            let result = self.attempt(arrival, transaction.clone(), attempts).await;
+            attempts.last_call.replace(is_batched.then(|| self.account_of(&transaction, attempts)));
+            result
+        };
         let result = self.client(arrival.member).transact_with(options, attempt).await;
-        self.note_result(result, attempts.last_reads.borrow().clone())
+        let call = attempts.last_call.borrow().clone();
+        self.note_result(result, attempts.last_reads.borrow().clone(), call)
+    }
+
+    fn batch_on(&self, work: &Work) -> Option<Key> {
+        match work {
+            _ if !self.job.batches => None,
+            Work::Harbor(task) => task.batch_on(&self.job.names),
+            Work::Trace(steps) => updates_hot_record(steps).then(|| HOT_RECORD.into()),
+            Work::Contend(_) => None,
+        }
+    }
+
+    /// What the attempt that has just run has done.
+    fn account_of(&self, transaction: &Transaction, attempts: &Attempts) -> Call {
+        let (inherited, writes) =
+            (transaction.inherited().into_iter(), transaction.writes().into_iter());
+        Call {
+            turn: self.turns.replace(self.turns.get() + 1),
+            reads: attempts.last_reads.borrow().clone(),
+            inherited: inherited.map(|(key, entry)| Reading::new(key, &entry)).collect(),
+            writes: writes.map(|(key, write)| (key, Change::new(&write))).collect(),
+            ..Call::default()
+        }
     }
 
     /// Reads as an honest client does, and leaves the rest to the member's hostile one.
@@ -158,15 +195,23 @@ impl Generator {
         &self,
         result: Result<Saved<()>, harbor::Error>,
         reads: Vec<Reading>,
+        call: Option<Call>,
     ) -> Outcome {
         let outcome = match result {
             Ok(saved) => {
-                let Commit { submission, fast, .. } = saved.expect_commit().clone();
+                let Commit { mut submission, fast, calls, .. } = saved.expect_commit().clone();
+                let (batched, shards) = (calls > 1, submission.parts.len() as u16);
+                if let Some(call) = call.filter(|_| batched) {
+                    self.note_call(call, &mut submission);
+                }
                 self.note_commit(&submission, reads);
-                return Outcome::Saved { fast_path: fast, shards: submission.parts.len() as u16 };
+                return Outcome::Saved { fast_path: fast, batched, shards };
             }
             Err(harbor::Error::Ledger(error)) => match error {
-                Error::Unknown { submission: Some(submission), .. } => {
+                Error::Unknown { submission: Some(mut submission), .. } => {
+                    if let Some(call) = call {
+                        self.note_call(call, &mut submission);
+                    }
                     self.note_doubt(&submission, reads);
                     return Outcome::Unknown;
                 }
@@ -210,7 +255,11 @@ impl Generator {
                 pay_again(&transaction, &self.job.names, *claim);
                 Ok(())
             };
-            self.note_result(self.client(claim.plan.payer).transact(attempt).await, Vec::new());
+            self.note_result(
+                self.client(claim.plan.payer).transact(attempt).await,
+                Vec::new(),
+                None,
+            );
         }))
         .await;
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ledgerline_client::Transaction;
+use ledgerline_client::{Key, Transaction};
 use ledgerline_harbor::{self as harbor, Cents, Operation, Procedure, Record as _, Ruling, Status};
 use rand::{Rng, RngExt};
 
@@ -33,6 +33,13 @@ fn bill(random: &mut impl Rng, bytes: u32) -> harbor::Claim {
 }
 
 impl Task {
+    /// The key at which Harbor lets it share a transaction.
+    pub fn batch_on(&self, names: &Names) -> Option<Key> {
+        let Stage::Adjudicate { .. } = self.stage else { return None };
+        let (claim, document, note) = (names.claim(self.claim), Vec::new(), Vec::new());
+        harbor::Adjudicate { claim, document, note }.batch_on()
+    }
+
     pub async fn run(
         &self,
         transaction: &Transaction,
