@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use ledgerline_gateway::json::Contents;
-use ledgerline_protocol::{Charter, Entry, Report, Verifier};
+use ledgerline_protocol::{Charter, Entry, ReplicaId, Report, Verifier};
 use ledgerline_replica::{Checked, Compared, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
@@ -49,6 +49,9 @@ pub enum Arguments {
         /// The data folder to make.
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
+        /// Make it for another replica of the same shard, such as s1-4 [default: the backup's own]
+        #[arg(long = "for", value_name = "REPLICA")]
+        peer: Option<ReplicaId>,
     },
 }
 
@@ -77,10 +80,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             say(format!("The two agree on {same} keys, and {changed} have changed between them."))?;
         }
         Arguments::Export { backup } => export(&Backup::open(&backup)?.contents()?)?,
-        Arguments::Restore { backup, data } => {
+        Arguments::Restore { backup, data, peer } => {
             let backup = Backup::open(&backup)?;
-            backup.restore(&data)?;
-            say(format!("Restored {} to {}.", backup.path().display(), data.display()))?;
+            let owner = backup.restore(&data, peer)?;
+            say(format!(
+                "Restored {} to {}, for {owner}.",
+                backup.path().display(),
+                data.display()
+            ))?;
         }
     }
     Ok(())

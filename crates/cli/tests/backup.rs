@@ -11,7 +11,8 @@ use borsh::BorshDeserialize;
 use common::load::Load;
 use common::tampering::{HISTORY, change_the_value, find_value, flipped, tamper};
 use common::{
-    TestCluster, assert_fails_with, eventually, files_in, ledgerline, printed_by, replica,
+    TestCluster, assert_fails_with, contents_of, eventually, files_in, ledgerline, printed_by,
+    replica,
 };
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Seal, Timing, decode, encode};
@@ -55,10 +56,15 @@ fn restore(backup: &Path, data: &Path) -> Output {
     ledgerline(["backup", "restore", text(backup), "--data", text(data)])
 }
 
+fn restore_for(replica: ReplicaId, backup: &Path, data: &Path) -> Output {
+    let replica = replica.to_string();
+    ledgerline(["backup", "restore", text(backup), "--data", text(data), "--for", &replica])
+}
+
 fn lose_and_restore(cluster: &mut TestCluster, victim: ReplicaId, backup: &Path) {
     cluster.kill(victim).unwrap();
     fs::remove_dir_all(cluster.data_dir(victim)).unwrap();
-    printed_by(&restore(backup, &cluster.data_dir(victim)));
+    printed_by(&restore_for(victim, backup, &cluster.data_dir(victim)));
 }
 
 fn count(health: &Health, event: &str) -> u64 {
@@ -124,6 +130,30 @@ async fn a_replica_catches_up_from_a_backup_that_is_older_than_all_history() {
     ));
     lose_and_restore(&mut cluster, victim, &backup.path);
     assert!(assert_catches_up(cluster, load, victim).await > 0);
+}
+
+#[test]
+fn a_backup_goes_only_where_its_owners_data_belongs() {
+    let mut cluster = TestCluster::start(&Plan::new(2, 8));
+    cluster.wait_until_sealed();
+    let (owner, other) = (replica(1, 1), replica(0, 0));
+    let (backup, data) = (take(&cluster, owner).path, cluster.data_dir(other));
+    let series = series(&cluster, owner);
+    let taken = ledgerline(["backup", "take", "--data", text(&data), "--to", text(&series)]);
+    assert_fails_with(&taken, "belongs to replica s1-1, not to s0-0");
+
+    cluster.kill(other).unwrap();
+    let before = contents_of(&data);
+    assert_fails_with(&restore(&backup, &data), "belongs to replica s0-0, not to s1-1");
+    assert!(contents_of(&data) == before);
+
+    fs::remove_dir_all(&data).unwrap();
+    assert_fails_with(&restore_for(other, &backup, &data), "is of s1-1");
+    assert!(!data.exists());
+    printed_by(&restore(&backup, &data));
+    cluster.restart(other).unwrap();
+    eventually("it has stopped", || cluster.dead() == [other]);
+    assert!(cluster.last_words(other).contains("belongs to replica s1-1"));
 }
 
 /// Makes a store look as it does just before its newest epoch is marked as applied.

@@ -6,7 +6,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::{Command, Output};
 
-use common::{BINARY, TestCluster, assert_fails_with, replica};
+use common::{BINARY, TestCluster, assert_fails_with, contents_of, eventually, replica};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Epoch, MemberId, Phase};
 
@@ -71,6 +71,33 @@ fn a_second_process_cannot_use_a_running_replicas_folder() {
     let second = run(&cluster, &["--listen", "127.0.0.1:0"]);
     assert_fails_with(&second, "another replica is already running");
     cluster.wait_ready().unwrap();
+}
+
+#[test]
+fn another_replicas_folder_is_refused_and_left_as_it_is() {
+    let [mut ours, mut theirs] = [2, 1].map(|shards| TestCluster::start(&Plan::new(shards, 8)));
+    ours.wait_until_sealed();
+    [&mut ours, &mut theirs].into_iter().for_each(|cluster| cluster.kill_all().unwrap());
+    let (me, mine) = (replica(0, 0), ours.data_dir(replica(0, 0)));
+    fs::remove_dir_all(&mine).unwrap();
+    let unnamed = ours.data_dir(replica(0, 2));
+    let is_name = |file: &std::path::PathBuf| file.to_string_lossy().contains("/owner-");
+    contents_of(&unnamed).into_keys().filter(is_name).for_each(|it| fs::remove_file(it).unwrap());
+
+    for (folder, complaint) in [
+        (ours.data_dir(replica(1, 1)), "belongs to replica s1-1, not to s0-0"),
+        (ours.data_dir(replica(0, 1)), "belongs to replica s0-1, not to s0-0"),
+        (theirs.data_dir(me), "belongs to replica s0-0 of another consortium"),
+        (unnamed, "does not say whose it is"),
+    ] {
+        fs::rename(folder, &mine).unwrap();
+        let before = contents_of(&mine);
+        ours.restart(me).unwrap();
+        eventually("it has stopped", || ours.dead().contains(&me));
+        assert_fails_with(&run(&ours, &[]), complaint);
+        assert!(contents_of(&mine) == before, "{complaint}");
+        fs::remove_dir_all(&mine).unwrap();
+    }
 }
 
 #[test]

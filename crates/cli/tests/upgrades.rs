@@ -8,7 +8,7 @@ use std::net::TcpStream;
 
 use common::load::Load;
 use common::{
-    TestCluster, assert_fails_with, eventually, files_in, ledgerline, printed_by, replica,
+    TestCluster, assert_fails_with, contents_of, eventually, ledgerline, printed_by, replica,
 };
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{MemberId, Phase, WIRE_VERSION};
@@ -41,12 +41,7 @@ fn a_disk_of_another_format_is_refused_and_left_as_it_is() {
     fs::rename(ours, newer).unwrap();
     // This build would take that for damage, and empty the store.
     fs::write(data.join("store/CURRENT"), "of a later RocksDB").unwrap();
-    let contents = || {
-        let mut files = files_in(&data);
-        files.sort();
-        files.into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect::<Vec<_>>()
-    };
-    let before = contents();
+    let before = contents_of(&data);
 
     let complaint = format!("has disk format {}, and this build reads only", DISK_FORMAT + 1);
     cluster.restart(victim).unwrap();
@@ -56,7 +51,7 @@ fn a_disk_of_another_format_is_refused_and_left_as_it_is() {
     let other = other.to_str().unwrap();
     assert_fails_with(&ledgerline(["backup", "take", "--data", folder, "--to", other]), &complaint);
     assert_fails_with(&ledgerline(["backup", "restore", folder, "--data", other]), &complaint);
-    assert!(contents() == before);
+    assert!(contents_of(&data) == before);
 }
 
 #[test]

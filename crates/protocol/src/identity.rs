@@ -83,6 +83,16 @@ impl fmt::Display for ReplicaId {
     }
 }
 
+impl std::str::FromStr for ReplicaId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<ReplicaId, Self::Err> {
+        let shard = text.strip_prefix('s').and_then(|rest| rest.split_once('-')?.0.parse().ok());
+        let named = |shard| ShardId(shard).replicas().find(|it| it.to_string() == text);
+        shard.and_then(named).ok_or("it is not a replica's name, such as s1-4")
+    }
+}
+
 /// The holder of one of the charter's keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Party {

@@ -8,7 +8,8 @@ pub struct Config {
     pub charter: Arc<Charter>,
     /// It alone says which of the charter's replicas this is.
     pub key: SecretKey,
-    /// Holds the folders `log` and `store`, and the chain in `charter.toml`. It is created if need be.
+    /// Holds the folders `log` and `store`, and the chain in `charter.toml`. It is created if need be,
+    /// and refused if it is another replica's.
     pub data_dir: PathBuf,
     /// `host:port`, if not the address in the charter, as behind a forwarded port.
     pub listen: Option<String>,

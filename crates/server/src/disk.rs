@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Charter;
 use ledgerline_replica::{Recovery, StoreError};
-use ledgerline_storage::{Condition, DataFolder, RocksStore, VoteLog};
+use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
 use ledgerline_transport::read_charter;
 
 use crate::ServerError;
@@ -30,8 +30,8 @@ pub(crate) fn longest_chain(
 pub(crate) struct Disk(DataFolder);
 
 impl Disk {
-    pub fn lock(data_dir: &Path) -> Result<Disk, ServerError> {
-        Ok(Disk(DataFolder::lock(data_dir)?))
+    pub fn lock(data_dir: &Path, owner: Owner) -> Result<Disk, ServerError> {
+        Ok(Disk(DataFolder::lock(data_dir, owner)?))
     }
 
     pub fn has_log(&self) -> bool {

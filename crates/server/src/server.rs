@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Charter, Health, MacKeys, Phase, Signer, Timestamp, Verifier};
 use ledgerline_replica::{Recovery, Replica, StoreError};
-use ledgerline_storage::{RocksStore, VoteLog};
+use ledgerline_storage::{DataFolder, Owner, RocksStore, VoteLog};
 use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
@@ -40,11 +40,16 @@ const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
 /// Runs a replica on this thread. It returns only with the reason that the replica had to stop.
 pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
+    let consortium = config.charter.consortium();
+    if let Some(replica) = config.replica() {
+        // Or the complaint would be about the charter in the folder, or about a port.
+        DataFolder::check(&config.data_dir, Owner { consortium, replica })?;
+    }
     config.charter = longest_chain(&config.data_dir, config.charter)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
     // The port comes first, so that a clash is reported now and not after a long replay.
     let mut network = Network::listen(&config, me, intercept)?;
-    let disk = Disk::lock(&config.data_dir)?;
+    let disk = Disk::lock(&config.data_dir, Owner { consortium, replica: me })?;
     disk.keep_charter(&config.charter)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
@@ -53,7 +58,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             .map_err(|error| ServerError::ReadLog(path.clone(), error))
     });
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
-    let signer = Signer::new(config.charter.consortium(), me, &config.key);
+    let signer = Signer::new(consortium, me, &config.key);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let mut server = Server {
         config,

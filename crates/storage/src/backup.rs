@@ -10,10 +10,10 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Epoch, Report};
+use ledgerline_protocol::{Epoch, ReplicaId, Report};
 use ledgerline_replica::{Flaw, Log, SealedCopy, stale_record};
 
-use crate::{DataFolder, FolderError, RocksStore, VoteLog, directory};
+use crate::{DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
 /// For a replica that has yet to flush its store, which it does about every 10 seconds, or to catch up.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -39,6 +39,8 @@ pub enum BackupError {
     Missing(PathBuf),
     #[error("{0} is not empty. Restore into a new folder")]
     Occupied(PathBuf),
+    #[error("the backup is of {0}, and {1} is in another shard")]
+    OtherShard(ReplicaId, ReplicaId),
 }
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -62,23 +64,29 @@ impl Backup {
     pub fn take(data: &Path, series: &Path) -> Result<(Backup, Transfer)> {
         let data = DataFolder::open(data)?;
         fs::metadata(data.store()).map_err(at(&data.store()))?;
-        let frozen = data.path().join(FROZEN);
+        let (owner, frozen) = (data.owner()?, data.path().join(FROZEN));
         let _locks = (lock_private(&frozen, data.path())?, lock_private(series, data.path())?);
+        if let Some(newest) = newest_in(series)? {
+            // One of another format is only not built on.
+            if let Err(foreign @ FolderError::Foreign { .. }) = DataFolder::check(&newest, owner) {
+                return Err(foreign.into());
+            }
+        }
         let frozen = frozen.join("store");
         let taken = freeze_at_seal(&data.store(), &frozen)
-            .and_then(|report| Backup::add(&frozen, series, report.epoch));
+            .and_then(|report| Backup::add(&frozen, series, owner, report.epoch));
         // Until they go, the links keep the space of files that the replica has deleted.
         remove(&frozen)?;
         taken
     }
 
-    fn add(frozen: &Path, series: &Path, epoch: Epoch) -> Result<(Backup, Transfer)> {
+    fn add(frozen: &Path, series: &Path, owner: Owner, epoch: Epoch) -> Result<(Backup, Transfer)> {
         let (path, unfinished) = (series.join(format!("{:012}", epoch.0)), series.join(UNFINISHED));
         let mut transfer = Transfer::default();
         if !path.exists() {
             remove(&unfinished)?;
             let earlier = newest_in(series)?.and_then(|path| DataFolder::open(&path).ok());
-            let folder = DataFolder::lock(&unfinished)?;
+            let folder = DataFolder::lock(&unfinished, owner)?;
             transfer = copy_store(frozen, &folder.store(), earlier.map(|it| it.store()))?;
             fs::rename(&unfinished, &path).map_err(at(&path))?;
             directory::sync(series).map_err(at(series))?;
@@ -106,11 +114,18 @@ impl Backup {
 
     /// Makes a replica's folder that knows itself stale. With an empty log instead, six restored
     /// replicas would clear each other as on a first start, and seal anew what had been sealed.
-    pub fn restore(&self, data: &Path) -> Result<()> {
+    ///
+    /// The folder is for the backup's owner, or for a `peer` in its shard. Returns which.
+    pub fn restore(&self, data: &Path, peer: Option<ReplicaId>) -> Result<ReplicaId> {
+        let owner = self.0.owner()?;
+        let replica = peer.unwrap_or(owner.replica);
+        if replica.shard != owner.replica.shard {
+            return Err(BackupError::OtherShard(owner.replica, replica));
+        }
         self.contents()?;
         DirBuilder::new().recursive(true).mode(0o700).create(data).map_err(at(data))?;
-        let folder = DataFolder::lock(data)?;
-        if folder.log().exists() || folder.store().exists() {
+        let folder = DataFolder::lock(data, Owner { replica, ..owner })?;
+        if folder.holds_data() {
             return Err(BackupError::Occupied(data.to_owned()));
         }
         let write_log = || {
@@ -123,7 +138,8 @@ impl Backup {
         copy_store(&self.0.store(), &unfinished, None)?;
         fs::rename(&unfinished, folder.store())
             .and_then(|()| directory::sync(data))
-            .map_err(at(data))
+            .map_err(at(data))?;
+        Ok(replica)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The folder that holds a replica's disk, or a backup of it.
 //!
 //! - `format-<number>`: an empty file. The number is in its name so that damage cannot change it.
+//! - `owner-<replica>-of-<consortium>`: another, which says whose the folder is.
 //! - `log`, `store`: the vote log, which a backup lacks, and the store.
 //! - `charter.toml`: the chain of charters, once it has been amended.
 
@@ -8,11 +9,13 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use ledgerline_protocol::{ConsortiumId, ReplicaId};
 use ledgerline_replica::DISK_FORMAT;
 
 use crate::directory;
 
 const FORMAT_PREFIX: &str = "format-";
+const OWNER_PREFIX: &str = "owner-";
 const CHARTER_FILE: &str = "charter.toml";
 
 #[derive(Debug, thiserror::Error)]
@@ -24,44 +27,108 @@ pub enum FolderError {
          has been changed"
     )]
     Format(PathBuf, u32),
+    #[error(
+        "{path} belongs to replica {}{}. Nothing in it has been changed", owner.replica,
+        if owner.consortium == other.consortium {
+            format!(", not to {}", other.replica)
+        } else {
+            format!(" of another consortium, {}", hex::encode(owner.consortium.0))
+        }
+    )]
+    Foreign { path: PathBuf, owner: Owner, other: Owner },
+    #[error(
+        "{0} does not say whose it is: it is an older build's, or has lost its file \
+         `{OWNER_PREFIX}...`. Nothing in it has been changed"
+    )]
+    Unowned(PathBuf),
     #[error("cannot use the folder {0}: {1}")]
     Unusable(PathBuf, io::Error),
+}
+
+/// Whose data a folder holds. It names a seat and not a key, so it outlasts a change of keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Owner {
+    pub consortium: ConsortiumId,
+    pub replica: ReplicaId,
+}
+
+impl Owner {
+    fn from_file_name(name: &str) -> Option<Owner> {
+        let (replica, consortium) = name.strip_prefix(OWNER_PREFIX)?.split_once("-of-")?;
+        let consortium = ConsortiumId(hex::FromHex::from_hex(consortium).ok()?);
+        Some(Owner { consortium, replica: replica.parse().ok()? })
+    }
+
+    fn file_name(self) -> String {
+        format!("{OWNER_PREFIX}{}-of-{}", self.replica, hex::encode(self.consortium.0))
+    }
 }
 
 /// A folder that is known not to be of another format.
 pub struct DataFolder {
     path: PathBuf,
+    /// More than one only if someone has copied one folder over another.
+    owners: Vec<Owner>,
     _lock: Option<File>,
 }
 
 impl DataFolder {
-    /// Takes a folder for writing, for as long as this lives. It is created if need be.
-    pub fn lock(path: &Path) -> Result<DataFolder, FolderError> {
+    /// Takes a folder for `owner` to write, for as long as this lives. It is created if need be.
+    pub fn lock(path: &Path, owner: Owner) -> Result<DataFolder, FolderError> {
         let unusable = |error| FolderError::Unusable(path.to_owned(), error);
         directory::create(path).map_err(unusable)?;
         let lock = File::open(path).map_err(unusable)?;
-        lock.try_lock().map_err(|error| match error {
+        let locked = lock.try_lock();
+        // That it is another's is the better complaint, even if that one is running in it.
+        DataFolder::check(path, owner)?;
+        locked.map_err(|error| match error {
             TryLockError::WouldBlock => FolderError::Locked(path.to_owned()),
             TryLockError::Error(error) => unusable(error),
         })?;
+        for marker in [format!("{FORMAT_PREFIX}{DISK_FORMAT}"), owner.file_name()] {
+            File::create(path.join(marker)).map_err(unusable)?;
+        }
+        directory::sync(path).map_err(unusable)?;
+        Ok(DataFolder { path: path.to_owned(), owners: vec![owner], _lock: Some(lock) })
+    }
+
+    /// Fails unless the folder is `owner`'s, or is no one's and holds no data. It changes nothing.
+    pub fn check(path: &Path, owner: Owner) -> Result<(), FolderError> {
+        if !path.exists() {
+            return Ok(());
+        }
         let folder = DataFolder::open(path)?;
-        let marker = path.join(format!("{FORMAT_PREFIX}{DISK_FORMAT}"));
-        File::create(marker).and_then(|_| directory::sync(path)).map_err(unusable)?;
-        Ok(DataFolder { _lock: Some(lock), ..folder })
+        if let Some(found) = folder.owners.iter().find(|found| **found != owner) {
+            return Err(FolderError::Foreign { path: folder.path, owner: *found, other: owner });
+        }
+        if folder.holds_data() { folder.owner().map(drop) } else { Ok(()) }
     }
 
     /// Takes a folder for reading, although a replica may be running in it.
     pub fn open(path: &Path) -> Result<DataFolder, FolderError> {
         let unusable = |error| FolderError::Unusable(path.to_owned(), error);
+        let mut owners = Vec::new();
         for entry in fs::read_dir(path).map_err(unusable)? {
             let name = entry.map_err(unusable)?.file_name();
-            let format =
-                name.to_str().and_then(|name| name.strip_prefix(FORMAT_PREFIX)?.parse().ok());
+            let name = name.to_string_lossy();
+            let format = name.strip_prefix(FORMAT_PREFIX).and_then(|number| number.parse().ok());
             if let Some(other) = format.filter(|format| *format != DISK_FORMAT) {
                 return Err(FolderError::Format(path.to_owned(), other));
             }
+            owners.extend(Owner::from_file_name(&name));
         }
-        Ok(DataFolder { path: path.to_owned(), _lock: None })
+        Ok(DataFolder { path: path.to_owned(), owners, _lock: None })
+    }
+
+    pub fn owner(&self) -> Result<Owner, FolderError> {
+        match self.owners[..] {
+            [owner] => Ok(owner),
+            _ => Err(FolderError::Unowned(self.path.clone())),
+        }
+    }
+
+    pub fn holds_data(&self) -> bool {
+        self.log().exists() || self.store().exists()
     }
 
     pub fn path(&self) -> &Path {

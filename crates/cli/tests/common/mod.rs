@@ -147,6 +147,11 @@ where
     }
 }
 
+/// Every file under `folder`, with what it holds.
+pub fn contents_of(folder: &Path) -> std::collections::BTreeMap<PathBuf, Vec<u8>> {
+    files_in(folder).into_iter().map(|file| (file.clone(), std::fs::read(file).unwrap())).collect()
+}
+
 /// Every file under `dir`, however deep.
 pub fn files_in(dir: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
