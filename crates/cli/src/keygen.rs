@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ledgerline_protocol::{PublicKey, SecretKey};
+use ledgerline_protocol::{ExchangeKey, PublicKey, SecretKey};
 use ledgerline_transport::write_key;
 
 use crate::shell::output::say;
@@ -22,26 +22,29 @@ pub fn run(Arguments { file }: Arguments) -> anyhow::Result<()> {
     let public_file = file.with_extension("pub");
     ensure!(public_file != file, "a name that ends in .pub is for the public half");
     ensure!(!public_file.exists(), "{} exists already", public_file.display());
-    let key = SecretKey::from_seed(rand::random());
+    let key = SecretKey::generate(rand::fill);
     write_key(&file, &key)
         .and_then(|()| fs::File::open(&file)?.sync_all())
         .with_context(|| format!("cannot make {}", file.display()))?;
-    let public = hex::encode(key.public().0);
-    fs::write(&public_file, format!("{PUBLIC_PREFIX}{public}\n"))
+    let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
+    fs::write(&public_file, format!("{PUBLIC_PREFIX}{signing} {exchange}\n"))
         .with_context(|| format!("cannot make {}", public_file.display()))?;
     say(format!(
-        "Keep {} to yourself. Share {}, which holds {public}.",
+        "Keep {} to yourself. Share {}, which holds key {signing} and exchange key {exchange}.",
         file.display(),
         public_file.display()
     ))?;
     Ok(())
 }
 
-pub fn read_public_key(path: &Path) -> anyhow::Result<PublicKey> {
+/// Only a replica's exchange key goes into the charter. A member has no use for its own.
+pub fn read_public_keys(path: &Path) -> anyhow::Result<(PublicKey, ExchangeKey)> {
     let text =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let key =
-        text.trim().strip_prefix(PUBLIC_PREFIX).and_then(|key| hex::FromHex::from_hex(key).ok());
-    key.map(PublicKey)
-        .with_context(|| format!("{} is not the public half of a key", path.display()))
+    let parse = || {
+        let (signing, exchange) = text.trim().strip_prefix(PUBLIC_PREFIX)?.split_once(' ')?;
+        let [signing, exchange] = [signing, exchange].map(hex::FromHex::from_hex);
+        Some((PublicKey(signing.ok()?), ExchangeKey(exchange.ok()?)))
+    };
+    parse().with_context(|| format!("{} is not the public half of a key", path.display()))
 }

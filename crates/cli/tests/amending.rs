@@ -143,7 +143,7 @@ async fn the_liars_are_replaced_and_a_replica_that_was_away_follows_the_chain() 
     let liars = [(replica(0, 0), new_key(1)), (replica(1, 1), new_key(2))];
     let chain = amend(&cluster, |terms| {
         for (liar, key) in &liars {
-            terms.shards[usize::from(liar.shard.0)].replicas[liar.seat.index()].key = key.public();
+            terms.shards[usize::from(liar.shard.0)].replicas[liar.seat.index()].rekey(key);
         }
     })
     .await;
@@ -193,7 +193,7 @@ async fn a_healthy_replicas_key_is_rotated_beside_a_peer_that_never_speaks_again
     let load = Load::start(&cluster, 100).await;
     let (silent, rotated, key) = (replica(0, 0), replica(0, 1), new_key(1));
     cluster.kill(silent).unwrap();
-    let chain = amend(&cluster, |terms| terms.shards[0].replicas[1].key = key.public()).await;
+    let chain = amend(&cluster, |terms| terms.shards[0].replicas[1].rekey(&key)).await;
     eventually("the retired replica stops", || cluster.pid(rotated).is_none());
     assert!(cluster.last_words(rotated).contains("retired"));
 

@@ -32,7 +32,9 @@ fn the_guide_works_and_no_secret_leaves_its_file() {
     for key in keys {
         assert_eq!(fs::metadata(&key).unwrap().permissions().mode() & 0o777, 0o600);
         let secret = fs::read_to_string(&key).unwrap();
-        assert!(!elsewhere.iter().any(|text| text.contains(secret.trim())), "{key:?} has leaked");
+        for half in [&secret[..64], &secret[64..128]] {
+            assert!(!elsewhere.iter().any(|text| text.contains(half)), "{key:?} has leaked");
+        }
     }
 }
 

@@ -45,10 +45,12 @@ fn a_broken_charter_is_named_and_explained() {
 fn only_a_replicas_key_starts_a_replica() {
     let cluster = TestCluster::create(&Plan::default());
     let members_key = fs::read_to_string(cluster.member_key_path(MemberId(0))).unwrap();
+    let own_key = fs::read_to_string(cluster.replica_key_path(replica(0, 0))).unwrap();
     let cases = [
-        ("5a".repeat(32), "not that of any replica"),
+        (own_key[..64].to_owned() + &"5a".repeat(32), "gives s0-0 another exchange key"),
+        ("5a".repeat(64), "not that of any replica"),
         (members_key, "not that of any replica"),
-        ("5a".repeat(31), "s0-0.key is not a key file"),
+        ("5a".repeat(32), "s0-0.key is not a key file"),
     ];
     for (key, complaint) in cases {
         fs::write(cluster.replica_key_path(replica(0, 0)), key).unwrap();

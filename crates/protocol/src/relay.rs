@@ -3,22 +3,32 @@
 
 use std::sync::{Arc, OnceLock};
 
+use aws_lc_rs::hkdf::KeyType;
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use sha2::{Digest as _, Sha512};
 use siphasher::sip128::SipHasher24;
+use subtle::ConstantTimeEq;
+use zeroize::Zeroizing;
 
 use crate::quorum::{FAST, JUSTIFYING, REPLICAS, RESPONSIVE, VoteQuorum};
 use crate::{
-    Charter, Decision, Digest, Final, Hasher, Header, Justified, PublicKey, ReplicaId, SecretKey,
-    ShardId, Statement, Timestamp,
+    Charter, Decision, Digest, Final, Header, Justified, PublicKey, ReplicaId, SecretKey, ShardId,
+    Statement, Timestamp, encode,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mac(pub [u8; 16]);
 
-type MacKey = [u8; 16];
+type MacKey = Zeroizing<[u8; 16]>;
+
+/// Tells HKDF how long a key to make.
+struct MacKeyLength;
+
+impl KeyType for MacKeyLength {
+    fn len(&self) -> usize {
+        size_of::<MacKey>()
+    }
+}
 
 /// A key for each direction, so that what we say cannot be passed off as said to us.
 struct Pair {
@@ -30,13 +40,13 @@ fn mac(key: &MacKey, statement: &Digest) -> Mac {
     Mac(SipHasher24::new_with_key(key).hash(&statement.0).as_bytes())
 }
 
-/// The keys that one replica shares with each other one. They come from Diffie-Hellman between the
-/// charter's keys, so replicas that have never been connected have them too.
+/// The keys that one replica shares with each other one. They come from X25519 between the
+/// charter's exchange keys, so replicas that have never been connected have them too.
 pub struct MacKeys {
     charter: Arc<Charter>,
     me: ReplicaId,
     public: PublicKey,
-    scalar: [u8; 32],
+    key: SecretKey,
     /// For each version of the charter, newest first, and in it for each replica.
     pairs: Vec<Vec<OnceLock<Pair>>>,
 }
@@ -47,17 +57,16 @@ fn unmade_pairs(charter: &Charter) -> Vec<Vec<OnceLock<Pair>>> {
 
 impl MacKeys {
     pub fn new(charter: Arc<Charter>, me: ReplicaId, key: &SecretKey) -> MacKeys {
-        // The secret scalar of RFC 8032, section 5.1.5, before it is clamped.
-        let scalar = Sha512::digest(key.expose_seed()).as_chunks().0[0];
-        MacKeys { pairs: unmade_pairs(&charter), charter, me, public: key.public(), scalar }
+        let (pairs, public) = (unmade_pairs(&charter), key.public());
+        MacKeys { pairs, charter, me, public, key: key.clone() }
     }
 
     /// The same replica's keys under a longer chain.
     pub fn following(&self, charter: Arc<Charter>) -> MacKeys {
-        MacKeys { pairs: unmade_pairs(&charter), charter, ..*self }
+        MacKeys::new(charter, self.me, &self.key)
     }
 
-    /// The owner's own key.
+    /// The owner's signing key.
     pub fn public(&self) -> PublicKey {
         self.public
     }
@@ -71,11 +80,15 @@ impl MacKeys {
         let charter = self.charter.at(about);
         let pairs = &self.pairs[(self.charter.version() - charter.version()) as usize];
         pairs[usize::from(other.shard.0) * REPLICAS + other.seat.index()].get_or_init(|| {
-            let theirs = CompressedEdwardsY(charter.replica(other).key.0).decompress();
-            let shared = theirs.expect("a charter's keys are points").mul_clamped(self.scalar);
+            let shared = self.key.agree(&charter.replica(other).exchange_key);
+            let shared = shared.expect("a charter has no weak keys");
             let key = |from: ReplicaId, to: ReplicaId| {
-                let context = (self.charter.consortium(), from, to, shared.compress().0);
-                Hasher::new("mac key").with(&context).finish().0.as_chunks().0[0]
+                let context = encode(&(self.charter.consortium(), from, to, "mac key"));
+                let mut key = MacKey::default();
+                let made =
+                    shared.expand(&[&context], MacKeyLength).and_then(|it| it.fill(&mut *key));
+                made.expect("HKDF can make a key this short");
+                key
             };
             Pair { outgoing: key(self.me, other), incoming: key(other, self.me) }
         })
@@ -101,9 +114,8 @@ impl MacKeys {
     }
 
     fn holds(&self, from: ReplicaId, about: Timestamp, statement: &Digest, claimed: Mac) -> bool {
-        // One comparison of whole numbers, whose time does not depend on where they differ.
         let expected = mac(&self.pair(from, about).incoming, statement);
-        u128::from_le_bytes(expected.0) ^ u128::from_le_bytes(claimed.0) == 0
+        u128::from_le_bytes(expected.0).ct_eq(&u128::from_le_bytes(claimed.0)).into()
     }
 }
 
@@ -186,7 +198,7 @@ mod tests {
     /// The reference implementation's vector for a message of 32 bytes, the length of a digest.
     #[test]
     fn a_mac_is_the_published_siphash() {
-        let key = std::array::from_fn(|place| place as u8);
+        let key = MacKey::new(std::array::from_fn(|place| place as u8));
         let message = Digest(std::array::from_fn(|place| place as u8));
         assert_eq!(hex::encode(mac(&key, &message).0), "7c3956ca5eeafc3e363e9d556546eb68");
     }

@@ -1,73 +1,12 @@
-//! Keys, and signing many statements with one Ed25519 signature.
+//! Signing many statements with one Ed25519 signature.
 
 use std::fmt;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::signature::Ed25519KeyPair;
 use borsh::{BorshDeserialize, BorshSerialize};
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use serde::{Deserialize, Serialize};
 
 use crate::merkle::{Path, Tree};
-use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, Signed, Statement};
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
-
-impl PublicKey {
-    /// Whether this is no point of the curve, or one of small order, for which anyone can sign.
-    pub fn is_weak(&self) -> bool {
-        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
-    }
-}
-
-/// An Ed25519 seed. It has no `Display`, and its `Debug` shows nothing.
-#[derive(Clone)]
-pub struct SecretKey([u8; 32]);
-
-impl SecretKey {
-    pub fn from_seed(seed: [u8; 32]) -> SecretKey {
-        SecretKey(seed)
-    }
-
-    /// The secret itself, for a key file or a TLS handshake.
-    pub fn expose_seed(&self) -> &[u8; 32] {
-        &self.0
-    }
-
-    /// Parses a key file: the seed in hexadecimal.
-    pub fn from_hex(text: &str) -> Option<SecretKey> {
-        hex::FromHex::from_hex(text.trim()).ok().map(SecretKey)
-    }
-
-    pub fn public(&self) -> PublicKey {
-        PublicKey(self.pair().public_key().as_ref().try_into().expect("a key has 32 bytes"))
-    }
-
-    pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
-        self.pair().sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes")
-    }
-
-    fn pair(&self) -> Ed25519KeyPair {
-        Ed25519KeyPair::from_seed_unchecked(&self.0).expect("any 32 bytes are a seed")
-    }
-}
-
-impl fmt::Debug for SecretKey {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("SecretKey(..)")
-    }
-}
+use crate::{ConsortiumId, Digest, Hasher, ReplicaId, Seat, SecretKey, Signed, Statement};
 
 /// A replica's signature on the Merkle root of one batch of statements.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -107,7 +46,7 @@ pub struct Signer {
 
 impl Signer {
     pub fn new(consortium: ConsortiumId, replica: ReplicaId, key: &SecretKey) -> Signer {
-        Signer { consortium, replica, pair: key.pair() }
+        Signer { consortium, replica, pair: key.signing_pair() }
     }
 
     /// Signs all the `statements` at the price of one, and returns them in the same order.

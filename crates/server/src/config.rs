@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, ReplicaId, SecretKey, Timestamp};
+use ledgerline_protocol::{Charter, Party, ReplicaId, ReplicaTerms, SecretKey, Timestamp};
 
 pub struct Config {
     /// The data folder keeps the chain of charters as it grows, and the longer of the two is used.
@@ -28,5 +28,11 @@ impl Config {
             Party::Replica(replica) => Some(replica),
             Party::Member(_) => None,
         }
+    }
+
+    /// The newest terms under which the key has had the seat of [`replica`](Self::replica) `me`.
+    pub(crate) fn own_terms(&self, me: ReplicaId) -> &ReplicaTerms {
+        let mut seats = self.charter.chain().map(|version| version.replica(me));
+        seats.find(|seat| seat.key == self.key.public()).expect("the key is this replica's")
     }
 }

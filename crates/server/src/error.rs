@@ -1,6 +1,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use ledgerline_protocol::ReplicaId;
 use ledgerline_replica::StoreError;
 use ledgerline_storage::FolderError;
 use ledgerline_transport::{FileError, TransportError};
@@ -10,6 +11,8 @@ use ledgerline_transport::{FileError, TransportError};
 pub enum ServerError {
     #[error("the key is not that of any replica in the charter")]
     NotAReplica,
+    #[error("the charter gives {0} another exchange key than the one in its key file")]
+    OtherExchangeKey(ReplicaId),
     #[error("this key has been retired: version {0} of the charter gives its seat to another")]
     Retired(u32),
     #[error("the charter that is kept in the data folder cannot be used: {0}")]

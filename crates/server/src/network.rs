@@ -28,10 +28,7 @@ pub(crate) struct Network<I> {
 impl<I: Intercept> Network<I> {
     pub fn listen(config: &Config, me: ReplicaId, intercept: I) -> Result<Self, TransportError> {
         let mut endpoint = Endpoint::new(config.charter.clone(), &config.key)?;
-        let mut seats = config.charter.chain().map(|version| version.replica(me));
-        let own = seats.find(|seat| seat.key == config.key.public());
-        let address =
-            config.listen.as_ref().unwrap_or(&own.expect("the key is this replica's").address);
+        let address = config.listen.as_ref().unwrap_or(&config.own_terms(me).address);
         let address = endpoint.listen(address)?;
         tracing::info!(replica = %me, %address, "listening");
         let (arrived, outgoing, strangers) = Default::default();

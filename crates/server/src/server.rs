@@ -47,6 +47,9 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     }
     config.charter = longest_chain(&config.data_dir, config.charter)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
+    if config.own_terms(me).exchange_key != config.key.exchange_key() {
+        return Err(ServerError::OtherExchangeKey(me));
+    }
     // The port comes first, so that a clash is reported now and not after a long replay.
     let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir, Owner { consortium, replica: me })?;

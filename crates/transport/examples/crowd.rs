@@ -30,6 +30,7 @@ fn charter(addresses: &[String]) -> Arc<Charter> {
     let replica = |number: usize| ReplicaTerms {
         operator: format!("m{number}"),
         key: key(number).public(),
+        exchange_key: key(number).exchange_key(),
         address: addresses[number].clone(),
     };
     let shard = |shard: usize| ShardTerms {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use ledgerline_protocol::{Charter, CharterError, SecretKey};
+use zeroize::Zeroizing;
 
 /// Not the group, through which service managers and container platforms hand over secrets.
 const OTHERS: u32 = 0o007;
@@ -17,7 +18,7 @@ pub enum FileError {
     Unreadable(PathBuf, io::Error),
     #[error("{0}: {1}")]
     Charter(PathBuf, CharterError),
-    #[error("{0} is not a key file, which holds 64 hexadecimal digits")]
+    #[error("{0} is not a key file, which holds 128 hexadecimal digits")]
     Key(PathBuf),
 }
 
@@ -28,7 +29,8 @@ pub fn read_charter(path: impl AsRef<Path>) -> Result<Charter, FileError> {
 
 pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
     let path = path.as_ref();
-    let key = SecretKey::from_hex(&read(path)?).ok_or_else(|| FileError::Key(path.into()))?;
+    let text = Zeroizing::new(read(path)?);
+    let key = SecretKey::from_hex(&text).ok_or_else(|| FileError::Key(path.into()))?;
     if fs::metadata(path).is_ok_and(|metadata| metadata.permissions().mode() & OTHERS != 0) {
         tracing::warn!(path = %path.display(), "other users have access to this secret key");
     }
@@ -38,7 +40,8 @@ pub fn read_key(path: impl AsRef<Path>) -> Result<SecretKey, FileError> {
 /// Makes a file that is its owner's alone from the start. It never replaces one.
 pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    file.write_all((hex::encode(key.expose_seed()) + "\n").as_bytes())
+    file.write_all(&*key.expose_hex())?;
+    file.write_all(b"\n")
 }
 
 fn read(path: &Path) -> Result<String, FileError> {

@@ -54,6 +54,7 @@ impl Credentials {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_256_GCM_SHA384],
             ..aws_lc_rs::default_provider()
         });
+        // rustls wipes this copy once it has loaded it.
         let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.expose_seed()].concat());
         let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &public.0].concat());
         let signing_key = provider.key_provider.load_private_key(secret.into())?;
@@ -235,6 +236,7 @@ mod tests {
         let replicas = std::array::from_fn(|seat| ReplicaTerms {
             operator: name(seat),
             key: key(10 + seat).public(),
+            exchange_key: key(10 + seat).exchange_key(),
             address: String::new(),
         });
         let shards = vec![ShardTerms { region: "r0".into(), replicas }];

@@ -71,6 +71,7 @@ fn terms_with(shards: u16, mut address: impl FnMut(usize) -> String) -> Terms {
         let replicas = std::array::from_fn(|seat| ReplicaTerms {
             operator: format!("m{seat}"),
             key: replica_key((shard * REPLICAS + seat) as u8).public(),
+            exchange_key: replica_key((shard * REPLICAS + seat) as u8).exchange_key(),
             address: address(shard * REPLICAS + seat),
         });
         ShardTerms { region: "r0".into(), replicas }

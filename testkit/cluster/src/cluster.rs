@@ -61,7 +61,7 @@ impl Cluster {
         if Cluster::exists(dir) {
             return Err(ClusterError::Exists(folder.0));
         }
-        let keys = |count| (0..count).map(|_| SecretKey::from_seed(rand::random())).collect();
+        let keys = |count| (0..count).map(|_| SecretKey::generate(rand::fill)).collect();
         let (members, replicas): (Vec<_>, Vec<_>) =
             (keys(topology.members.into()), keys(topology.shards.len() * REPLICAS));
         let charter = Charter::new(topology.terms(&members, &replicas))?;

@@ -80,6 +80,7 @@ impl Topology {
         let replica = |number: usize| ReplicaTerms {
             operator: format!("m{}", number % members.len()),
             key: replicas[number].public(),
+            exchange_key: replicas[number].exchange_key(),
             address: self.shards[number / REPLICAS].replicas[number % REPLICAS].clone(),
         };
         let shard = |shard: usize| ShardTerms {

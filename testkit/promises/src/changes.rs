@@ -132,7 +132,8 @@ impl Clerk<'_> {
             for (key, successor) in &successors {
                 let shard = &mut terms.shards[usize::from(successor.id.shard.0)];
                 let seat = &mut shard.replicas[successor.id.seat.index()];
-                (seat.key, seat.address) = (key.public(), successor.address.to_string());
+                seat.rekey(key);
+                seat.address = successor.address.to_string();
             }
         })
         .await?;

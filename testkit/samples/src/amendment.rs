@@ -8,7 +8,7 @@ use crate::{INSURER, TS, charter, key, votes};
 /// The next version's terms, with the least notice at [`TS`]. Seat 3 of shard 1 has the key "heir".
 pub fn next_terms() -> Terms {
     let mut terms = charter().successor(Epoch(7));
-    terms.shards[1].replicas[3].key = key("heir").public();
+    terms.shards[1].replicas[3].rekey(&key("heir"));
     terms
 }
 

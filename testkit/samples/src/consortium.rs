@@ -39,6 +39,7 @@ pub fn terms() -> Terms {
         replicas: std::array::from_fn(|seat| ReplicaTerms {
             operator: format!("m{seat}"),
             key: key(&replica(shard, seat as u64).to_string()).public(),
+            exchange_key: key(&replica(shard, seat as u64).to_string()).exchange_key(),
             address: format!("127.0.0.1:7{shard}0{seat}"),
         }),
     };

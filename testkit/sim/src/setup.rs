@@ -56,6 +56,7 @@ impl Setup {
             replicas: std::array::from_fn::<_, REPLICAS, _>(|seat| ReplicaTerms {
                 operator: format!("m{seat}"),
                 key: secret_key(replica(number, seat as u64)).public(),
+                exchange_key: secret_key(replica(number, seat as u64)).exchange_key(),
                 address: format!("s{number}-{seat}:1"),
             }),
         };

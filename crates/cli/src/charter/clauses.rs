@@ -50,10 +50,12 @@ fn clauses(terms: &Terms) -> Vec<String> {
     }
     clauses.extend(expelled.iter().map(|name| format!("{name} is expelled")));
     for (shard, ShardTerms { region, replicas }) in (0..=u16::MAX).map(ShardId).zip(shards) {
-        for (replica, ReplicaTerms { operator, key, address }) in shard.replicas().zip(replicas) {
-            let key = hex::encode(key.0);
+        for (replica, seat) in shard.replicas().zip(replicas) {
+            let ReplicaTerms { operator, key, exchange_key, address } = seat;
+            let [key, exchange_key] = [key.0, exchange_key.0].map(hex::encode);
             clauses.push(format!(
-                "replica {replica} in {region}, run by {operator} at {address}, with key {key}"
+                "replica {replica} in {region}, run by {operator} at {address}, with key {key} \
+                 and exchange key {exchange_key}"
             ));
         }
     }

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 };
 use serde::Deserialize;
 
-use crate::keygen::read_public_key;
+use crate::keygen::read_public_keys;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,10 +79,11 @@ impl Outline {
 
     fn into_terms(self, folder: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
         let member = |Member { name, role, key }| {
-            anyhow::Ok(MemberTerms { name, role, key: read_public_key(&folder.join(key))? })
+            anyhow::Ok(MemberTerms { name, role, key: read_public_keys(&folder.join(key))?.0 })
         };
         let replica = |Replica { operator, address, key }| {
-            anyhow::Ok(ReplicaTerms { operator, address, key: read_public_key(&folder.join(key))? })
+            let (key, exchange_key) = read_public_keys(&folder.join(key))?;
+            anyhow::Ok(ReplicaTerms { operator, key, exchange_key, address })
         };
         let shard = |(number, Shard { region, replicas })| {
             let replicas: Vec<_> = replicas.into_iter().map(replica).collect::<Result<_, _>>()?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Charter, CharterError, Succession, Terms};
+use super::{Charter, CharterError, ReplicaTerms, Succession, Terms};
 use crate::{
     Amendment, ConsortiumId, Epoch, Party, Proposal, PublicKey, ReplicaId, TableTerms, Timestamp,
     Verifier, decode, encode, limits,
@@ -207,6 +207,20 @@ impl Charter {
             self.party(key) == Some(*party) || self.holder(key).is_none()
         };
         require(next.parties.iter().all(is_kept_or_new), "use no key that was retired or moved")?;
+        require(
+            next.replicas().all(|seat| self.allows_exchange_key(seat, next.replica(seat))),
+            "give a seat a new exchange key when it gives it a new key, and only then",
+        )?;
         Ok(next)
+    }
+
+    /// A replica has one exchange secret for its whole tenure, and it is retired with its key.
+    fn allows_exchange_key(&self, seat: ReplicaId, new: &ReplicaTerms) -> bool {
+        let old = self.replica(seat);
+        if old.key == new.key {
+            return old.exchange_key == new.exchange_key;
+        }
+        let shards = self.chain().flat_map(|charter| &charter.terms.shards);
+        shards.flat_map(|shard| &shard.replicas).all(|it| it.exchange_key != new.exchange_key)
     }
 }

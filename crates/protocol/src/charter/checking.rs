@@ -20,6 +20,8 @@ pub enum CharterError {
     RepeatedKey(String),
     #[error("the key of {0} is one that anyone can sign for")]
     WeakKey(String),
+    #[error("the exchange key of {0} is one that gives anyone its shared secrets")]
+    WeakExchangeKey(ReplicaId),
     #[error("replica {0} is run by \"{1}\", who is not a member")]
     UnknownOperator(ReplicaId, String),
     #[error("{1} has two seats in shard {0}, so one dishonest member would be two faults")]
@@ -100,6 +102,7 @@ impl Charter {
         for (number, shard) in terms.shards.iter().enumerate() {
             charter.add_shard(ShardId(number as u16), shard)?;
         }
+        charter.check_exchange_keys()?;
         for table in [TableTerms::idempotency()].iter().chain(&terms.tables) {
             charter.add_table(table)?;
         }
@@ -155,6 +158,20 @@ impl Charter {
         match self.regions.iter_mut().find(|(name, _)| *name == shard.region) {
             Some((_, shards)) => shards.push(id),
             None => self.regions.push((shard.region.clone(), vec![id])),
+        }
+        Ok(())
+    }
+
+    fn check_exchange_keys(&self) -> Result<(), CharterError> {
+        let mut seen = HashSet::new();
+        for replica in self.replicas() {
+            let key = self.replica(replica).exchange_key;
+            if key.is_weak() {
+                return Err(CharterError::WeakExchangeKey(replica));
+            }
+            if !seen.insert(key) {
+                return Err(CharterError::RepeatedKey(replica.to_string()));
+            }
         }
         Ok(())
     }

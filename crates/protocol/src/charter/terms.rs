@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::REPLICAS;
-use crate::{ConsortiumId, Digest, Epoch, Hasher, PublicKey, TableTerms, Timestamp};
+use crate::{
+    ConsortiumId, Digest, Epoch, ExchangeKey, Hasher, PublicKey, SecretKey, TableTerms, Timestamp,
+};
 
 /// A charter as it is written down.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -98,8 +100,17 @@ pub struct ReplicaTerms {
     /// The name of the member that runs it.
     pub operator: String,
     pub key: PublicKey,
+    /// What the keys of its MACs come from. It changes when `key` does, and only then.
+    pub exchange_key: ExchangeKey,
     /// `host:port`.
     pub address: String,
+}
+
+impl ReplicaTerms {
+    /// Gives the seat to the holder of `secret`.
+    pub fn rekey(&mut self, secret: &SecretKey) {
+        (self.key, self.exchange_key) = (secret.public(), secret.exchange_key());
+    }
 }
 
 #[derive(

@@ -29,7 +29,7 @@ fn a_successor_may_change_members_keys_and_grants_but_nothing_that_data_depends_
     assert_eq!(admits(|it| it.tables[0].read = vec!["anyone".into()]), Ok(()));
     assert_eq!(admits(|it| it.tables.push(TableTerms::new("t/{a}", Kind::Record, &["a"]))), Ok(()));
 
-    let refusals: [(Edit, &str); 13] = [
+    let refusals: [(Edit, &str); 16] = [
         (|it| it.version += 1, "predecessor"),
         (|it| it.succeeds.as_mut().unwrap().digest.0[0] ^= 1, "predecessor"),
         (|it| it.timing.epoch_ms += 1, "its timing"),
@@ -37,9 +37,18 @@ fn a_successor_may_change_members_keys_and_grants_but_nothing_that_data_depends_
         (|it| it.tables[0].kind = Kind::WriteOnce, "every earlier table"),
         (|it| it.tables[0].group = vec!["id".into()], "every earlier table"),
         (|it| drop(it.shards.pop()), "keep the shards"),
-        (|it| it.shards[1].replicas[4].key = key("new").public(), "at most one seat"),
+        (|it| it.shards[1].replicas[4].rekey(&key("new")), "at most one seat"),
         (|it| it.shards[0].replicas[0].operator = "m1".into(), "a new key"),
         (|it| it.shards[0].replicas[0].key = key("s1-3").public(), "retired or moved"),
+        (|it| it.shards[0].replicas[0].key = key("new").public(), "a new exchange key"),
+        (|it| it.shards[0].replicas[0].exchange_key = key("new").exchange_key(), "only then"),
+        (
+            |it| {
+                it.shards[0].replicas[0].key = key("new").public();
+                it.shards[0].replicas[0].exchange_key = key("s1-3").exchange_key();
+            },
+            "a new exchange key",
+        ),
         (|it| it.expelled.push("m0".into()), "who is not a member"),
         (|it| it.threshold = 7, "threshold"),
         (|it| it.threshold = 0, "threshold"),

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::array::from_fn;
+
 use ledgerline_protocol::{
     Charter, CharterError, Epoch, KeyRange, Kind, PublicKey, ShardId, TableTerms, Terms, Timestamp,
     Violation,
@@ -60,6 +62,20 @@ fn a_placeholder_of_zeros_is_not_a_key() {
     let zeros = PublicKey([0; 32]);
     check(|terms| terms.members[3].key = zeros, CharterError::WeakKey("m3".into()));
     check(|terms| terms.shards[0].replicas[1].key = zeros, CharterError::WeakKey("s0-1".into()));
+}
+
+#[test]
+fn an_exchange_key_is_one_replicas_own_and_has_no_small_order() {
+    let weak = || CharterError::WeakExchangeKey(replica(0, 1));
+    check(|terms| terms.shards[0].replicas[1].exchange_key.0 = [0; 32], weak());
+    check(
+        |terms| terms.shards[0].replicas[1].exchange_key.0 = from_fn(|it| (it == 0).into()),
+        weak(),
+    );
+    check(
+        |terms| terms.shards[0].replicas[0].exchange_key = terms.shards[1].replicas[2].exchange_key,
+        CharterError::RepeatedKey("s1-2".into()),
+    );
 }
 
 #[test]

@@ -134,6 +134,17 @@ fn keys_take_the_secret_and_are_bound_to_the_consortium() {
 }
 
 #[test]
+fn keys_come_from_the_exchange_secret_and_not_from_the_signing_key() {
+    let macs = |signing: &str, exchange: &str| {
+        let key = SecretKey::from_hex(&(signing.repeat(32) + &exchange.repeat(32))).unwrap();
+        let charter = Arc::new(Charter::new(terms()).unwrap());
+        MacKeys::new(charter, me(), &key).macs(&header(), &vote(Commit))
+    };
+    assert_eq!(macs("01", "02"), macs("03", "02"));
+    assert!(macs("01", "02").iter().zip(macs("01", "03")).all(|(one, other)| *one != other));
+}
+
+#[test]
 fn acks_stand_only_for_the_log_shard_and_only_if_they_commit() {
     let (_, acked) = proofs().into_iter().find(|(name, _)| *name == "acked").unwrap();
     let verify = |proof: Proof| proof.verify(&mut verifier()).err();

@@ -42,6 +42,7 @@ pub fn terms(address: &str) -> Terms {
     let replica = |seat: usize| ReplicaTerms {
         operator: format!("m{seat}"),
         key: replica_key(seat as u8).public(),
+        exchange_key: replica_key(seat as u8).exchange_key(),
         address: address.into(),
     };
     let shards = vec![ShardTerms { region: "r0".into(), replicas: std::array::from_fn(replica) }];

@@ -40,6 +40,7 @@ pub fn charter() -> Arc<Charter> {
         replicas: std::array::from_fn(|seat| ReplicaTerms {
             operator: format!("m{seat}"),
             key: key(replica(number, seat as u64)).public(),
+            exchange_key: key(replica(number, seat as u64)).exchange_key(),
             address: String::new(),
         }),
     };

@@ -18,7 +18,7 @@ use crate::clock::wall_clock;
 const SPARE_EPOCHS: u64 = 1;
 
 fn new_key() -> SecretKey {
-    SecretKey::from_seed(rand::random())
+    SecretKey::generate(rand::fill)
 }
 
 fn add_two_members_and_a_table(terms: &mut Terms) {
@@ -50,7 +50,7 @@ impl Injector<'_> {
         let chain = self
             .enact(|terms| {
                 for (ReplicaId { shard, seat }, key) in &seats {
-                    terms.shards[usize::from(shard.0)].replicas[seat.index()].key = key.public();
+                    terms.shards[usize::from(shard.0)].replicas[seat.index()].rekey(key);
                 }
             })
             .await?;

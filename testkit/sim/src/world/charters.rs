@@ -22,8 +22,8 @@ impl World {
 
     /// Has `terms` give a seat to a new key.
     pub fn replace_in(terms: &mut Terms, replica: ReplicaId) {
-        let key = later_key(Party::Replica(replica), terms.version).public();
-        terms.shards[usize::from(replica.shard.0)].replicas[replica.seat.index()].key = key;
+        let key = later_key(Party::Replica(replica), terms.version);
+        terms.shards[usize::from(replica.shard.0)].replicas[replica.seat.index()].rekey(&key);
     }
 
     /// The terms with the signatures of just enough members.

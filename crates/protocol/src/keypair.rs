@@ -1,0 +1,154 @@
+//! A party's keys: Ed25519 for signing and for TLS, and X25519 for agreeing on the keys of MACs.
+//! The arithmetic is aws-lc's, which also wipes its own copies of the secrets.
+
+use std::fmt;
+
+use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
+use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::{Digest, Hasher};
+
+/// An Ed25519 public key, by which a party is known.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl PublicKey {
+    /// Whether this is no point of the curve, or one of small order, for which anyone can sign.
+    pub fn is_weak(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
+    }
+}
+
+/// An X25519 public key. The charter lists one for each replica.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct ExchangeKey(#[serde(with = "hex")] pub [u8; 32]);
+
+impl ExchangeKey {
+    /// Whether it has small order, so that every secret agrees with it on zero.
+    pub fn is_weak(&self) -> bool {
+        SecretKey::from_seed([0; 32]).agree(self).is_none()
+    }
+}
+
+/// The two secrets of a key file, which are wiped when it is dropped. They lie on the heap, so
+/// moving this leaves no copy behind. It has no `Display`, and its `Debug` shows nothing.
+#[derive(Clone)]
+pub struct SecretKey(Box<Zeroizing<[[u8; 32]; 2]>>);
+
+impl SecretKey {
+    /// Makes two independent secrets. `fill` must be a secure source, such as `rand::fill`.
+    pub fn generate(fill: impl FnOnce(&mut [u8])) -> SecretKey {
+        let mut key = SecretKey(Box::default());
+        fill(key.0.as_flattened_mut());
+        key
+    }
+
+    /// For tests and simulations, which need the same keys on every run.
+    pub fn from_seed(seed: [u8; 32]) -> SecretKey {
+        let exchange = Hasher::new("exchange secret").with(&seed).finish().0;
+        SecretKey(Box::new([seed, exchange].into()))
+    }
+
+    /// Parses a key file: the Ed25519 seed and then the X25519 secret, in hexadecimal.
+    pub fn from_hex(text: &str) -> Option<SecretKey> {
+        let mut key = SecretKey(Box::default());
+        hex::decode_to_slice(text.trim(), key.0.as_flattened_mut()).ok().map(|()| key)
+    }
+
+    /// The secrets as a key file holds them.
+    pub fn expose_hex(&self) -> Zeroizing<[u8; 128]> {
+        let mut text = Zeroizing::new([0; 128]);
+        hex::encode_to_slice(self.0.as_flattened(), &mut *text).expect("two digits for each byte");
+        text
+    }
+
+    /// The Ed25519 seed, for TLS.
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.0[0]
+    }
+
+    pub fn public(&self) -> PublicKey {
+        let pair = self.signing_pair();
+        PublicKey(pair.public_key().as_ref().try_into().expect("a key has 32 bytes"))
+    }
+
+    pub fn exchange_key(&self) -> ExchangeKey {
+        let public = self.exchange_secret().compute_public_key().expect("every secret has one");
+        ExchangeKey(public.as_ref().try_into().expect("a key has 32 bytes"))
+    }
+
+    pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
+        self.signing_pair().sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes")
+    }
+
+    /// The secret that we share with the holder of `theirs`, ready for HKDF to expand into keys.
+    /// There is none with a weak key.
+    pub(crate) fn agree(&self, theirs: &ExchangeKey) -> Option<Prk> {
+        let theirs = UnparsedPublicKey::new(&X25519, theirs.0);
+        let extract = |shared: &[u8]| Ok(Salt::new(HKDF_SHA256, b"ledgerline").extract(shared));
+        agreement::agree(&self.exchange_secret(), theirs, (), extract).ok()
+    }
+
+    pub(crate) fn signing_pair(&self) -> Ed25519KeyPair {
+        Ed25519KeyPair::from_seed_unchecked(self.expose_seed()).expect("any 32 bytes are a seed")
+    }
+
+    fn exchange_secret(&self) -> agreement::PrivateKey {
+        agreement::PrivateKey::from_private_key(&X25519, &self.0[1]).expect("any 32 bytes will do")
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SecretKey(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first vector of RFC 8032, section 7.1, and Alice's of RFC 7748, section 6.1.
+    #[test]
+    fn a_key_file_holds_two_standard_secrets_that_have_nothing_to_do_with_each_other() {
+        let file = "9d61b19deffd5a60ba844af492ec2cc44449c5697b326919703bac031cae7f60\
+                    77076d0a7318a57d3c16c17251b26645df4c2f87ebc0992ab177fba51db92c2a";
+        let key = SecretKey::from_hex(file).unwrap();
+        assert_eq!(
+            [key.public().0, key.exchange_key().0].map(hex::encode),
+            [
+                "d75a980182b10ab7d54bfed3c964073a0ee172f3daa62325af021a68f707511a",
+                "8520f0098930a754748b7ddcb43ef75a0dbf3a0d26381af4eba4a98eaa9b4e6a"
+            ]
+        );
+        assert_eq!(*key.expose_hex(), file.as_bytes());
+        assert!(SecretKey::from_hex(&file[..64]).is_none());
+    }
+}
