@@ -33,7 +33,7 @@ async def set_up(transaction: aio.Transaction) -> None:
 async def run_insurer(insurer: aio.Client) -> None:
     # Settling a claim twice does nothing, so starting from the oldest is safe. To start where it
     # left off, a real insurer would keep `inbox.cursor` after each claim.
-    inbox = harbor.inbox(insurer, "oldest")
+    inbox = harbor.inbox(insurer, "kept")
     while True:
         try:
             async for arrival in inbox:
@@ -59,7 +59,7 @@ async def settle(insurer: aio.Client, claim: ClaimId) -> None:
 async def run_hospital(hospital: aio.Client) -> None:
     directory = json.loads((HERE / "directory.json").read_text())
     bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
-    statuses = hospital.feed("status", "oldest")
+    statuses = hospital.feed("status", "kept")
     for bill in bills:
         try:
             saved = await hospital.save(bill.submit())

@@ -15,7 +15,7 @@ T = TypeVar("T")
 
 Path = str | os.PathLike[str]
 
-# "now", "oldest", a feed's cursor, or a time with a time zone.
+# "now", "oldest", "kept", a feed's cursor, or a time with a time zone.
 Start = str | datetime
 
 
@@ -48,6 +48,11 @@ class BaseClient:
     def name(self) -> str:
         """The member's name in the charter, as keys spell it."""
         return self._native.name()
+
+    @property
+    def clock_ahead(self) -> float:
+        """Seconds by which this machine's clock is ahead of the replicas'. It is corrected for."""
+        return self._native.clock_ahead()
 
 
 class Attempts(AbstractContextManager["Attempts[T]"], Generic[T]):

@@ -19,7 +19,7 @@ class Denied(Error):
 
 
 class Unavailable(Error):
-    """Too few replicas answered, or they are overloaded. It is safe to try again later."""
+    """Too few replicas answered, they are overloaded, or seals have stopped. Try again later."""
 
 
 class Unknown(Error):
@@ -60,7 +60,11 @@ class KeyReused(Error):
         self.proof = proof
 
 
-class CursorExpired(Error):
+class Expired(Error):
+    """The replicas no longer keep that outcome or snapshot. Asking again will not help."""
+
+
+class CursorExpired(Expired):
     """Changes have been missed for good. Start a new feed, and only then read what is there."""
 
 

@@ -37,6 +37,10 @@ impl Client {
         self.client.name()
     }
 
+    fn clock_ahead(&self) -> f64 {
+        self.client.clock_offset().0 as f64 / 1e6
+    }
+
     fn get(&self, key: String) -> Call {
         let client = self.client.clone();
         Call::new(self.runtime, async move { Ok(client.get(key).await?.map(bytes)) })

@@ -13,6 +13,7 @@ pub mod exceptions {
     pyo3::import_exception!(ledgerline.errors, Conflict);
     pyo3::import_exception!(ledgerline.errors, CursorExpired);
     pyo3::import_exception!(ledgerline.errors, Denied);
+    pyo3::import_exception!(ledgerline.errors, Expired);
     pyo3::import_exception!(ledgerline.errors, HarborError);
     pyo3::import_exception!(ledgerline.errors, InvalidProof);
     pyo3::import_exception!(ledgerline.errors, KeyReused);
@@ -52,6 +53,7 @@ impl From<Error> for Failure {
             Error::Unavailable(_) | Error::Setup(_) => Unavailable::new_err(message),
             Error::Unknown { header, .. } => Unknown::new_err((message, encode(&header))),
             Error::CursorExpired => CursorExpired::new_err(message),
+            Error::Expired(_) => Expired::new_err(message),
             Error::BadCursor | Error::RequestUnstated => PyValueError::new_err(message),
         })
     }

@@ -27,6 +27,7 @@ impl Start {
         Ok(match self {
             Start::Text(text) if text == "now" => rust::Start::Now,
             Start::Text(text) if text == "oldest" => rust::Start::Oldest,
+            Start::Text(text) if text == "kept" => rust::Start::Kept,
             Start::Text(cursor) => rust::Start::After(cursor.parse()?),
             Start::Since(time) => rust::Start::Since(time.into()),
         })
@@ -73,7 +74,8 @@ pub struct Feed {
     source: Arc<Mutex<Source>>,
 }
 
-/// Opening either kind asks no one, so it does not hold up an event loop.
+/// Opening either kind asks no one, unless the client has yet to check its clock. So it holds up an
+/// event loop for one round trip at most, or in an outage for a second.
 impl Feed {
     pub fn of_changes(client: &Client, prefix: &str, start: rust::Start) -> Result<Feed, Failure> {
         let feed = client.runtime.tokio()?.block_on(client.client.feed(prefix, start))?;

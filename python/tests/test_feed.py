@@ -24,7 +24,7 @@ def test_a_cursor_resumes_with_nothing_missed_or_repeated(
     assert [change and (change.key, change.value) for change in changes] == records
     assert resumed.next(timeout=0.5) is None
 
-    for start in ("oldest", proof.time):
+    for start in ("oldest", "kept", proof.time):
         assert next(client.feed(group, start)).key == records[0][0]
     with pytest.raises(ValueError, match="another member"):
         cluster.client("m51").feed(group, feed.cursor)

@@ -176,6 +176,9 @@ async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_res
     eventually("status names them", || {
         String::from_utf8_lossy(&ledgerline(status).stdout).contains("s0-2 and s0-3 lost the votes")
     });
+    let said = ledgerline(status);
+    assert_eq!(said.status.code(), Some(6));
+    assert!(String::from_utf8_lossy(&said.stderr).contains("shard 0 has sealed nothing for "));
     let now = humantime::format_rfc3339(SystemTime::now()).to_string();
     cluster.set_subcommand(victim, vec!["replica".into(), "--waive-fence-before".into(), now]);
     cluster.restart(victim).unwrap();

@@ -111,6 +111,7 @@ impl Client {
 
     async fn commit_change(&self, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
         let deadline = now() + TIMEOUT;
+        self.check_clock(ShardId(0)).await;
         loop {
             let charter = self.newest_charter().await?;
             if charter.chain().any(|version| *version.terms() == proposal.terms) {
@@ -118,7 +119,7 @@ impl Client {
             }
             // A charter that has committed but does not govern yet cannot be succeeded either.
             let is_next = charter.version().checked_add(1) == Some(proposal.terms.version);
-            if !is_next || now() < charter.begins() {
+            if !is_next || self.now() < charter.begins() {
                 return Err(Violation::Superseded.into());
             }
             if proposal.terms.shards.len() != charter.shards().len() {

@@ -5,20 +5,21 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_commit::{Breadth, Done, Goal};
+use ledgerline_commit::{Breadth, Done, Goal, ReadError};
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
-    Charter, Entry, Epoch, Header, Health, Key, MemberId, Party, Phase, Proof, ReplicaId, Report,
+    Charter, Entry, Header, Health, Key, MemberId, Party, Phase, Proof, Refusal, ReplicaId,
     SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
 };
 
 use crate::admission::Admission;
 use crate::chain::SharedChain;
+use crate::clock::Clock;
 use crate::driver::{Handle, Lane, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
 use crate::reading::{Reading, record_of, total_of};
-use crate::{Error, Outage, Snapshot, Transaction};
+use crate::{Error, Expiry, Outage, Transaction};
 
 /// How long a call may take unless it is told otherwise.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,6 +32,7 @@ pub struct Client(Arc<Shared>);
 
 struct Shared {
     chain: Arc<SharedChain>,
+    clock: Arc<Clock>,
     member: MemberId,
     key: SecretKey,
     driver: Handle,
@@ -57,10 +59,12 @@ impl Client {
         };
         let admission_by_shard = charter.shards().map(|_| Admission::default()).collect();
         let chain = Arc::new(SharedChain::new(charter));
-        let driver = Handle::spawn(&chain, key, Lane::Ordinary)?;
+        let clock = Arc::default();
+        let driver = Handle::spawn(&chain, &clock, key, Lane::Ordinary)?;
         let (key, express) = (key.clone(), OnceLock::new());
         Ok(Client(Arc::new(Shared {
             chain,
+            clock,
             member,
             key,
             driver,
@@ -79,6 +83,10 @@ impl Client {
 
     pub(crate) fn chain(&self) -> &SharedChain {
         &self.0.chain
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.0.clock
     }
 
     pub fn member(&self) -> MemberId {
@@ -102,10 +110,11 @@ impl Client {
 
     /// The express lane is worth its connections only while the ordinary one is being slowed.
     pub(crate) async fn driver_for(&self, lane: Lane) -> &Handle {
-        let Shared { chain, key, driver, express, .. } = &*self.0;
+        let Shared { chain, clock, key, driver, express, .. } = &*self.0;
         if lane == Lane::Express
             && driver.is_pressed()
-            && let Some(express) = express.get_or_init(|| Handle::spawn(chain, key, lane).ok())
+            && let Some(express) =
+                express.get_or_init(|| Handle::spawn(chain, clock, key, lane).ok())
         {
             // The transaction before this one may have gone the ordinary way.
             driver.hurry().await;
@@ -132,7 +141,9 @@ impl Client {
 
     /// Dials every replica now, and returns once a quorum of every shard has answered.
     pub async fn warm_up(&self) -> Result<(), Error> {
-        self.hear_quorums(|_| true).await
+        self.hear_quorums(|_| true).await?;
+        self.check_clock(ShardId(0)).await;
+        Ok(())
     }
 
     /// Returns once a quorum of every shard has said that it is serving. Unlike
@@ -196,29 +207,6 @@ impl Client {
         }
     }
 
-    /// The whole database as it was a few seconds ago. It needs every shard to answer.
-    pub async fn snapshot(&self) -> Result<Snapshot, Error> {
-        let epochs = try_join_all(self.charter().shards().map(|shard| self.newest_epoch(shard)));
-        Ok(self.snapshot_at(epochs.await?.into_iter().min().unwrap_or_default()))
-    }
-
-    /// The database as it was at the end of `epoch`. Replicas serve about the last minute's.
-    pub fn snapshot_at(&self, epoch: Epoch) -> Snapshot {
-        Snapshot::new(self.clone(), epoch)
-    }
-
-    /// The newest epoch at which `shard` can serve a snapshot.
-    pub async fn newest_epoch(&self, shard: ShardId) -> Result<Epoch, Error> {
-        Ok(self.newest_report(shard).await?.map(|report| report.epoch).unwrap_or_default())
-    }
-
-    pub(crate) async fn newest_report(&self, shard: ShardId) -> Result<Option<Report>, Error> {
-        match self.driver().ask(move |session| session.newest_seal(shard, now() + TIMEOUT)).await? {
-            Done::Seal(seal) => Ok(seal?.map(|seal| seal.report)),
-            _ => unreachable!("a search for a seal ends with one"),
-        }
-    }
-
     /// Learns what became of anyone's transaction, and finishes it if it is still undecided.
     pub async fn outcome(&self, header: &Header) -> Result<Outcome, Error> {
         self.finish(header, Goal::Proof, now() + TIMEOUT).await
@@ -248,6 +236,12 @@ impl Client {
         let Done::Header(header) = found.await? else {
             unreachable!("a search for a header ends with one")
         };
+        let epoch = self.charter().epoch_of(stamp.ts);
+        if header == Err(ReadError::Refused(Refusal::NotKept))
+            && self.has_expired(epoch, self.newest_epoch(shard).await?)
+        {
+            return Err(Error::Expired(Expiry::Transaction));
+        }
         match self.finish(&header?, Goal::Proof, deadline).await? {
             Outcome::Committed(proof) => Ok(proof),
             Outcome::Aborted => Err(Error::Conflict),
@@ -266,7 +260,10 @@ impl Client {
         match self.driver().ask(move |session| session.finish(asked, goal, deadline)).await {
             Ok(Done::Committed { proof: Some(proof), .. }) => Ok(Outcome::Committed(proof)),
             Ok(Done::Aborted { .. }) => Ok(Outcome::Aborted),
-            _ => Err(Error::Unknown { header: header.clone(), submission: None }),
+            _ => {
+                let unknown = Error::Unknown { header: header.clone(), submission: None };
+                Err(self.explain_by_seals(header, goal).await.unwrap_or(unknown))
+            }
         }
     }
 }

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::chain::SharedChain;
+use crate::clock::Clock;
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -76,7 +77,12 @@ struct Gauges {
 }
 
 impl Handle {
-    pub fn spawn(chain: &Arc<SharedChain>, key: &SecretKey, lane: Lane) -> Result<Handle, Error> {
+    pub fn spawn(
+        chain: &Arc<SharedChain>,
+        clock: &Arc<Clock>,
+        key: &SecretKey,
+        lane: Lane,
+    ) -> Result<Handle, Error> {
         let charter = chain.newest();
         let mut endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
@@ -89,6 +95,7 @@ impl Handle {
             .map_err(|error| Error::Setup(error.to_string()))?;
         let driver = Driver {
             chain: chain.clone(),
+            clock: clock.clone(),
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
@@ -176,6 +183,7 @@ impl Handle {
 
 struct Driver {
     chain: Arc<SharedChain>,
+    clock: Arc<Clock>,
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,
@@ -245,7 +253,7 @@ impl Driver {
 
     fn keep_to_charter(&mut self) -> io::Result<()> {
         self.session.follow(self.chain.newest());
-        let (chain, now) = (self.session.charter(), now());
+        let (chain, now) = (self.session.charter(), self.clock.offset().to_theirs(now()));
         let governed =
             self.endpoint.get_mut().govern(chain, now, chain.shared_at(now), &mut self.events);
         governed.map_err(io::Error::other)
@@ -282,6 +290,7 @@ impl Driver {
         let room = QUEUED_COMMANDS - commands.len();
         commands.extend(std::iter::from_fn(|| queue.try_recv().ok()).take(room));
         let now = now();
+        self.session.correct_clock(self.clock.offset());
         commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
         let patience = match self.lane {
@@ -314,7 +323,7 @@ impl Driver {
             };
             let Some(waiter) = self.waiters.remove(&tag) else { continue };
             if let Ok(Done::Unknown { header }) = &result {
-                let until = header.ts().min(now()) + PURSUED_FOR;
+                let until = self.clock.offset().to_ours(header.ts()).min(now()) + PURSUED_FOR;
                 if now() < until {
                     self.session.finish(header.clone(), Goal::Outcome, until);
                 }

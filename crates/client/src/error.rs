@@ -1,5 +1,7 @@
 //! Every way in which a call can fail.
 
+use std::time::Duration;
+
 use ledgerline_commit::ReadError;
 use ledgerline_protocol::{Header, Key, Proof, Refusal, ShardId, Submission, Verified, Violation};
 use ledgerline_transport::Rejection;
@@ -47,10 +49,12 @@ pub enum Error {
     },
 
     /// Changes have been missed for good. Start a new feed, and only then read what is there now.
-    #[error(
-        "the feed's place is older than the retention period, so its changes are no longer kept"
-    )]
+    #[error("the feed's place is past the retention period, so its changes are no longer kept")]
     CursorExpired,
+
+    /// Asking again will not help.
+    #[error("{0}")]
+    Expired(Expiry),
 
     #[error("the cursor is damaged, or is from another member, prefix or consortium")]
     BadCursor,
@@ -62,6 +66,16 @@ pub enum Error {
     Setup(String),
 }
 
+/// What the replicas no longer keep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Expiry {
+    /// This does not say that it was aborted. What it wrote, if it was saved, is still there.
+    #[error("the transaction is past the retention period, so its outcome is no longer kept")]
+    Transaction,
+    #[error("the snapshot is no longer kept: each lasts for about a minute")]
+    Snapshot,
+}
+
 /// What made the service unavailable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Outage {
@@ -69,6 +83,9 @@ pub enum Outage {
     TimedOut,
     #[error("shard {} has too few replicas in service", .0.0)]
     NoQuorum(ShardId),
+    /// Snapshots, receipts and feeds wait for seals. Transactions do not.
+    #[error("shard {} has sealed nothing for {} s", shard.0, age.as_secs())]
+    SealsStopped { shard: ShardId, age: Duration },
     #[error("{0}")]
     Refused(Refusal),
     /// Most likely, the replicas have another charter than this client.

@@ -1,7 +1,7 @@
 //! Following the changes that a member may read.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -12,23 +12,29 @@ use ledgerline_protocol::{
 };
 
 use crate::client::TIMEOUT;
-use crate::driver::now;
 use crate::reading::Reading;
 use crate::{Client, Cursor, Error, Outage};
 
 /// A seal that is overdue is asked for this many times an epoch.
 const POLLS_PER_EPOCH: u32 = 4;
 
-/// [`Start::Oldest`] leaves out this fraction of the retention period, lest it expire at once.
+/// [`Start::Kept`] leaves out this fraction of the retention period, lest it expire at once.
 const RETENTION_MARGIN: u64 = 16;
+
+/// How soon a waiting feed first says that a shard's seals have stopped, and how often after that.
+/// In between it gives the other shards' changes, also to a caller that starts anew on each error.
+const FIRST_WARNING_AFTER: Duration = Duration::from_secs(2);
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// Where a feed begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Start {
     /// With every transaction that begins from now on, and perhaps the second or so before.
     Now,
-    /// As far back as replicas are sure to keep: nearly the whole retention period.
+    /// With the first change ever. Once any have expired, that ends in [`Error::CursorExpired`].
     Oldest,
+    /// As far back as replicas are sure to keep: nearly the retention period. It leaves out the rest.
+    Kept,
     /// With the epoch that this time falls in.
     Since(Timestamp),
     /// Exactly where an earlier feed of this member and prefix left off.
@@ -49,10 +55,16 @@ pub struct Feed {
     idle: Vec<ShardId>,
     asking: FuturesUnordered<BoxFuture<'static, (ShardId, Fetched)>>,
     draining: Option<Draining>,
+    warn_at: Instant,
 }
 
-/// `None` if the shard has sealed nothing new.
-type Fetched = Result<Option<FeedPage>, Error>;
+type Fetched = Result<News, Error>;
+
+enum News {
+    Page(FeedPage),
+    /// The shard has sealed nothing new, and perhaps its seals have stopped.
+    Nothing(Option<Outage>),
+}
 
 struct Draining {
     shard: ShardId,
@@ -73,10 +85,14 @@ impl Client {
             Cursor::new(feed, scope.shards.iter().map(|shard| (*shard, place.clone())).collect())
         };
         let retention = u64::from(charter.timing().retention_epochs);
+        if let (Start::Now | Start::Kept, Some(shard)) = (&start, scope.shards.first()) {
+            self.check_clock(*shard).await;
+        }
         let cursor = match start {
-            Start::Now => from(charter.epoch_of(now() - charter.timing().skew())),
-            Start::Oldest => {
-                from(charter.epoch_of(now()) - (retention - retention / RETENTION_MARGIN))
+            Start::Now => from(charter.epoch_of(self.now() - charter.timing().skew())),
+            Start::Oldest => from(Epoch(1)),
+            Start::Kept => {
+                from(charter.epoch_of(self.now()) - (retention - retention / RETENTION_MARGIN))
             }
             Start::Since(time) => from(charter.epoch_of(time)),
             Start::After(cursor) if cursor.is_of(feed, &scope.shards) => cursor,
@@ -89,6 +105,7 @@ impl Client {
             idle: scope.shards,
             asking: FuturesUnordered::new(),
             draining: None,
+            warn_at: Instant::now() + FIRST_WARNING_AFTER,
         })
     }
 
@@ -96,13 +113,12 @@ impl Client {
     async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place) -> Fetched {
         let (first, through) = (from.epoch, self.newest_epoch(shard).await?);
         if through < first {
-            return Ok(None);
+            return Ok(News::Nothing(self.stoppage(shard, through, self.now())));
         }
-        // Within the period, a liar and a replica that has just refilled could both deny having it.
-        let may_be_pruned = first + self.charter().timing().retention_epochs.into() <= through;
+        let may_be_pruned = self.has_expired(first, through);
         let target = Target::Changes(Box::new(FeedQuery { shard, prefix, from, through }));
         match self.read(target, Reading::within(TIMEOUT, Breadth::Narrow)).await {
-            Ok(Answer::Changes(page)) => Ok(Some(*page)),
+            Ok(Answer::Changes(page)) => Ok(News::Page(*page)),
             Ok(_) => Err(Refusal::Invalid.into()),
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
                 Err(Error::CursorExpired)
@@ -117,7 +133,7 @@ impl Client {
     fn until_closed(&self, epoch: Epoch) -> Duration {
         let timing = self.charter().timing();
         let closed = self.charter().end_of(epoch) + timing.close_after();
-        closed.since(now()).min(timing.epoch() + timing.close_after())
+        closed.since(self.now()).min(timing.epoch() + timing.close_after())
     }
 }
 
@@ -129,6 +145,7 @@ impl Feed {
     }
 
     /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
+    /// While a shard's seals are stopped, it says so every 10 seconds, with [`Outage::SealsStopped`].
     pub async fn next(&mut self) -> Result<Change, Error> {
         let poll = self.client.charter().timing().epoch() / POLLS_PER_EPOCH;
         loop {
@@ -139,16 +156,21 @@ impl Feed {
                 let wait = self.client.until_closed(self.cursor.places[&shard].epoch);
                 self.ask(shard, if wait.is_zero() { wait } else { wait + poll });
             }
-            if let Some(shard) = self.receive().await? {
+            if let Some((shard, stoppage)) = self.receive().await? {
                 self.ask(shard, poll);
+                if let Some(stoppage) = stoppage.filter(|_| Instant::now() >= self.warn_at) {
+                    self.warn_at = Instant::now() + WARN_EVERY;
+                    return Err(stoppage.into());
+                }
             }
         }
     }
 
-    /// The next change, or `None` once every shard has said that it has sealed no more.
+    /// The next change, or `None` once every shard has said that it has sealed no more. If that is
+    /// because its seals have stopped, the feed has not caught up, and this is an error.
     pub async fn try_next(&mut self) -> Result<Option<Change>, Error> {
         // What an earlier call asked may have been answered long ago.
-        let (mut asked, mut exhausted) = (Vec::new(), Vec::new());
+        let (mut asked, mut exhausted, mut stopped) = (Vec::new(), Vec::new(), None);
         loop {
             if let Some(change) = self.take_change() {
                 return Ok(Some(change));
@@ -158,11 +180,14 @@ impl Feed {
             due.iter().for_each(|shard| self.ask(*shard, Duration::ZERO));
             asked.extend(due);
             if self.asking.is_empty() {
-                return Ok(None);
+                return stopped.map_or(Ok(None), |outage: Outage| Err(outage.into()));
             }
-            if let Some(shard) = self.receive().await? {
+            if let Some((shard, stoppage)) = self.receive().await? {
                 self.idle.push(shard);
-                exhausted.extend(asked.contains(&shard).then_some(shard));
+                if asked.contains(&shard) {
+                    exhausted.push(shard);
+                    stopped = stopped.or(stoppage);
+                }
             }
         }
     }
@@ -179,14 +204,15 @@ impl Feed {
     }
 
     /// Takes one shard's answer. If it has nothing new, it is returned for the caller to place.
-    async fn receive(&mut self) -> Result<Option<ShardId>, Error> {
+    async fn receive(&mut self) -> Result<Option<(ShardId, Option<Outage>)>, Error> {
         let Some((shard, fetched)) = self.asking.next().await else { return Ok(None) };
-        let Some(FeedPage { changes, next }) = fetched.inspect_err(|_| self.idle.push(shard))?
-        else {
-            return Ok(Some(shard));
-        };
-        self.draining = Some(Draining { shard, changes: changes.into(), next });
-        Ok(None)
+        match fetched.inspect_err(|_| self.idle.push(shard))? {
+            News::Nothing(stoppage) => Ok(Some((shard, stoppage))),
+            News::Page(FeedPage { changes, next }) => {
+                self.draining = Some(Draining { shard, changes: changes.into(), next });
+                Ok(None)
+            }
+        }
     }
 
     /// The only place where the cursor moves.

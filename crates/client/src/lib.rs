@@ -31,6 +31,7 @@ mod audit;
 mod batch;
 mod chain;
 mod client;
+mod clock;
 mod cursor;
 mod driver;
 mod error;
@@ -41,6 +42,7 @@ mod read_cache;
 mod read_write_set;
 mod reading;
 mod run;
+mod seals;
 mod sending;
 mod setback;
 mod snapshot;
@@ -52,12 +54,12 @@ mod window;
 pub use audit::{ShardAudit, Verdict};
 pub use client::{Client, Outcome};
 pub use cursor::Cursor;
-pub use error::{Error, Outage};
+pub use error::{Error, Expiry, Outage};
 pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
-    Change, Charter, Entry, Epoch, Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange, Kind,
-    MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp, Submission,
-    TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
+    Change, Charter, ClockOffset, Entry, Epoch, Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange,
+    Kind, MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp,
+    Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use reading::Stretch;

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use ledgerline_commit::{Breadth, Done};
+use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
     Answer, Entry, Epoch, Key, KeyRange, Query, Refusal, Row, Target, Timestamp, Value, Violation,
     limits,
 };
 
 use crate::driver::{in_time, now};
-use crate::{Client, Error};
+use crate::{Client, Error, Expiry};
 
 /// How to read.
 #[derive(Clone, Copy)]
@@ -78,6 +78,9 @@ impl Client {
         in_time(deadline)?;
         let query = Query { target, at };
         match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
+            Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
+                Err(Error::Expired(Expiry::Snapshot))
+            }
             Done::Read(answer) => Ok(answer?),
             _ => unreachable!("a read ends with an answer"),
         }

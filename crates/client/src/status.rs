@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_protocol::quorum::{FAULTS, RESPONSIVE, VOUCH};
-use ledgerline_protocol::{Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Verifier};
+use ledgerline_protocol::{
+    Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Timestamp, Verifier,
+};
 
-use crate::Client;
 use crate::driver::now;
+use crate::{Client, Outage};
 
 /// Every shard, in order.
 #[derive(Clone, Debug)]
@@ -25,6 +27,8 @@ pub struct ShardStatus {
     pub sealed: Option<Epoch>,
     /// How long ago that epoch ended. With the default timing, 2 to 3 seconds is healthy.
     pub seal_lag: Option<Duration>,
+    /// [`Outage::SealsStopped`], if they have.
+    pub stoppage: Option<Outage>,
 }
 
 #[derive(Clone, Debug)]
@@ -73,15 +77,22 @@ impl Client {
     /// Asks every replica at once, and counts as down any that takes longer than `patience`.
     pub async fn status(&self, patience: Duration) -> ClusterStatus {
         let ask = |replica| async move {
-            let health = tokio::time::timeout(patience, self.health(replica)).await;
+            let health = tokio::time::timeout(patience, self.timed_health(replica)).await;
             Some((replica, health.ok()?.ok()?))
         };
         // Lag is measured from here, so that waiting for a dead replica does not add to it.
         let asked = now();
         let answers = join_all(self.charter().replicas().map(ask)).await;
-        let mut healths: BTreeMap<_, _> = answers.into_iter().flatten().collect();
+        let (mut healths, mut samples) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        for (replica, (health, sample)) in answers.into_iter().flatten() {
+            healths.insert(replica, health);
+            samples.entry(replica.shard).or_default().push(sample);
+        }
+        // The first shard that has answered well enough sets the clock.
+        samples.values().any(|samples| self.correct_clock(samples));
+        let asked = self.clock_offset().to_theirs(asked);
         let mut verifier = Verifier::new(self.charter().clone(), rand::random());
-        let mut evidence = convict(healths.values(), &mut verifier);
+        let mut evidence = convict(healths.values(), asked, &mut verifier);
 
         let summarize = |shard: ShardId| {
             let of_replica = |replica| ReplicaStatus {
@@ -92,7 +103,8 @@ impl Client {
             let replicas: Vec<_> = shard.replicas().map(of_replica).collect();
             let sealed = vouched_epoch(&replicas);
             let seal_lag = sealed.map(|epoch| asked.since(self.charter().end_of(epoch)));
-            ShardStatus { shard, replicas, sealed, seal_lag }
+            let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
+            ShardStatus { shard, replicas, sealed, seal_lag, stoppage }
         };
         ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
     }
@@ -101,13 +113,14 @@ impl Client {
 /// An honest replica keeps only evidence that holds, so an accuser is heard until its first forgery.
 fn convict<'a>(
     accusers: impl Iterator<Item = &'a Health>,
+    now: Timestamp,
     verifier: &mut Verifier,
 ) -> BTreeMap<ReplicaId, Contradiction> {
     let mut convicted = BTreeMap::new();
     for accuser in accusers {
         for contradiction in &accuser.contradictions {
             if !convicted.contains_key(&contradiction.accused())
-                && contradiction.stands(verifier.charter(), now())
+                && contradiction.stands(verifier.charter(), now)
             {
                 let Ok(liar) = contradiction.verify(verifier) else { break };
                 convicted.insert(liar, contradiction.clone());
@@ -126,7 +139,7 @@ fn vouched_epoch(replicas: &[ReplicaStatus]) -> Option<Epoch> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Seat, Timestamp};
+    use ledgerline_protocol::Seat;
     use ledgerline_samples::{contradiction, replica, verifier};
 
     use super::*;
@@ -158,7 +171,7 @@ mod tests {
         let nowhere = Contradiction { shard: ShardId(u16::MAX), ..genuine.clone() };
 
         let accusers = [framing, spoiled, nowhere, genuine.clone()].map(|it| health(0, vec![it]));
-        let convicted = convict(accusers.iter(), &mut verifier());
+        let convicted = convict(accusers.iter(), now(), &mut verifier());
         assert_eq!(convicted, [(genuine.accused(), genuine)].into());
     }
 

@@ -181,6 +181,9 @@ impl Client {
             return Err(error.into());
         }
         let (client, draft) = (self.clone(), rw_set.draft());
+        for shard in draft.shards(self.charter()).map_err(Error::from)? {
+            self.check_clock(shard).await;
+        }
         let build = move |session: &Session, now| client.build(&draft, session.aim(now, 0));
         Ok((value, self.driver().inspect(build).await??))
     }

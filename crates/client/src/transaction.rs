@@ -13,7 +13,8 @@ use crate::{Client, Error, Stretch};
 ///
 /// Reads return committed data, overlaid with the transaction's own writes, and reading a key again
 /// gives the same answer. That they all held at one moment is checked only at the end, so an attempt
-/// that is going to be run again may see a state that never was. Writes stay here until the end.
+/// that is going to be run again may see a state that never was, even within one scan. So return
+/// what you read, and do not act on it here. Writes stay here until the end.
 ///
 /// In a [batch](crate::Options::batch_on), reads also show the writes of the calls before this one.
 /// Those have no version yet, and bear a stamp of 0.

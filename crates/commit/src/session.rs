@@ -7,8 +7,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId, Stamp,
-    Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
+    AuditQuery, Charter, ClockOffset, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId,
+    Stamp, Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
 use crate::announcements::Announcements;
@@ -109,6 +109,8 @@ pub struct Session {
     rejected: Vec<(Tag, Done)>,
     last_tag: Tag,
     last_step: Timestamp,
+    /// Every time that a session is given is by its own clock. Only a header's is by the replicas'.
+    clock_offset: ClockOffset,
 }
 
 impl Session {
@@ -128,7 +130,13 @@ impl Session {
             // Far from an earlier session's tags, whose replies may still be on their way.
             last_tag: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1,
             last_step: Timestamp::default(),
+            clock_offset: ClockOffset::default(),
         }
+    }
+
+    /// Says how far the clock that this session is given is ahead of the replicas'.
+    pub fn correct_clock(&mut self, offset: ClockOffset) {
+        self.clock_offset = offset;
     }
 
     /// The chain of charters, which grows as replicas prove more of it.
@@ -177,7 +185,9 @@ impl Session {
         }
         self.settling.entry(header.id()).or_default().push(tag);
         let parts = parts.into_iter().map(|(_, part)| part).collect();
-        let coordinator = Coordinator::new(header, parts, goal, deadline, self.charter.timing());
+        let due = self.clock_offset.to_ours(header.ts());
+        let coordinator =
+            Coordinator::new(header, due, parts, goal, deadline, self.charter.timing());
         self.start(tag, Machine::Coordinator(Box::new(coordinator)), deadline)
     }
 
@@ -343,7 +353,7 @@ impl Session {
     pub fn aim(&self, now: Timestamp, attempt: u32) -> Timestamp {
         let extra = attempt.checked_sub(1).map(|doublings| RETRY_LEAD * (1 << doublings.min(16)));
         let lead = self.scores.one_way_delay() + extra.unwrap_or_default();
-        now + lead.min(self.charter.timing().horizon() / 4)
+        self.clock_offset.to_theirs(now) + lead.min(self.charter.timing().horizon() / 4)
     }
 
     /// The timestamp for a transaction that began to read at `read_at`, and is to come before the

@@ -26,7 +26,8 @@ pub struct Subscription {
     /// A table's name, or the leading segments of its keys.
     #[param(example = "rec/r0/ward-3/")]
     prefix: String,
-    /// Where to begin if there is no `Last-Event-ID`.
+    /// Where to begin if there is no `Last-Event-ID`. Once any history has expired, `oldest` fails,
+    /// and `kept` leaves that out.
     #[serde(default)]
     #[param(inline)]
     start: Beginning,
@@ -41,6 +42,7 @@ enum Beginning {
     #[default]
     Now,
     Oldest,
+    Kept,
 }
 
 /// The data of a `change` event: a key was put, deleted or added to, once or more, in an epoch.
@@ -96,6 +98,7 @@ pub async fn feed(
         (Some(id), _) => Start::After(String::from_utf8_lossy(id).parse()?),
         (None, Beginning::Now) => Start::Now,
         (None, Beginning::Oldest) => Start::Oldest,
+        (None, Beginning::Kept) => Start::Kept,
     };
     let subscriber = Subscriber {
         feed: shared.client.feed(&subscription.prefix, start).await?,

@@ -109,7 +109,7 @@ impl From<Error> for Problem {
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }
-            Error::CursorExpired => of_type(ProblemType::NotKept),
+            Error::CursorExpired | Error::Expired(_) => of_type(ProblemType::NotKept),
             Error::BadCursor => of_type(ProblemType::NotFound),
             Error::Unavailable(_) | Error::Setup(_) => of_type(ProblemType::Unavailable),
             Error::Unknown { header, .. } => {

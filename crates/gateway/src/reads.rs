@@ -1,7 +1,5 @@
 //! Reading keys and ranges, as they are now or in a snapshot.
 
-use std::time::SystemTime;
-
 use axum::Json;
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Entry, Epoch, Error, Key, Snapshot, Stretch, Transaction, limits};
@@ -181,7 +179,7 @@ pub async fn snapshot(shared: State) -> Result<Json<Moment>, Problem> {
 
 fn snapshot_at(client: &Client, epoch: Option<Whole<u64>>) -> Result<Option<Snapshot>, Problem> {
     let Some(epoch) = epoch.map(|epoch| Epoch(epoch.0)) else { return Ok(None) };
-    if epoch > client.charter().epoch_of(SystemTime::now().into()) {
+    if epoch > client.charter().epoch_of(client.now()) {
         let detail = "that epoch is in the future: /v1/snapshot names the newest";
         return Err(Problem::new(ProblemType::NotFound, detail));
     }

@@ -28,6 +28,8 @@ pub struct Status {
     /// The member that this gateway acts as.
     member: String,
     role: String,
+    /// How far this machine's clock is ahead of the replicas'. The client corrects for it.
+    clock_ahead_ms: i64,
     shards: Vec<Shard>,
 }
 
@@ -40,6 +42,8 @@ struct Shard {
     spare_faults: Option<usize>,
     /// The age of the newest seal that 2 replicas vouch for.
     seal_lag_ms: Option<u64>,
+    /// If so, its snapshots, receipts and feeds wait.
+    seals_stopped: bool,
     replicas: Vec<Replica>,
 }
 
@@ -89,6 +93,7 @@ impl Status {
         Status {
             member: client.name().to_owned(),
             role: charter.member(client.member()).role.clone(),
+            clock_ahead_ms: client.clock_offset().0 / 1_000,
             shards: status.shards.iter().map(|status| shard(charter, status)).collect(),
         }
     }
@@ -109,6 +114,7 @@ fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
         has_quorum: status.has_quorum(),
         spare_faults: status.spare_faults(),
         seal_lag_ms: status.seal_lag.map(|lag| lag.as_millis() as u64),
+        seals_stopped: status.stoppage.is_some(),
         replicas: status.replicas.iter().map(|status| replica(charter, status)).collect(),
     }
 }

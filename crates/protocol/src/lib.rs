@@ -60,7 +60,7 @@ pub use signing::{Signature, SignedRoot, Signer};
 pub use statement::{Decision, Position, Signed, Statement, View};
 pub use table::{IDEMPOTENCY_TABLE, Kind, Location, TableId, TableTerms};
 pub use tally::Tally;
-pub use time::{Epoch, Timestamp};
+pub use time::{ClockOffset, Epoch, Timestamp};
 pub use transaction::{
     Access, Header, Item, Net, Nets, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
 };

@@ -40,6 +40,37 @@ impl Timestamp {
     }
 }
 
+/// How far one clock is ahead of another, in microseconds. It is negative if that clock is behind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClockOffset(pub i64);
+
+impl ClockOffset {
+    /// Of a clock that shows `ours` while the other shows `theirs`.
+    pub fn between(ours: Timestamp, theirs: Timestamp) -> ClockOffset {
+        let beyond = if ours > theirs { i64::MAX } else { i64::MIN };
+        ClockOffset(ours.0.checked_signed_diff(theirs.0).unwrap_or(beyond))
+    }
+
+    pub fn to_theirs(self, ours: Timestamp) -> Timestamp {
+        Timestamp(ours.0.saturating_sub_signed(self.0))
+    }
+
+    pub fn to_ours(self, theirs: Timestamp) -> Timestamp {
+        Timestamp(theirs.0.saturating_add_signed(self.0))
+    }
+
+    pub fn size(self) -> Duration {
+        Duration::from_micros(self.0.unsigned_abs())
+    }
+}
+
+impl fmt::Display for ClockOffset {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let way = if self.0 < 0 { "behind" } else { "ahead of" };
+        write!(formatter, "{:.2} s {way}", self.size().as_secs_f64())
+    }
+}
+
 fn micros(duration: Duration) -> u64 {
     duration.as_micros().try_into().unwrap_or(u64::MAX)
 }

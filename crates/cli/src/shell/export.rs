@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use ledgerline_client::{Epoch, Error, Key, KeyRange, Outage, Refusal, ShardId, Stretch, limits};
+use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, ShardId, Stretch, limits};
 use ledgerline_gateway::json::Contents;
 use ledgerline_protocol::Hasher;
 use serde::{Deserialize, Serialize};
@@ -142,7 +142,7 @@ impl Export<'_> {
                 .await
         };
         match read(*epoch).await {
-            Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) => {
+            Err(Error::Expired(Expiry::Snapshot)) => {
                 *epoch = member.sealed(shards).await?;
                 self.is_one_moment &= self.records == 0;
                 tracing::warn!("the snapshot is no longer kept, so the rest is from a newer one");

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use ledgerline_client::{Error, Outage, Refusal};
+use ledgerline_client::{Error, Expiry, Outage, Refusal};
 use ledgerline_gateway::json::Base64;
 use serde::Serialize;
 
@@ -15,6 +15,10 @@ Exit codes:
   1  any other error       5  denied: it breaks a limit or a table's rules
   2  a wrong command line  6  unavailable: nothing was done, so try again
   3  not found             7  unknown: it may have been saved, so ask `outcome`";
+
+pub const SEALS_STOPPED: &str = "\
+Snapshots, receipts and feeds wait for seals, and lose nothing meanwhile. If this lasts, tell the
+shard's operators: see \"Seals that have stopped\" in docs/operating.md.";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -85,10 +89,15 @@ impl Failure {
             Error::Unavailable(Outage::Rejected(_)) => {
                 advised(Exit::Unavailable, "Check that the charter is the one that they run with.")
             }
-            Error::Unavailable(Outage::Refused(Refusal::NotKept)) => advised(
+            Error::Expired(Expiry::Transaction) => advised(
                 Exit::NotFound,
-                "Snapshots last about a minute, and proofs the charter's retention period.",
+                "It may have been saved: read what it wrote. Fetch receipts in time, and keep them.",
             ),
+            Error::Expired(Expiry::Snapshot)
+            | Error::Unavailable(Outage::Refused(Refusal::NotKept)) => advised(Exit::NotFound, ""),
+            Error::Unavailable(Outage::SealsStopped { .. }) => {
+                advised(Exit::Unavailable, SEALS_STOPPED)
+            }
             Error::Unavailable(_) => advised(
                 Exit::Unavailable,
                 "Nothing was done, so it is safe to try again. `ledgerline status` shows who is up.",
@@ -104,7 +113,7 @@ impl Failure {
             }
             Error::CursorExpired => advised(
                 Exit::NotFound,
-                "Delete the cursor, watch from now, and then read what is there.",
+                "Delete any cursor, watch `--from kept` or from now, and then read what is there.",
             ),
             Error::BadCursor => advised(Exit::Other, "Keep one cursor for each member and prefix."),
             Error::Setup(_) => advised(Exit::Other, ""),

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Timestamp,
-    Violation, read_charter, read_key,
+    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Violation,
+    read_charter, read_key,
 };
 
 use super::failure::Failure;
@@ -103,19 +103,15 @@ impl Member {
     /// they have all sealed.
     pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
         let timing = self.charter().timing();
-        let now = Timestamp::from(SystemTime::now());
+        for shard in shards {
+            self.client.check_clock(*shard).await;
+        }
+        let now = self.client.now();
         let wanted = self.charter().epoch_of(now + timing.skew());
         tokio::time::sleep((self.charter().end_of(wanted) + timing.close_after()).since(now)).await;
-        self.patiently(async || {
-            let epoch = self.newest_epoch(shards).await?;
-            (epoch >= wanted).then_some(epoch).ok_or(Outage::TimedOut.into())
-        })
-        .await
-    }
-
-    pub async fn newest_epoch(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
-        let epochs = try_join_all(shards.iter().map(|shard| self.client.newest_epoch(*shard)));
-        Ok(epochs.await?.into_iter().min().unwrap_or_default())
+        let each = || shards.iter().map(|shard| self.client.expect_sealed(*shard, wanted));
+        let epochs = self.patiently(async || try_join_all(each()).await).await?;
+        Ok(epochs.into_iter().min().unwrap_or_default())
     }
 
     /// If the error is a denial, adds the rules of the tables that `keys` are in.

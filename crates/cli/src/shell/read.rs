@@ -1,7 +1,6 @@
 //! `ledgerline get` and `ledgerline scan`.
 
 use std::io::{self, IsTerminal, Write};
-use std::time::SystemTime;
 
 use anyhow::{bail, ensure};
 use futures::future::try_join_all;
@@ -57,17 +56,19 @@ struct Moment {
 impl Moment {
     /// `None` is the present. Only the shards under `prefixes` need to be up.
     async fn find(&self, member: &Member, prefixes: &[String]) -> anyhow::Result<Option<Snapshot>> {
-        let present = member.charter().epoch_of(SystemTime::now().into());
-        if self.epoch.is_some_and(|epoch| Epoch(epoch) > present) {
+        let client = &member.client;
+        if self.snapshot {
+            let epoch = member.sealed(&member.shards_under(prefixes)?).await?;
+            return Ok(Some(client.snapshot_at(epoch)));
+        }
+        let Some(epoch) = self.epoch.map(Epoch) else { return Ok(None) };
+        client.check_clock(member.shards_under(prefixes)?[0]).await;
+        let present = member.charter().epoch_of(client.now());
+        if epoch > present {
             let detail = format!("that epoch is in the future: this is epoch {present}");
             return Err(Failure::new(Exit::NotFound, detail).into());
         }
-        let epoch = if self.snapshot {
-            Some(member.sealed(&member.shards_under(prefixes)?).await?)
-        } else {
-            self.epoch.map(Epoch)
-        };
-        Ok(epoch.map(|epoch| member.client.snapshot_at(epoch)))
+        Ok(Some(client.snapshot_at(epoch)))
     }
 }
 

@@ -5,20 +5,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_client::{Charter, ReplicaStatus, ShardStatus};
+use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus};
 use ledgerline_gateway::json::Status;
 use ledgerline_protocol::Phase;
 
 use super::Member;
-use super::failure::{Exit, Failure};
+use super::failure::{Exit, Failure, SEALS_STOPPED};
 use super::output::{printable, say, say_json, say_table};
 use super::saving::keep;
 use crate::charter::time;
 
 const HEADINGS: [&str; 6] = ["SHARD", "REGION", "SERVING", "SEAL LAG", "CAN TAKE", "TROUBLE"];
-
-/// A fence is usually sealed past within 3 seconds.
-const STOPPED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -61,14 +58,24 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         status.shards.iter().filter_map(|shard| stoppage(charter, shard)).try_for_each(say)?;
     }
 
-    let Some(lost) = status.shards.iter().find(|shard| !shard.has_quorum()) else { return Ok(()) };
-    let advice = if status.replicas().all(|replica| replica.health.is_none()) {
-        "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
-    } else {
-        "A shard needs 5 of its 6 replicas. The charter says who runs each."
+    Ok(verdict(&status)?)
+}
+
+/// Fails if any shard has lost its quorum, or has stopped sealing.
+fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
+    let lost = status.shards.iter().find(|shard| !shard.has_quorum());
+    let stopped = status.shards.iter().find_map(|shard| shard.stoppage);
+    let advice = match (lost, stopped) {
+        (None, None) => return Ok(()),
+        (None, Some(_)) => SEALS_STOPPED,
+        _ if status.replicas().all(|replica| replica.health.is_none()) => {
+            "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
+        }
+        _ => "A shard needs 5 of its 6 replicas. The charter says who runs each.",
     };
-    let failure = Failure::new(Exit::Unavailable, format!("shard {} has no quorum", lost.shard.0));
-    Err(failure.advise(advice).into())
+    let lost = lost.map(|shard| format!("shard {} has no quorum", shard.shard.0));
+    let troubles: Vec<_> = lost.into_iter().chain(stopped.map(|it| it.to_string())).collect();
+    Err(Failure::new(Exit::Unavailable, troubles.join(", and ")).advise(advice))
 }
 
 fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
@@ -89,13 +96,12 @@ fn row(charter: &Charter, shard: &ShardStatus) -> [String; 6] {
 
 /// Replicas that serve, and yet cannot help with what holds up the seals.
 fn stoppage(charter: &Charter, shard: &ShardStatus) -> Option<String> {
-    let unsealed = charter.end_of(shard.sealed.filter(|_| shard.seal_lag > Some(STOPPED_AFTER))?);
+    let unsealed = charter.end_of(shard.sealed.filter(|_| shard.stoppage.is_some())?);
     let is_fenced = |it: &&ReplicaStatus| it.health.as_ref().is_some_and(|it| it.fence > unsealed);
     let fenced = shard.replicas.iter().filter(is_fenced).map(|it| it.replica.to_string());
     let fenced = Some(Vec::from_iter(fenced).join(" and ")).filter(|names| !names.is_empty())?;
     Some(format!(
-        "\nShard {} has sealed nothing since {}, and {fenced} lost the votes of that time.\n\
-         If this lasts, see \"Seals that have stopped\" in docs/operating.md.",
+        "\nShard {} has sealed nothing since {}, and {fenced} lost the votes of that time.",
         shard.shard.0,
         time(unsealed),
     ))

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use ledgerline_client::{Change, Error, Feed, Start, Timestamp};
+use ledgerline_client::{Change, Error, Feed, Outage, Start, Timestamp};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
@@ -23,7 +23,8 @@ pub struct Arguments {
     /// A table, such as claim, or the leading segments of its keys. You see what you may read.
     prefix: String,
 
-    /// Where to begin: now, oldest, a time such as 2027-01-15T08:00:00Z, or an age such as 10m.
+    /// Where to begin: now; oldest, which fails if any history has expired; kept, which leaves that
+    /// out; a time such as 2027-01-15T08:00:00Z; or an age such as 10m.
     #[arg(long, value_name = "WHEN", default_value = "now", value_parser = parse_start)]
     from: Start,
 
@@ -41,9 +42,10 @@ fn parse_start(text: &str) -> Result<Start, &'static str> {
     match (text, humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
         ("now", ..) => Ok(Start::Now),
         ("oldest", ..) => Ok(Start::Oldest),
+        ("kept", ..) => Ok(Start::Kept),
         (_, Ok(age), _) => Ok(Start::Since(now - age)),
         (_, _, Ok(time)) => Ok(Start::Since(time.into())),
-        _ => Err("it is not now, oldest, a time or an age"),
+        _ => Err("it is not now, oldest, kept, a time or an age"),
     }
 }
 
@@ -97,6 +99,10 @@ impl Watcher<'_> {
         loop {
             let next = member.patiently(async || {
                 let next = tokio::time::timeout(HEARTBEAT, self.feed.next()).await;
+                if let Ok(Err(stoppage @ Error::Unavailable(Outage::SealsStopped { .. }))) = &next {
+                    tracing::warn!("{stoppage}; still watching");
+                    return Ok(None);
+                }
                 next.ok().transpose()
             });
             match next.await {

@@ -5,6 +5,7 @@ mod bulk;
 mod common;
 mod failures;
 mod reading;
+mod time;
 
 use std::fs;
 use std::path::PathBuf;

@@ -231,6 +231,7 @@ impl<'a> Run<'a> {
     async fn vote(&self, draft: Draft) -> Result<Commit, Setback> {
         let mut passes = Vec::new();
         for shard in draft.shards(self.client.charter()).map_err(Error::from)? {
+            self.client.check_clock_before(shard, self.deadline).await;
             passes.push(self.wait_for(self.client.admission_to(shard)).await?);
         }
         let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);

@@ -21,7 +21,7 @@ const GRACE_MARGIN: Duration = Duration::from_millis(2);
 
 impl Coordinator {
     pub(super) fn start(&mut self, context: &mut Context) {
-        self.started = Some(context.now.max(self.header.ts()));
+        self.started = Some(context.now.max(self.due));
         for participant in &mut self.participants {
             let shard = participant.tally.shard;
             if let Some(seat) =
@@ -43,7 +43,7 @@ impl Coordinator {
     pub(super) fn retry_later(&mut self, context: &Context) {
         let waits =
             self.header.shards().map(|shard| context.scores.retry_after(shard, self.retries));
-        self.retry_at = context.now.max(self.header.ts()) + waits.max().unwrap_or_default();
+        self.retry_at = context.now.max(self.due) + waits.max().unwrap_or_default();
         let refused = |participant: &Participant| {
             participant.seats.iter().any(|heard| heard.refusal.is_some())
         };

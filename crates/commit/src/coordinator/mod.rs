@@ -85,6 +85,8 @@ struct Heard {
 
 pub(crate) struct Coordinator {
     header: Header,
+    /// The header's timestamp, by our clock.
+    due: Timestamp,
     goal: Goal,
     is_author: bool,
     grace_ends: Timestamp,
@@ -113,6 +115,7 @@ impl Coordinator {
     /// The header must have passed [`Header::check_form`]. A finisher has no `parts`.
     pub fn new(
         header: Header,
+        due: Timestamp,
         parts: Vec<Arc<Part>>,
         goal: Goal,
         deadline: Timestamp,
@@ -128,7 +131,8 @@ impl Coordinator {
         Coordinator {
             goal,
             is_author,
-            grace_ends: header.ts() + timing.grace(),
+            due,
+            grace_ends: due + timing.grace(),
             skew: timing.skew(),
             participants: header.shards().map(participant).collect(),
             log_place: header.shards().take_while(|shard| *shard != header.log_shard()).count(),

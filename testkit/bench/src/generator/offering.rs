@@ -219,6 +219,7 @@ impl Generator {
                 Error::Conflict => Outcome::Conflict,
                 Error::Unavailable(_)
                 | Error::CursorExpired
+                | Error::Expired(_)
                 | Error::BadCursor
                 | Error::Stranger
                 | Error::Setup(_) => Outcome::Unavailable,

@@ -73,7 +73,7 @@ def make(plan, id):
         reply = carry_out(plan, id, attempts)
     except (ledgerline.Conflict, ledgerline.Denied) as error:
         reply = {"answer": type(error).__name__}
-    except ledgerline.Unavailable as error:
+    except (ledgerline.Unavailable, ledgerline.Expired) as error:
         reply = {"answer": {"Refused": str(error)}}
     except ledgerline.AlreadyExists as error:
         reply = {"answer": {"Taken": error.key}}

@@ -156,7 +156,7 @@ impl Gateway {
     ) -> Result<()> {
         let resume = cursor.map(|cursor| format!("Last-Event-ID: {cursor}\r\n"));
         let headers = self.pass() + &resume.unwrap_or_default();
-        let path = format!("/v1/feed?prefix={prefix}&start=oldest");
+        let path = format!("/v1/feed?prefix={prefix}&start=kept");
         let mut lines = match self.send(&path, &headers, None).await {
             Err(error) if matches!(error.downcast_ref(), Some(Problem { status: 503, .. })) => {
                 return Ok(());

@@ -76,7 +76,7 @@ impl Script {
         cursor: Option<&str>,
         handle: Handler<'_>,
     ) -> Result<()> {
-        self.send(json!({"prefix": prefix, "start": cursor.unwrap_or("oldest")})).await?;
+        self.send(json!({"prefix": prefix, "start": cursor.unwrap_or("kept")})).await?;
         while handle(self.receive().await?).is_continue() {}
         Ok(())
     }

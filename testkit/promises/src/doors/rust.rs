@@ -54,7 +54,7 @@ impl Library {
         cursor: Option<&str>,
         handle: Handler<'_>,
     ) -> Result<()> {
-        let start = cursor.map(str::parse).transpose()?.map_or(Start::Oldest, Start::After);
+        let start = cursor.map(str::parse).transpose()?.map_or(Start::Kept, Start::After);
         let mut feed = match self.client.feed(prefix, start).await {
             Err(Error::Unavailable(_)) => return Ok(()),
             opened => opened?,

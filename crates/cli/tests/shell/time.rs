@@ -1,0 +1,90 @@
+//! History that has expired, seals that have stopped, and a member whose clock is off.
+
+use std::process::Command;
+
+use ledgerline_client::{Error, Outage, ShardId};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::Timing;
+use serde_json::Value;
+
+use crate::Desk;
+use crate::common::{eventually, printed_by, replica};
+
+#[test]
+fn history_that_has_expired_is_called_so() {
+    let timing = Timing { epoch_ms: 100, retention_epochs: 16, ..Timing::default() };
+    let desk = Desk::new(&Plan { timing, ..Plan::default() });
+    desk.said("put once/r0/g/1 x --create --keep old");
+    let in_its_time = desk.cluster.health(replica(0, 0)).unwrap().closed;
+    // Replicas also remember the last few epochs that they were asked about.
+    desk.cluster.wait_for(&desk.cluster.replicas(), |it| it.applied > in_its_time + 60).unwrap();
+
+    desk.fails("watch once --from oldest --once", 3, "past the retention period");
+    for words in
+        ["outcome --proof old.proof", "receipt --proof old.proof", "receipt --record once/r0/g/1"]
+    {
+        let said = desk.fails(words, 3, "past the retention period");
+        assert!(!said.contains("later"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn seals_that_have_stopped_are_reported_with_their_age() {
+    let desk = Desk::new(&Plan::new(2, 8));
+    // Shard 0 has all of its replicas, and cannot seal past a transaction that shard 1 holds up.
+    ShardId(1).replicas().for_each(|replica| desk.cluster.pause(replica).unwrap());
+    let strand = "txn put rec/r0/g/1 x put rec/r1/g/1 x --timeout 2s";
+    eventually("it is stranded", || desk.run(strand).status.code() == Some(7));
+
+    let stopped = "shard 0 has sealed nothing for ";
+    let status = || String::from_utf8(desk.run("status --patience 500ms").stderr).unwrap();
+    eventually("status says so", || status().contains(stopped));
+    let status: Value = serde_json::from_slice(&desk.run("status --json").stdout).unwrap();
+    assert_eq!(status["shards"][0]["seals_stopped"], true);
+    desk.fails("get rec/r0/g/2 --snapshot --timeout 1s", 6, stopped);
+    desk.fails("watch rec/r0 --once --timeout 1s", 6, stopped);
+
+    let client = desk.cluster.client(0).await;
+    let mut feed = client.feed("rec/r0", ledgerline_client::Start::Now).await.unwrap();
+    let errors =
+        [client.snapshot().await.err(), feed.try_next().await.err(), feed.next().await.err()];
+    for error in errors {
+        let Some(Error::Unavailable(Outage::SealsStopped { shard, age })) = error else {
+            panic!("{error:?}")
+        };
+        assert!(shard == ShardId(0) && age.as_secs() >= 10, "{shard:?} {age:?}");
+    }
+
+    ShardId(1).replicas().for_each(|replica| desk.cluster.resume(replica).unwrap());
+    eventually("they have resumed", || desk.run("status").status.success());
+}
+
+#[test]
+fn a_member_whose_clock_is_off_is_served_and_told() {
+    let desk = Desk::with_liars();
+    desk.write("skew.c", include_str!("skew.c"));
+    let mut compile = Command::new("cc");
+    compile.args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"]).current_dir(&desk.folder);
+    printed_by(&compile.output().unwrap());
+
+    for skew_ms in [800, -5_000, 3_600_000, -3_600_000_i64] {
+        let run = |words: &str| {
+            let mut command = desk.command(words);
+            command.env("LD_PRELOAD", desk.file("skew.so")).env("SKEW_MS", skew_ms.to_string());
+            command.output().unwrap()
+        };
+        let saved = run(&format!("txn put rec/r0/g/1 {skew_ms} put rec/r1/g/1 x"));
+        printed_by(&saved);
+        let (warning, way) = (
+            String::from_utf8_lossy(&saved.stderr),
+            if skew_ms > 0 { "ahead of" } else { "behind" },
+        );
+        assert!(warning.contains(&format!(" s {way} the replicas'")), "{warning}");
+        assert_eq!(printed_by(&run("get rec/r0/g/1 --snapshot")).trim(), skew_ms.to_string());
+
+        let status: Value = serde_json::from_str(&printed_by(&run("status --json"))).unwrap();
+        let found = status["clock_ahead_ms"].as_i64().unwrap();
+        assert!(found.abs_diff(skew_ms) < 700, "{found} for {skew_ms}");
+    }
+    assert_eq!(desk.json("status")["clock_ahead_ms"], 0);
+}
