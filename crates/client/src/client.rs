@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_commit::{Breadth, Done, Goal, ReadError};
+use ledgerline_commit::{Done, Goal, ReadError};
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
     Charter, Entry, Header, Health, Key, MemberId, Party, Phase, Proof, Refusal, ReplicaId,
@@ -18,7 +18,7 @@ use crate::clock::Clock;
 use crate::driver::{Handle, Lane, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
-use crate::reading::{Reading, record_of, total_of};
+use crate::reading::{record_of, total_of};
 use crate::{Error, Expiry, Outage, Transaction};
 
 /// How long a call may take unless it is told otherwise.
@@ -182,8 +182,7 @@ impl Client {
         self.entry(key).await.map(record_of)
     }
 
-    /// Reads one counter, as a transaction of its own. A busy counter changes faster than a read of
-    /// it can be confirmed: read such a one from a [`snapshot`](Self::snapshot).
+    /// Reads one counter, as a transaction of its own, however many adds it is taking.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.expect_counter(&key, true)?;
@@ -191,20 +190,10 @@ impl Client {
     }
 
     /// Reads one key of any kind with its version. It sees whatever was saved before it began.
-    ///
-    /// It takes one round trip and no signatures, unless the key is being written just then.
     pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
-        let key = key.into();
-        match self.read_entry(key.clone(), Reading::within(TIMEOUT, Breadth::Confirmed)).await {
-            Err(Error::Conflict) => {
-                let read = |transaction: Transaction| {
-                    let key = key.clone();
-                    async move { transaction.entry(key).await }
-                };
-                self.transact(read).await.map(|saved| saved.value)
-            }
-            result => result,
-        }
+        let key = &key.into();
+        let read = |transaction: Transaction| async move { transaction.entry(key.clone()).await };
+        self.transact(read).await.map(|saved| saved.value)
     }
 
     /// Learns what became of anyone's transaction, and finishes it if it is still undecided.

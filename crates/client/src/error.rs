@@ -130,7 +130,7 @@ impl From<ReadError> for Error {
         match error {
             ReadError::Refused(refusal) => refusal.into(),
             ReadError::Unavailable => Outage::TimedOut.into(),
-            ReadError::Contended | ReadError::Unconfirmed => Error::Conflict,
+            ReadError::Contended => Error::Conflict,
         }
     }
 }

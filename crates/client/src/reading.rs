@@ -1,4 +1,4 @@
-//! Reading from replicas, for a transaction, a snapshot, a feed or a lone read.
+//! Reading from replicas, for a transaction, a snapshot or a feed.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::{Client, Error, Expiry};
 pub(crate) struct Reading {
     pub breadth: Breadth,
     pub at: Option<Epoch>,
+    /// Leaves out the adds that are stamped later, so that replicas can agree on a busy counter.
+    pub counters_as_of: Option<Timestamp>,
     pub deadline: Timestamp,
     pub recall: Recall,
 }
@@ -32,7 +34,13 @@ pub(crate) enum Recall {
 
 impl Reading {
     pub fn within(timeout: Duration, breadth: Breadth) -> Reading {
-        Reading { breadth, at: None, deadline: now() + timeout, recall: Recall::Nothing }
+        Reading {
+            breadth,
+            at: None,
+            counters_as_of: None,
+            deadline: now() + timeout,
+            recall: Recall::Nothing,
+        }
     }
 }
 
@@ -87,7 +95,11 @@ impl Client {
     }
 
     pub(crate) async fn read_entry(&self, key: Key, reading: Reading) -> Result<Entry, Error> {
-        match self.read(Target::Key(key), reading).await? {
+        let target = match reading.counters_as_of {
+            Some(at) if self.expect_counter(&key, true).is_ok() => Target::Counter { key, at },
+            _ => Target::Key(key),
+        };
+        match self.read(target, reading).await? {
             Answer::Entry(entry) => Ok(entry),
             _ => Err(Refusal::Invalid.into()),
         }

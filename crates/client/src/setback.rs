@@ -16,6 +16,8 @@ pub(crate) struct Setback {
 pub(crate) enum Source {
     /// The replicas aborted it.
     Votes,
+    /// It wrote nothing, and the replicas found what it read stale.
+    Check,
     /// It lost to another of this client's transactions, and was never sent.
     Sibling,
     /// Its batch was aborted, and the next that it joins is to have at most `room` calls.

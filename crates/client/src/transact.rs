@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Key, Proof, Submission, Verified};
+use ledgerline_protocol::{Key, Proof, Submission, Timestamp, Verified};
 
 use crate::client::TIMEOUT;
 use crate::driver::{Lane, now};
 use crate::reading::Reading;
-use crate::run::Run;
+use crate::run::{Effect, Run};
 use crate::sending::QUORUM_AWAITED_FOR;
 use crate::setback::Setback;
 use crate::{Client, Error, Outage, Transaction};
@@ -74,11 +74,21 @@ pub struct Saved<T> {
     pub value: T,
     /// How many times the closure ran.
     pub attempts: u32,
+    /// Its place in the serial order that snapshots show.
+    pub at: Timestamp,
     /// It is there whenever the transaction wrote anything, or [asked for a proof](Options::prove).
     pub commit: Option<Commit>,
 }
 
 impl<T> Saved<T> {
+    fn new(value: T, attempts: u32, effect: Effect) -> Saved<T> {
+        let (at, commit) = match effect {
+            Effect::Checked(at) => (at, None),
+            Effect::Committed(commit) => (commit.proof.header.ts(), Some(commit)),
+        };
+        Saved { value, attempts, at, commit }
+    }
+
     /// The commit of a transaction that is known to write, or that asked for a proof.
     ///
     /// # Panics
@@ -106,6 +116,9 @@ impl Client {
     ///
     /// After a conflict or a passing outage, `work` is run again, so it should have no effects but
     /// through its [`Transaction`]. It is never run again while an earlier attempt might commit.
+    ///
+    /// If it writes nothing, it takes no lock and has no proof, unless it [asks](Options::prove).
+    /// See [`Transaction::counter`] for the one case in which that is not strict.
     ///
     /// If `work` fails or breaks a rule, nothing is written. The error is returned once the replicas
     /// have confirmed what it read, so that no error rests on a state that never was.
@@ -144,7 +157,7 @@ impl Client {
             let rw_set = run.end(&transaction, result.is_ok());
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
-                    Ok(commit) => return Ok(Saved { value, attempts: run.attempts(), commit }),
+                    Ok(effect) => return Ok(Saved::new(value, run.attempts(), effect)),
                     Err(denial @ Setback { error: Error::Denied(_), .. })
                         if !denial.is_shared() =>
                     {

@@ -67,7 +67,11 @@ impl Transaction {
         try_join_all(keys.into_iter().map(|key| self.get(key)))
     }
 
-    /// Reads a counter. Unlike an [`add`](Self::add), this conflicts with other transactions' adds.
+    /// Reads a counter. In a transaction that writes, this conflicts with others' adds.
+    ///
+    /// One that only reads is given a busy counter as of a moment after it began. That is
+    /// serializable, and includes every add that was saved before it began. But of two adds that
+    /// are both made meanwhile, it may include only the second, if some member's clock is slow.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.0.client.expect_counter(&key, true)?;

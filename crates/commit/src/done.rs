@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, ShardId, Verified,
+    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, ShardId, Timestamp, Verified,
 };
 
 /// The result of one task of a [`Session`](crate::Session).
@@ -31,6 +31,7 @@ pub enum Done {
         header: Header,
     },
     Read(Result<Answer, ReadError>),
+    Checked(Result<(), Doubt>),
     Header(Result<Header, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),
@@ -39,6 +40,18 @@ pub enum Done {
     /// One replica's word, unchecked.
     Audit(Result<Box<AuditAnswer>, ReadError>),
     Health(Result<Box<Health>, ReadError>),
+}
+
+/// Why a check did not confirm what was read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// Some of it has changed, or is about to.
+    Stale {
+        /// No write to these keys that was saved before the check began is stamped after this.
+        newest: Option<Timestamp>,
+    },
+    /// Fewer than five replicas of some shard would say. A vote needs only four.
+    TooFew,
 }
 
 /// Why a question got no answer that can be believed.
@@ -50,6 +63,4 @@ pub enum ReadError {
     Unavailable,
     #[error("the data changes too fast for two replicas to agree on it")]
     Contended,
-    #[error("the replicas did not confirm that the answer is the newest")]
-    Unconfirmed,
 }

@@ -11,11 +11,13 @@
 //! | `shard_tally` | what one shard has signed about it, verified only when it is needed |
 //! | `announcements` | signatures for the replicas that an outcome's MACs did not convince |
 //! | `read` | one question about committed data |
+//! | `check` | confirming what a transaction read, with no lock and no vote |
 //! | `lookup` | headers, seals and health |
 //! | `follower` | fetching the links of the charter's chain that replicas have and we lack |
 //! | `peer_scores` | what experience says of each replica; it affects speed, and never safety |
 
 mod announcements;
+mod check;
 mod context;
 mod coordinator;
 mod done;
@@ -26,7 +28,8 @@ mod read;
 mod session;
 mod shard_tally;
 
+pub use check::PINNED_AFTER;
 pub use coordinator::Goal;
-pub use done::{Done, ReadError};
+pub use done::{Done, Doubt, ReadError};
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};

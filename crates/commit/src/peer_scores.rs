@@ -210,6 +210,12 @@ impl PeerScores {
         reachable
     }
 
+    /// Whether five replicas of `shard` seem to be answering. If not, they are probed.
+    pub fn has_five(&mut self, shard: ShardId, now: Timestamp) -> bool {
+        self.need(shard, now);
+        !self.shard(shard).is_in_doubt()
+    }
+
     /// When `shard` was last found to lack its quorum.
     pub fn unreachable_at(&self, shard: ShardId) -> Option<Timestamp> {
         self.shard(shard).unreachable_at

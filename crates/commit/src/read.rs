@@ -24,9 +24,6 @@ pub enum Breadth {
     Narrow,
     /// All, for the newest answer that two vouch for. A liar and a laggard cannot keep it old.
     Wide,
-    /// All, for four that agree and know of no prepared write. The answer was the newest at some
-    /// moment of the read. Failing that, the result is [`ReadError::Unconfirmed`].
-    Confirmed,
 }
 
 /// The exchange with one replica.
@@ -42,7 +39,6 @@ struct Exchange {
     /// It has been late, or withheld or garbled an answer.
     failed: bool,
     digest: Option<Digest>,
-    contended: bool,
     refusal: Option<Refusal>,
 }
 
@@ -98,15 +94,14 @@ impl Read {
         }
         let is_notice = matches!(reply, Reply::Parked { .. });
         match reply {
-            Reply::Answer { digest, answer, contended, .. } => {
+            Reply::Answer { digest, answer, .. } => {
                 let answer = answer.filter(|answer| answer.digest() == digest);
                 exchange.failed |= exchange.full && answer.is_none();
                 (exchange.digest, exchange.refusal) = (Some(digest), None);
-                exchange.contended = contended;
                 if let Some(answer) = answer {
                     self.answers[from.seat.index()] = Some((digest, answer));
                 }
-                if is_first && !contended && !exchange.parked {
+                if is_first && !exchange.parked {
                     context.scores.answer_took(self.shard, context.now.since(self.started));
                 }
             }
@@ -261,11 +256,7 @@ impl Read {
     }
 
     fn support(&self, digest: Digest) -> usize {
-        let counts = |exchange: &&Exchange| {
-            exchange.digest == Some(digest)
-                && !(exchange.contended && self.breadth == Breadth::Confirmed)
-        };
-        self.exchanges.iter().filter(counts).count()
+        self.exchanges.iter().filter(|exchange| exchange.digest == Some(digest)).count()
     }
 
     fn answer(&self, digest: Digest) -> Option<&Answer> {
@@ -308,14 +299,6 @@ impl Read {
         };
         if let Some(refusal) = self.refusals().find(is_final) {
             return Some(ReadError::Refused(refusal));
-        }
-        if self.breadth == Breadth::Confirmed && !has_chosen {
-            let digests = self.exchanges.iter().filter_map(|exchange| exchange.digest);
-            let best = digests.map(|digest| self.support(digest)).max().unwrap_or(0);
-            let hopeless = best + (REPLICAS - self.replies()) < OVERLAP;
-            if hopeless || (self.timeouts > 0 && self.replies() >= OVERLAP) {
-                return Some(ReadError::Unconfirmed);
-            }
         }
         (self.disagreements >= DISAGREEMENTS && !has_chosen).then_some(ReadError::Contended)
     }

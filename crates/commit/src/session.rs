@@ -7,18 +7,19 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    AuditQuery, Charter, ClockOffset, Header, Query, Refusal, ReplicaId, Reply, Request, ShardId,
-    Stamp, Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
+    AuditQuery, Charter, Check, ClockOffset, Header, Query, Refusal, ReplicaId, Reply, Request,
+    ShardId, Stamp, Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
 use crate::announcements::Announcements;
+use crate::check::Checker;
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::follower::Follower;
 use crate::lookup::{Lookup, Question};
 use crate::peer_scores::PeerScores;
 use crate::read::Read;
-use crate::{Breadth, Done, Goal, ReadError};
+use crate::{Breadth, Done, Doubt, Goal, ReadError};
 
 /// The tag of probes. No task has it, since only the fact of a reply matters.
 const PROBE: Tag = 0;
@@ -40,6 +41,7 @@ pub struct Step {
 enum Machine {
     Coordinator(Box<Coordinator>),
     Read(Box<Read>),
+    Check(Checker),
     Lookup(Box<Lookup>),
 }
 
@@ -48,6 +50,7 @@ impl Machine {
         match self {
             Machine::Coordinator(coordinator) => coordinator.receive(from, reply, context),
             Machine::Read(read) => read.receive(from, reply, context),
+            Machine::Check(checker) => checker.receive(from, reply),
             Machine::Lookup(lookup) => lookup.receive(from, reply),
         }
     }
@@ -56,6 +59,7 @@ impl Machine {
         match self {
             Machine::Coordinator(coordinator) => coordinator.advance(context),
             Machine::Read(read) => read.advance(context).map(Done::Read),
+            Machine::Check(checker) => checker.advance(context).map(Done::Checked),
             Machine::Lookup(lookup) => lookup.advance(context),
         }
     }
@@ -66,6 +70,7 @@ impl Machine {
                 Done::Unknown { header: coordinator.header().clone() }
             }
             Machine::Read(read) => Done::Read(Err(read.expire())),
+            Machine::Check(_) => Done::Checked(Err(Doubt::TooFew)),
             Machine::Lookup(lookup) => lookup.expire(),
         }
     }
@@ -74,6 +79,7 @@ impl Machine {
         match self {
             Machine::Coordinator(coordinator) => coordinator.next_wake(now),
             Machine::Read(read) => read.next_wake(),
+            Machine::Check(checker) => checker.next_wake(),
             Machine::Lookup(lookup) => lookup.next_wake(),
         }
     }
@@ -211,6 +217,17 @@ impl Session {
         }
     }
 
+    /// Confirms reads that are all complete. Ends in [`Done::Checked`].
+    pub fn check(&mut self, check: Check, deadline: Timestamp) -> Tag {
+        let (tag, rounds) = (self.new_tag(), if check.needs_second_round() { 2 } else { 1 });
+        let Ok(shares) = check.split(&self.charter) else {
+            return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
+        };
+        let ordered = |(shard, check)| (shard, check, self.scores.readers(shard, self.last_step));
+        let checker = Checker::new(tag, rounds, shares.into_iter().map(ordered));
+        self.start(tag, Machine::Check(checker), deadline)
+    }
+
     /// Finds the header of a transaction that committed in `shard`. Ends in [`Done::Header`].
     pub fn find_header(&mut self, shard: ShardId, stamp: Stamp, deadline: Timestamp) -> Tag {
         self.look_up(shard, Question::Header(stamp), deadline)
@@ -327,7 +344,7 @@ impl Session {
         };
         self.tasks.get(tag).is_none_or(|task| match &task.machine {
             Machine::Read(read) => read.is_of_a_seal(),
-            Machine::Coordinator(_) | Machine::Lookup(_) => false,
+            Machine::Coordinator(_) | Machine::Check(_) | Machine::Lookup(_) => false,
         })
     }
 

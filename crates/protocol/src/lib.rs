@@ -6,6 +6,7 @@
 mod amendment;
 mod audit;
 mod charter;
+mod check;
 mod contradiction;
 mod draft;
 mod ed25519;
@@ -39,6 +40,7 @@ pub use audit::{AuditAnswer, AuditQuery, Comparison, Tallies, Walk};
 pub use charter::{
     Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing,
 };
+pub use check::{Check, CheckedRead, Finding};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amendment, Answer, AuditAnswer, AuditQuery, Contradiction, Digest, Epoch, Evidence, Garbled,
-    Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal, Signed, Stamp,
-    Timestamp, TransactionId, Violation,
+    Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Epoch, Evidence,
+    Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal,
+    Signed, Stamp, Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -49,6 +49,12 @@ pub enum Request {
         tag: Tag,
         query: Query,
         full: bool,
+    },
+    /// Asks whether what was read in this shard still holds. The reply repeats the `round`.
+    Check {
+        tag: Tag,
+        round: u8,
+        check: Arc<Check>,
     },
     /// Asks for a vote. Only the author may send it.
     Prepare {
@@ -113,12 +119,17 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Reply {
-    /// `contended` says that a prepared write could change the answer.
     Answer {
         tag: Tag,
         digest: Digest,
         answer: Option<Answer>,
-        contended: bool,
+    },
+    /// No write to the keys that is stamped after `newest` has this replica's commit vote.
+    Checked {
+        tag: Tag,
+        round: u8,
+        finding: Finding,
+        newest: Timestamp,
     },
     /// A vote, an ack or an outcome. An abort vote comes with its reason, and a vote or an ack
     /// with a MAC for each of the header's replicas.
@@ -201,6 +212,7 @@ impl Reply {
     pub fn subject(&self) -> Option<Subject> {
         match self {
             Reply::Answer { tag, .. }
+            | Reply::Checked { tag, .. }
             | Reply::Parked { tag }
             | Reply::Audit { tag, .. }
             | Reply::Header { tag, .. }

@@ -18,6 +18,10 @@ pub const OVERLAP: usize = 3 * FAULTS + 1;
 /// The most replicas that anyone may wait for. This many matching acks decide.
 pub const RESPONSIVE: usize = REPLICAS - FAULTS;
 
+/// Replicas that must clear a reader that takes no lock. The others, with the liars among these,
+/// are then too few to appeal for a write that it missed.
+pub const CLEARANCES: usize = REPLICAS - FAULTS;
+
 /// Peers that must have witnessed a replica's recent position before it signs.
 pub const WITNESSES: usize = 2 * FAULTS + 1;
 

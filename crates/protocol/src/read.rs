@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Charter, Digest, Epoch, FeedPage, FeedQuery, Hasher, Key, KeyRange, MemberTerms, ShardId,
-    Stamp, Value, Version, Violation, limits,
+    Stamp, Timestamp, Value, Version, Violation, limits,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -24,6 +24,11 @@ pub enum Target {
     },
     /// A page of the change feed.
     Changes(Box<FeedQuery>),
+    /// A counter, without the adds that are stamped after a time, unless they are sealed.
+    Counter {
+        key: Key,
+        at: Timestamp,
+    },
 }
 
 impl Target {
@@ -40,7 +45,7 @@ impl Target {
         asker: Option<&MemberTerms>,
     ) -> Result<(ShardId, bool), Violation> {
         let location = match self {
-            Target::Key(key) => charter.locate(key)?,
+            Target::Key(key) | Target::Counter { key, .. } => charter.locate(key)?,
             Target::Range { range, .. } => charter.locate_range(range)?,
             Target::Changes(query) => {
                 let after = query.from.after.as_ref();

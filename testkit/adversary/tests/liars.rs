@@ -72,13 +72,13 @@ fn record(ts: u64, value: &str) -> Answer {
     Answer::Entry(Entry::Record { stamp, value: value.into() })
 }
 
-/// What a reader is told when the honest replica holds `truth` under a prepared write.
+/// What a reader is told when the honest replica holds `truth`.
 fn read(liar: &mut Liar, truth: &Answer, full: bool) -> Reply {
     let query = Query { target: Target::Key("rec/r0/x".into()), at: None };
     let asked = liar.inbound(NOW, CLIENT, Request::Read { tag: 1, query, full }.into());
     let Some(Message::Request(Request::Read { full, .. })) = asked else { panic!("{asked:?}") };
     let (digest, answer) = (truth.digest(), full.then(|| truth.clone()));
-    let honest = Reply::Answer { tag: 1, digest, answer, contended: true };
+    let honest = Reply::Answer { tag: 1, digest, answer };
     match &liar.outbound(NOW, vec![(CLIENT, honest.into())])[..] {
         [(_, Message::Reply(reply))] => reply.clone(),
         other => panic!("{other:?}"),
@@ -225,7 +225,7 @@ fn stale_serves_the_first_version_that_it_saw_and_hides_prepared_writes() {
     read(&mut liar, &old, false);
     for full in [false, true] {
         let answer = full.then(|| old.clone());
-        let expected = Reply::Answer { tag: 1, digest: old.digest(), answer, contended: false };
+        let expected = Reply::Answer { tag: 1, digest: old.digest(), answer };
         assert_eq!(read(&mut liar, &new, full), expected);
     }
 }

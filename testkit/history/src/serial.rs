@@ -6,9 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use crate::counter::{self, Add, CounterRead};
 use crate::graph::{Graph, Node, Span};
-use crate::{Anomaly, Dependency, Observer};
+use crate::{Anomaly, Dependency};
 
 /// A transaction that committed.
 #[derive(Clone, Debug, Default)]
@@ -72,27 +71,8 @@ pub struct Snapshot {
     pub reads: Vec<Read>,
 }
 
-/// A confirmed read of one key. It must be fresh, but has no place in the order.
-#[derive(Clone, Debug)]
-pub struct LoneRead {
-    pub id: u64,
-    pub start_us: u64,
-    pub end_us: u64,
-    pub key: String,
-    pub held: Held,
-}
-
 /// Checks that `order` explains every read, and that it can be made to respect real time.
 pub fn check_serial(order: &[Committed], snapshots: &[Snapshot]) -> Vec<Anomaly> {
-    check_serial_with(order, snapshots, &[])
-}
-
-/// As [`check_serial`], with lone reads too.
-pub fn check_serial_with(
-    order: &[Committed],
-    snapshots: &[Snapshot],
-    lone_reads: &[LoneRead],
-) -> Vec<Anomaly> {
     let mut replay = Replay::default();
     // Keys that are yet to be written are there from the start, so that scans conflict with them.
     for (key, _) in order.iter().flat_map(|transaction| &transaction.writes) {
@@ -109,7 +89,6 @@ pub fn check_serial_with(
         replay.apply(transaction);
     }
     snapshots.for_each(|snapshot| replay.compare(snapshot.id, &snapshot.reads));
-    lone_reads.iter().for_each(|read| replay.place(read));
     replay.anomalies.extend(replay.graph.cycles());
     replay.anomalies
 }
@@ -121,17 +100,9 @@ enum Access {
     Write,
 }
 
-/// One committed write of a key.
-struct Change {
-    node: Node,
-    span: Span,
-    write: Write,
-    result: Held,
-}
-
 #[derive(Default)]
 struct KeyState {
-    changes: Vec<Change>,
+    held: Held,
     /// The latest run of accesses that commute with each other, and the junction after them.
     run: Option<(Access, Node)>,
     /// The junction after the run before that.
@@ -139,10 +110,6 @@ struct KeyState {
 }
 
 impl KeyState {
-    fn held(&self) -> Held {
-        self.changes.last().map_or(Held::Absent, |change| change.result)
-    }
-
     /// Orders `node` after every earlier access that it conflicts with.
     fn access<'a>(&mut self, key: &'a str, access: Access, node: Node, graph: &mut Graph<'a>) {
         let junction = match self.run {
@@ -182,7 +149,7 @@ impl<'a> Replay<'a> {
             }
         };
         let keys = self.keys.range::<str, _>((Bound::Included(from.as_str()), to));
-        keys.map(|(key, state)| (*key, state.held())).collect()
+        keys.map(|(key, state)| (*key, state.held)).collect()
     }
 
     fn compare(&mut self, id: u64, reads: &[Read]) {
@@ -216,53 +183,16 @@ impl<'a> Replay<'a> {
             let only_adds = matches!(write, Write::Add(_)) && !accesses.contains_key(key.as_str());
             accesses.insert(key, if only_adds { Access::Add } else { Access::Write });
             let state = self.keys.entry(key).or_default();
-            let result = match write {
+            state.held = match write {
                 Write::Put => Held::Record(id),
                 Write::Delete => Held::Absent,
                 Write::Add(amount) => {
-                    Held::Counter(state.held().total().unwrap_or(0) + i128::from(amount))
+                    Held::Counter(state.held.total().unwrap_or(0) + i128::from(amount))
                 }
             };
-            state.changes.push(Change { node, span, write, result });
         }
         for (key, access) in accesses {
             self.keys.entry(key).or_default().access(key, access, node, &mut self.graph);
-        }
-    }
-
-    fn place(&mut self, read: &'a LoneRead) {
-        let LoneRead { id, start_us, end_us, ref key, held } = *read;
-        let span = Span { start_us, end_us };
-        let node = self.graph.transaction(id, span);
-        let changes = &self.keys.entry(key).or_default().changes;
-        let adds = Vec::from_iter(changes.iter().filter_map(|change| match change.write {
-            Write::Add(amount) => Some(Add { amount, span: change.span, node: Some(change.node) }),
-            _ => None,
-        }));
-        if let (false, Some(seen)) = (adds.is_empty(), held.total()) {
-            let reads = vec![CounterRead { id, seen, span, node: Some(node) }];
-            if !counter::place_reads(key, adds, reads, &mut self.graph).is_empty() {
-                let observer = Observer::Transaction(id);
-                self.anomalies.push(Anomaly::WrongCounter { observer, key: key.clone(), seen });
-            }
-            return;
-        }
-        // A key can be absent many times over, so several gaps between its changes may fit.
-        let gaps = (0..=changes.len()).map(|gap| (changes[..gap].last(), changes.get(gap)));
-        let fitting = Vec::from_iter(gaps.filter(|(before, after)| {
-            before.map_or(Held::Absent, |change| change.result).matches(held)
-                && before.is_none_or(|change| change.span.start_us <= end_us)
-                && after.is_none_or(|change| change.span.end_us >= start_us)
-        }));
-        let (Some((before, _)), Some((_, after))) = (fitting.first(), fitting.last()) else {
-            let difference = format!("{key} was not {held:?} at any moment of the read");
-            return self.anomalies.push(Anomaly::WrongRead { id, difference });
-        };
-        if let Some(change) = before {
-            self.graph.order(change.node, node, Dependency::Wrote(key));
-        }
-        if let Some(change) = after {
-            self.graph.order(node, change.node, Dependency::Missed(key));
         }
     }
 }

@@ -5,9 +5,7 @@ use std::ops::RangeInclusive;
 use ledgerline_history::Anomaly;
 use ledgerline_history::serial::Held::{Absent, Counter, Record};
 use ledgerline_history::serial::Write::{Add, Delete, Put};
-use ledgerline_history::serial::{
-    Committed, Held, LoneRead, Read, Snapshot, Write, check_serial, check_serial_with,
-};
+use ledgerline_history::serial::{Committed, Held, Read, Snapshot, Write, check_serial};
 
 fn committed(
     id: u64,
@@ -32,10 +30,6 @@ fn key(key: &str, held: Held) -> Read {
 fn scan(rows: &[(&str, u64)]) -> Read {
     let rows = rows.iter().map(|(key, writer)| (key.to_string(), *writer)).collect();
     Read::Range { from: "a".into(), to: Some("m".into()), rows }
-}
-
-fn lone(id: u64, span: RangeInclusive<u64>, key: &str, held: Held) -> LoneRead {
-    LoneRead { id, start_us: *span.start(), end_us: *span.end(), key: key.into(), held }
 }
 
 #[test]
@@ -82,24 +76,11 @@ fn a_snapshot_sees_exactly_its_prefix() {
 }
 
 #[test]
-fn a_lone_read_must_be_fresh() {
+fn readers_may_not_see_a_write_and_then_miss_it() {
     let order = [
-        committed(1, 10..=19, &[], &[("a", Put), ("z", Add(1))]),
-        committed(2, 30..=39, &[], &[("a", Delete), ("z", Add(10))]),
-        committed(3, 30..=39, &[], &[("z", Add(100))]),
+        committed(3, 20..=29, &[key("b", Absent)], &[]),
+        committed(1, 0..=99, &[], &[("a", Put), ("b", Put)]),
+        committed(2, 10..=19, &[key("a", Record(1))], &[]),
     ];
-    let accepts = |read| check_serial_with(&order, &[], &[read]).is_empty();
-    assert!(accepts(lone(4, 15..=25, "a", Absent)));
-    assert!(!accepts(lone(4, 20..=29, "a", Absent)));
-    assert!(accepts(lone(4, 25..=35, "a", Absent)));
-    assert!(!accepts(lone(4, 40..=49, "a", Record(1))));
-    assert!(accepts(lone(4, 30..=39, "z", Counter(101))));
-    assert!(!accepts(lone(4, 30..=39, "z", Counter(110))));
-}
-
-#[test]
-fn lone_reads_may_not_see_a_write_and_then_miss_it() {
-    let order = [committed(1, 0..=99, &[], &[("a", Put), ("b", Put)])];
-    let reads = [lone(2, 10..=19, "a", Record(1)), lone(3, 20..=29, "b", Absent)];
-    assert!(matches!(check_serial_with(&order, &[], &reads)[..], [Anomaly::Cycle(_)]));
+    assert!(matches!(check_serial(&order, &[])[..], [Anomaly::Cycle(_)]));
 }

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, AuditAnswer, AuditQuery, Beacon, Change, Digest, Entry, Epoch, Evidence, FeedPage,
-    FeedQuery, Garbled, HandOver, Header, Health, Item, Justification, KeyRange, Listed, Message,
-    Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Reason, Refusal, Reply, Request,
-    Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject, Tallies, Target, Version,
-    Violation, Walk, Welcome,
+    Answer, AuditAnswer, AuditQuery, Beacon, Change, Check, Digest, Entry, Epoch, Evidence,
+    FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification, KeyRange,
+    Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Reason, Refusal,
+    Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject, Tallies,
+    Target, Version, Violation, Walk, Welcome,
 };
 
 use crate::{
@@ -70,10 +70,15 @@ fn requests() -> Named<Request> {
     let evidence = relay(Statement::Ack { stamp, view: 0, decision: Commit });
     let from = Place { epoch: Epoch(1), after: Some("note/r0/m0/1".into()) };
     let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
+    let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
+    let scans = vec![Scan { range: range(), version: Digest([3; 32]) }];
+    let check = Check::new(TS, reads, scans, &Default::default());
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
         ("read-range", read(Target::Range { range: range(), limit: 10 }, Some(Epoch(2)))),
         ("read-changes", read(Target::Changes(Box::new(feed)), None)),
+        ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
+        ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
         ("prepare", Request::Prepare { header: header.clone(), part: part() }),
         ("withdraw", Request::Withdraw { header: header.clone() }),
         ("inquire", Request::Inquire { header: header.clone() }),
@@ -96,12 +101,8 @@ fn requests() -> Named<Request> {
 
 fn replies() -> Named<Reply> {
     let (header, stamp) = (&header(), header().stamp());
-    let answer = |answer: Answer| Reply::Answer {
-        tag: 1,
-        digest: answer.digest(),
-        answer: Some(answer),
-        contended: false,
-    };
+    let answer =
+        |answer: Answer| Reply::Answer { tag: 1, digest: answer.digest(), answer: Some(answer) };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
     let record = Some((stamp, "row".into()));
     let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];
@@ -129,6 +130,7 @@ fn replies() -> Named<Reply> {
         ("rows", answer(Answer::Rows { rows, more: true })),
         ("changes", answer(Answer::Changes(Box::new(page)))),
         ("parked", Reply::Parked { tag: 1 }),
+        ("checked", Reply::Checked { tag: 1, round: 1, finding: Finding::Stale, newest: TS }),
         ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
         ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),

@@ -1,6 +1,7 @@
 //! The attempts at one transaction: how each reads, and how it is put to the vote.
 
 mod batching;
+mod checking;
 mod retry;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,8 @@ use ledgerline_commit::{Breadth, Session};
 use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Violation, Write, limits};
 
 pub(crate) use self::batching::Gathering;
+use self::checking::Checks;
+pub(crate) use self::checking::Effect;
 use self::retry::Deadlines;
 use crate::admission::{Admission, Pass};
 use crate::batch::{MOST_CALLS, Progress};
@@ -29,7 +32,9 @@ pub(crate) struct Run<'a> {
     deadlines: Deadlines,
     /// Until when it may read and send: one of the `deadlines`.
     deadline: Timestamp,
-    checks: bool,
+    checks_rules: bool,
+    proves: bool,
+    checks: Checks,
     idempotency: Option<Idempotency>,
     attempts: u32,
     /// When the latest attempt began.
@@ -67,7 +72,9 @@ impl<'a> Run<'a> {
             client,
             deadlines,
             deadline: deadlines.sending,
-            checks: !options.skip_local_checks,
+            checks_rules: !options.skip_local_checks,
+            proves: options.prove,
+            checks: Checks::default(),
             idempotency: Idempotency::of(options, client.name()),
             attempts: 0,
             began: now(),
@@ -101,7 +108,13 @@ impl<'a> Run<'a> {
             [] => Recall::Trusted,
             _ => Recall::Everything,
         };
-        Reading { breadth, at: None, deadline: self.deadline, recall }
+        Reading {
+            breadth,
+            at: None,
+            counters_as_of: self.counters_as_of(),
+            deadline: self.deadline,
+            recall,
+        }
     }
 
     /// Waits to be admitted, unless it only joins a batch, which asks nothing more of the replicas.
@@ -143,12 +156,22 @@ impl<'a> Run<'a> {
         rw_set
     }
 
-    pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Option<Commit>, Setback> {
+    pub async fn save(&mut self, rw_set: &ReadWriteSet) -> Result<Effect, Setback> {
         self.take_turn(rw_set)?;
         match self.join(rw_set).await {
-            Some(outcome) => outcome.map(Some),
-            None => self.save_alone(rw_set).await.map(Some),
+            Some(outcome) => outcome.map(Effect::Committed),
+            None if rw_set.writes.is_empty() && rw_set.has_read() && !self.proves => {
+                let effect = self.confirm_reads(rw_set).await?;
+                self.trust_recalled(rw_set);
+                Ok(effect)
+            }
+            None => self.save_alone(rw_set).await.map(Effect::Committed),
         }
+    }
+
+    fn trust_recalled(&self, confirmed: &ReadWriteSet) {
+        let cache = self.client.read_cache();
+        confirmed.recalled.iter().for_each(|key| cache.confirm(key, &confirmed.seen[key]));
     }
 
     /// Makes sure that it is first among this client's transactions at the keys that it updates.
@@ -178,9 +201,10 @@ impl<'a> Run<'a> {
         if may_be_outdated && rw_set.seen.iter().any(|(key, it)| cache.outdates(key, it)) {
             return Err(Setback::sibling());
         }
+        self.note_vote();
         let saved = self.vote(rw_set.draft()).await?;
         self.tickets.iter_mut().for_each(Ticket::won);
-        rw_set.recalled.iter().for_each(|key| cache.confirm(key, &rw_set.seen[key]));
+        self.trust_recalled(rw_set);
         for (key, write) in &rw_set.writes {
             match write {
                 Write::Put(value) => cache.wrote(key, saved.proof.header.stamp(), Some(value)),
@@ -205,9 +229,9 @@ impl<'a> Run<'a> {
     }
 
     /// Checks that an attempt which failed had seen a true state, and was not a repeat.
-    pub async fn confirm(&self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
-        let draft = self.reads_behind_failure(rw_set)?.draft();
-        if draft.is_empty() { Ok(()) } else { self.vote(draft).await.map(drop) }
+    pub async fn confirm(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
+        let reads = self.reads_behind_failure(rw_set)?;
+        if reads.has_read() { self.confirm_reads(&reads).await.map(drop) } else { Ok(()) }
     }
 
     fn reads_behind_failure(&self, rw_set: &ReadWriteSet) -> Result<ReadWriteSet, Setback> {
@@ -234,7 +258,7 @@ impl<'a> Run<'a> {
             self.client.check_clock_before(shard, self.deadline).await;
             passes.push(self.wait_for(self.client.admission_to(shard)).await?);
         }
-        let (client, checks, overtaken) = (self.client.clone(), self.checks, self.overtaken);
+        let (client, checks, overtaken) = (self.client.clone(), self.checks_rules, self.overtaken);
         let writes_nothing = draft.writes.is_empty();
         let read_at = self.should_precede_writers(&draft).then_some(self.began);
         let batch = self.sends.clone();

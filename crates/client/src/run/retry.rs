@@ -115,7 +115,7 @@ impl Run<'_> {
             }
         }
         self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
-        if aborted && reason != Some(Reason::Overtaken) {
+        if source == Source::Check || aborted && reason != Some(Reason::Overtaken) {
             self.check_assumptions(rw_set).await?;
         }
         // With a key found taken, the next attempt is no race.

@@ -15,8 +15,6 @@ enum Manner {
     Has(u64),
     /// Holds this version, and takes 3 ms to say so.
     Slow(u64),
-    /// Holds this version, and a prepared write.
-    Contended(u64),
     /// Says that it is waiting for a write, and gives this version 200 ms later.
     Parks(u64),
     /// Says that it is waiting for a write, and no more.
@@ -37,15 +35,14 @@ fn version(number: u64) -> Answer {
 fn reply(manner: Manner, tag: Tag, full: bool) -> Option<Reply> {
     let (digest, answer): (Digest, _) = match manner {
         Withholds(_) if full => return None,
-        Has(held) | Slow(held) | Parks(held) | Contended(held) | Withholds(held) => {
+        Has(held) | Slow(held) | Parks(held) | Withholds(held) => {
             (version(held).digest(), version(held))
         }
         Garbles(held) => (version(held).digest(), version(666)),
         Refuses(refusal) => return Some(Reply::Refused { subject: Subject::Tag(tag), refusal }),
         Silent | FeignsParking => return None,
     };
-    let contended = matches!(manner, Contended(_));
-    Some(Reply::Answer { tag, digest, answer: full.then_some(answer), contended })
+    Some(Reply::Answer { tag, digest, answer: full.then_some(answer) })
 }
 
 struct Reading {
@@ -119,7 +116,7 @@ fn a_narrow_read_takes_one_value_and_one_digest_and_spreads_the_load() {
 
 #[test]
 fn one_liar_changes_no_answer() {
-    for breadth in [Breadth::Narrow, Breadth::Wide, Breadth::Confirmed] {
+    for breadth in [Breadth::Narrow, Breadth::Wide] {
         LIARS.into_iter().for_each(|liar| check(breadth, beside_five(liar), Ok(2)));
     }
 }
@@ -148,15 +145,6 @@ fn one_answer_alone_is_never_believed() {
 fn attack_21_a_liar_and_a_laggard_cannot_keep_a_wide_read_stale() {
     check(Breadth::Wide, [Has(1), Has(1), Slow(2), Slow(2), Slow(2), Slow(2)], Ok(2));
     check(Breadth::Wide, [Has(1), Has(1), Has(1), Slow(2), Slow(2), Silent], Ok(2));
-}
-
-#[test]
-fn a_lone_read_is_confirmed_only_by_four_that_know_of_no_prepared_write() {
-    let unconfirmed = Err(ReadError::Unconfirmed);
-    let confirm = |manners, expected| check(Breadth::Confirmed, manners, expected);
-    confirm([Has(1), Has(1), Has(1), Slow(1), Contended(1), Silent], Ok(1));
-    confirm([Has(1), Has(1), Has(1), Contended(1), Contended(1), Contended(1)], unconfirmed);
-    confirm([Has(1), Has(1), Has(1), Has(2), Has(2), Silent], unconfirmed);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 /// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
 /// cannot decode for damage and throws it away, so its driver must check this before opening either.
-pub const DISK_FORMAT: u32 = 1;
+pub const DISK_FORMAT: u32 = 2;
 
 #[cfg(test)]
 mod tests {
@@ -33,6 +33,7 @@ mod tests {
         let mut hard = HardState::default();
         (hard.position, hard.fence, hard.stale) = (position, TS, true);
         (hard.closed, hard.sealed) = (Epoch(2), Epoch(1));
+        hard.marked_through = TS;
         let peer = replica(0, 1);
         hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
         let (stamp, outcomes) = (header.stamp(), Seat::all().map(|seat| (seat, Commit)).collect());

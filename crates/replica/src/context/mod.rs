@@ -17,6 +17,7 @@ use ledgerline_protocol::{
 
 use crate::io::{Effects, Events, Peers, Store, Timers};
 use crate::policy::Policy;
+use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;
 use crate::state::Ledger;
@@ -46,6 +47,7 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     wake: Timestamp,
     background: background::Background,
     pub gate: Gate,
+    pub marks: Marks,
     pub policy: Policy,
     pub ledger: Ledger<S>,
 }
@@ -71,6 +73,7 @@ impl<S: Store> Context<S> {
             timers: Timers::default(),
             wake: Timestamp::default(),
             background: background::Background::default(),
+            marks: Marks::new(seed),
             policy: Policy::default(),
             ledger: Ledger::open(store, seed),
         }

@@ -111,6 +111,10 @@ impl Effects {
         self.send(to, Message::Reply(reply));
     }
 
+    pub(crate) fn reply_after_sync(&mut self, to: Address, reply: Reply) {
+        self.after_sync.unsigned.push((to, Message::Reply(reply)));
+    }
+
     pub(crate) fn tell(&mut self, peer: ReplicaId, message: Peer) {
         self.send(Address::Replica(peer), from_peer(message));
     }

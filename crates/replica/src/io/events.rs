@@ -39,6 +39,10 @@ events! {
     /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.
     MemberSuspended "member_suspended",
     ReadParked "read_parked",
+    /// Confirmed what a transaction had read, with no lock and no vote.
+    ReaderCleared "reader_cleared",
+    /// Voted abort on a write that came late, and was stamped before a reader that had been cleared.
+    BehindReader "behind_reader",
     /// Fetched several rows at once from a store that has been waiting for its disk.
     ReadAhead "read_ahead",
     AbortWithinGrace "abort_within_grace",

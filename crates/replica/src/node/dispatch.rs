@@ -8,6 +8,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::io::Store;
 use crate::policy::quota::Topic;
+use crate::read::CheckRequest;
 use crate::txn::{Transactions, Votes, equivocation};
 use crate::{epoch, lifecycle, read};
 
@@ -94,6 +95,9 @@ impl<S: Store> Replica<S> {
         let (subject, result) = match request {
             Request::Read { tag, query, full } => {
                 (Subject::Tag(tag), reads.on_read(cx, txns, from, tag, query, full))
+            }
+            Request::Check { tag, round, check } => {
+                return reads.on_check(CheckRequest { from, tag, round, check });
             }
             Request::Prepare { header, part } => {
                 self.guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part))

@@ -69,7 +69,9 @@ impl<S: Store> Replica<S> {
             self.work(messages);
         }
         self.collect_findings();
-        // Last, when the writes that these reads waited for are fully applied.
+        // Last, when the writes that these reads waited for are fully applied, and those that came
+        // with these checks have their votes.
+        self.reads.answer_checks(&mut self.cx);
         self.reads.answer_released(&mut self.cx, &mut self.txns);
         self.end_tick()
     }

@@ -59,6 +59,7 @@ impl<S: Store> Recovery<S> {
     pub fn start(self, now: Timestamp) -> Replica<S> {
         let mut replica = self.0;
         (replica.cx.now, replica.cx.effects) = (now, Effects::default());
+        replica.cx.marks.mark_all(replica.cx.gate.hard_state().marked_through);
         replica.txns.end_replay();
         replica
     }

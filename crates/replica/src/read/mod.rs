@@ -1,9 +1,11 @@
-//! Answering reads and feeds.
+//! Answering reads, checks of reads, and feeds.
 
+mod check;
 mod feed;
 mod prefetch;
 mod serve;
 
+pub(crate) use check::CheckRequest;
 pub(crate) use prefetch::prefetch;
 pub use serve::Disclosure;
 pub(crate) use serve::Reads;

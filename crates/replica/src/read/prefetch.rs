@@ -2,9 +2,10 @@
 //! for each. This only fills the row cache, and decides nothing.
 
 use ledgerline_protocol::{
-    Address, Item, Key, Message, Party, Phase, Query, Request, Target, Write,
+    Address, Item, Key, Message, Party, Phase, Query, Request, Target, Write, limits,
 };
 
+use super::serve::check_right;
 use crate::context::Context;
 use crate::io::Event;
 
@@ -40,9 +41,18 @@ fn keys_needed<'a>(cx: &Context, sender: Party, message: &'a Message) -> Vec<&'a
     match request {
         // A snapshot's row is nearly always the newest, and is then found in memory too.
         Request::Read { query: Query { target: target @ Target::Key(key), .. }, .. } => {
-            let charter = cx.charter.at(cx.now);
-            let located = target.locate(charter, charter.in_good_standing(member));
-            if located == Ok((cx.me.shard, true)) { vec![key] } else { Vec::new() }
+            if check_right(cx, member, target).is_ok() {
+                vec![key]
+            } else {
+                Vec::new()
+            }
+        }
+        Request::Check { check, .. }
+            if check.reads.len() <= limits::PART_KEYS && cx.may_ask_for_work(sender) =>
+        {
+            let may_read =
+                |key: &&Key| check_right(cx, member, &Target::Key((*key).clone())).is_ok();
+            check.reads.iter().map(|read| &read.key).filter(may_read).collect()
         }
         Request::Prepare { header, part }
             if header.author() == member

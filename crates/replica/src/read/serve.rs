@@ -9,6 +9,7 @@ use ledgerline_protocol::{
     Target, Timestamp, Violation,
 };
 
+use super::CheckRequest;
 use super::feed::feed_page;
 use crate::context::Context;
 use crate::io::{Event, Timer};
@@ -22,7 +23,7 @@ const PARK_LEAST: Duration = Duration::from_millis(40);
 const PARKED_READS: usize = 16_384;
 
 /// What it costs to answer at all, in bytes of reading.
-const ANSWER_WORK_BYTES: usize = 256;
+pub(super) const ANSWER_WORK_BYTES: usize = 256;
 
 struct Read {
     from: Address,
@@ -60,17 +61,18 @@ pub(crate) struct Reads {
     released: Vec<Parked>,
     /// Of both together.
     count: usize,
+    checks: Vec<CheckRequest>,
     disclosures: Option<Vec<Disclosure>>,
 }
 
 /// Whether the charter of this moment lets us tell `member` the answer.
-fn check_right(cx: &Context, member: MemberId, query: &Query) -> Result<(), Refusal> {
+pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Result<(), Refusal> {
     if cx.gate.tenure.is_in_doubt(cx.now) || cx.is_retired() {
         return Err(Refusal::NotReady);
     }
     let charter = cx.charter.at(cx.now);
     let asker = charter.in_good_standing(member).ok_or(Refusal::Denied(Violation::NotAMember))?;
-    let (shard, may_read) = query.target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
+    let (shard, may_read) = target.locate(charter, Some(asker)).map_err(Refusal::Denied)?;
     if shard != cx.me.shard {
         return Err(Refusal::Invalid);
     }
@@ -84,12 +86,29 @@ fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
     cx.ledger.locks().writes(key).next().map(|(stamp, _)| *stamp)
 }
 
+/// The key, and the last of the undecided transactions that could change the answer about it.
+fn awaited<'a>(cx: &Context, query: &'a Query) -> Option<(&'a Key, Stamp)> {
+    match (&query.target, query.at) {
+        (Target::Key(key), None) => Some((key, cx.ledger.locks().last_writer(key)?)),
+        (Target::Counter { key, at }, None) => {
+            let adds = cx.ledger.locks().changes(key);
+            let undecided = adds.filter(|(add, lock)| *lock != Lock::Committed && add.ts <= *at);
+            Some((key, undecided.map(|(add, _)| add).max()?))
+        }
+        _ => None,
+    }
+}
+
 /// Another writer to wait for. A client sends its next update with the outcome of its last, and
 /// answers in between would only bring losers to hold it up. A write must have committed
 /// meanwhile, or a row of aborts could keep readers from a value that is not going to change.
 fn next_in_run(cx: &Context, Parked { read, key, until, follows, .. }: &Parked) -> Option<Stamp> {
-    cx.ledger.locks().last_writer(key).filter(|_| {
-        last_write(cx, key) > *follows && cx.now < *until && cx.may_ask_for_work(read.from.party())
+    // A counter as of a time has only so many adds to wait for.
+    let is_finite = matches!(read.query.target, Target::Counter { .. });
+    awaited(cx, &read.query).map(|(_, writer)| writer).filter(|_| {
+        (is_finite || last_write(cx, key) > *follows)
+            && cx.now < *until
+            && cx.may_ask_for_work(read.from.party())
     })
 }
 
@@ -122,10 +141,11 @@ impl Reads {
         full: bool,
     ) -> Result<(), Refusal> {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
-        check_right(cx, member, &query)?;
+        check_right(cx, member, &query.target)?;
         let read = Read { from, tag, query, full };
-        if let Query { target: Target::Key(key), at: None } = &read.query
-            && let Some(writer) = cx.ledger.locks().last_writer(key)
+        let awaited = awaited(cx, &read.query);
+        cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
+        if let Some((key, writer)) = awaited
             && self.count < PARKED_READS
             && cx.phase() == Phase::Serving
         {
@@ -138,10 +158,17 @@ impl Reads {
         self.answer(cx, &read)
     }
 
+    pub fn on_check(&mut self, request: CheckRequest) {
+        self.checks.push(request);
+    }
+
+    pub fn answer_checks(&mut self, cx: &mut Context) {
+        self.checks.drain(..).for_each(|request| request.answer(cx));
+    }
+
     fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {
-        if let Some(holder) = cx.ledger.locks().prepared(&parked.key, Access::Write) {
-            txns.hasten(cx, holder, Some(parked.member));
-        }
+        let holder = cx.ledger.locks().prepared(&parked.key, Access::Write).unwrap_or(writer);
+        txns.hasten(cx, holder, Some(parked.member));
         // Readers with early timestamps may go on passing a waiting write for half of the grace.
         let is_waiting = txns.get(writer).is_some_and(|it| it.lock() == Lock::Queued);
         let least = if is_waiting { cx.charter.timing().grace() } else { PARK_LEAST };
@@ -173,14 +200,16 @@ impl Reads {
         for parked in std::mem::take(&mut self.released) {
             self.count -= 1;
             let Read { from, tag, .. } = parked.read;
-            if let Some(writer) = next_in_run(cx, &parked) {
+            let next = next_in_run(cx, &parked);
+            cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
+            if let Some(writer) = next {
                 cx.spend_work(from.party(), ANSWER_WORK_BYTES);
                 let follows = last_write(cx, &parked.key);
                 self.park(cx, txns, Parked { follows, ..parked }, writer);
                 continue;
             }
             // The charter may have changed while it waited.
-            let allowed = check_right(cx, parked.member, &parked.read.query);
+            let allowed = check_right(cx, parked.member, &parked.read.query.target);
             if let Err(refusal) = allowed.and_then(|()| self.answer(cx, &parked.read)) {
                 cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
             }
@@ -200,27 +229,25 @@ impl Reads {
             });
         }
         cx.require_work_budget(read.from)?;
-        let (answer, contended) = match target {
-            Target::Key(key) => {
-                let changes = |access| cx.ledger.locks().prepared(key, access).is_some();
-                let contended = at.is_none() && (changes(Access::Write) || changes(Access::Add));
-                (Answer::Entry(cx.ledger.entry(at, key)), contended)
+        let answer = match target {
+            Target::Counter { key, at: time } if at.is_none() => {
+                Answer::Entry(cx.ledger.counter_at(key, *time))
+            }
+            Target::Key(key) | Target::Counter { key, .. } => {
+                Answer::Entry(cx.ledger.entry(at, key))
             }
             Target::Range { range, limit } => {
                 let (rows, more) = cx.ledger.scan(at, range, *limit as usize);
-                // Only a vote can confirm a range.
-                (Answer::Rows { rows, more }, at.is_none())
+                Answer::Rows { rows, more }
             }
-            Target::Changes(query) => {
-                (Answer::Changes(Box::new(feed_page(cx, read.from, query)?)), false)
-            }
+            Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
         let work_bytes = ANSWER_WORK_BYTES + cx.ledger.take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);
         self.disclose(read, &answer);
         let (tag, digest) = (read.tag, answer.digest());
         let answer = read.full.then_some(answer);
-        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, contended });
+        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer });
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 //! | to see why | read |
 //! |---|---|
 //! | two conflicting transactions cannot both commit | [`vote_rules`] |
+//! | a reader that takes no lock misses no write | [`read_rules`] |
 //! | a replica never takes back what it has said | [`txn_state`] |
 //! | the log shard cannot decide both ways | [`view_change`] |
 //! | a replica learns only true outcomes | [`finality`] |
@@ -16,6 +17,7 @@
 
 pub(crate) mod finality;
 pub(crate) mod lease;
+pub(crate) mod read_rules;
 pub(crate) mod seal_rules;
 pub(crate) mod sign_gate;
 pub(crate) mod tenure;

@@ -23,6 +23,10 @@ const TOLERATED_LAG_EPOCHS: u64 = 4;
 /// in parts and outcomes, since having to fetch or copy them all would only add to its load.
 const BRIEF_LAPSE: Duration = Duration::from_secs(2);
 
+/// The bound on readers' marks is raised by this much at a time. So it is seldom logged, and a
+/// replica that restarts at once refuses writes for no longer than this.
+const MARKS_COVERED_AHEAD: Duration = Duration::from_millis(100);
+
 /// All that a replica must remember apart from transactions. It is logged whole whenever any of it
 /// changes, so that pruning can drop every earlier copy.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -34,6 +38,8 @@ pub(crate) struct HardState {
     pub sealed: Epoch,
     /// It signs nothing about this time, or before.
     pub fence: Timestamp,
+    /// It has cleared no reader at a later time. After a restart this stands in for its marks.
+    pub marked_through: Timestamp,
     /// It has found its disk stale, and has not rejoined yet.
     pub stale: bool,
     /// Each peer's newest position.
@@ -185,6 +191,12 @@ impl Gate {
     pub fn close_through(&mut self, epoch: Epoch) {
         assert!(epoch > self.hard.closed, "a closed epoch never opens again");
         self.change().closed = epoch;
+    }
+
+    pub fn cover_mark(&mut self, at: Timestamp) {
+        if at > self.hard.marked_through {
+            self.change().marked_through = at + MARKS_COVERED_AHEAD;
+        }
     }
 
     pub fn note_sealed(&mut self, epoch: Epoch) {

@@ -193,6 +193,26 @@ impl Locks {
         }
     }
 
+    /// The undecided transactions that would change `key`, and the newest that has.
+    pub fn changes(&self, key: &Key) -> impl Iterator<Item = (Stamp, Lock)> {
+        let (one, many) = match self.on(key) {
+            Some(OnKey::One(_, Access::Read, _) | OnKey::One(.., Lock::None)) => (None, None),
+            Some(OnKey::One(stamp, _, lock)) => (Some((*stamp, *lock)), None),
+            Some(OnKey::Many(many)) => (None, Some(many)),
+            Some(OnKey::None) | None => (None, None),
+        };
+        let undecided = many.into_iter().flat_map(|many| {
+            [Access::Add, Access::Write].into_iter().flat_map(|it| &many[it as usize].undecided)
+        });
+        let committed = self.writes(key).next().map(|(stamp, _)| (*stamp, Lock::Committed));
+        self.pass(1);
+        undecided.copied().chain(one.or(committed)).inspect(|_| self.pass(1))
+    }
+
+    pub(super) fn unsealed(&self, key: &Key) -> Option<&Unsealed> {
+        self.keys.get(key).map(|in_use| &in_use.writes)
+    }
+
     /// The last in line of the undecided transactions that would write `key`.
     pub fn last_writer(&self, key: &Key) -> Option<Stamp> {
         match self.on(key)? {

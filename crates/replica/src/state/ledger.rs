@@ -313,6 +313,22 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.look_at(at, key).map_or(Entry::Absent, Entry::from)
     }
 
+    /// What a counter holds without the adds that are stamped after `time` and not in the store.
+    pub fn counter_at(&self, key: &Key, time: Timestamp) -> Entry {
+        let stored = self.stored(key);
+        let (counter, writes) = match self.locks.unsealed(key) {
+            Some(unsealed) if !self.spilled_keys.may_hold(key) => unsealed.replay(stored, time),
+            _ => {
+                let writes = self.unsealed_writes(key);
+                let due = writes.iter().filter(|(stamp, _)| stamp.ts <= time);
+                (Stored::after_all(stored, due), writes.len())
+            }
+        };
+        let bytes = counter.as_ref().map_or(0, Stored::value_bytes);
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
+        counter.map_or(Entry::Absent, Entry::from)
+    }
+
     /// Nearly always the store has the newest write, and then its value is not even copied.
     pub fn version(&self, key: &Key) -> Version {
         if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
@@ -348,8 +364,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
         let exact = self.metadata.frontier == self.metadata.base;
         let stored = if overwritten && exact { None } else { self.stored(key) };
-        let apply = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
-        (writes.iter().fold(stored, apply), writes.len())
+        (Stored::after_all(stored, &writes), writes.len())
     }
 
     /// In serial order: all of a counter's adds, but only the last of a record's writes.

@@ -153,6 +153,15 @@ impl Stored {
         }
     }
 
+    pub fn after_all<'a>(
+        before: Option<Stored>,
+        writes: impl IntoIterator<Item = &'a (Stamp, Write)>,
+    ) -> Option<Stored> {
+        writes
+            .into_iter()
+            .fold(before, |stored, (stamp, write)| Stored::after(stored, *stamp, write))
+    }
+
     pub fn version(&self) -> Version {
         match self {
             Stored::Record { stamp, .. } => Version::Written(*stamp),

@@ -1,8 +1,15 @@
 //! The committed writes to one key that are not in the store yet.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use ledgerline_protocol::{Stamp, Write};
+use ledgerline_protocol::{Stamp, Timestamp, Write};
+
+use super::schema::Stored;
+
+/// A subtotal is kept this far behind the time that was asked for, where few adds are undecided.
+const SUBTOTAL_LAG: Duration = Duration::from_millis(250);
 
 /// In serial order. Nearly every key has just one, which then needs no memory of its own.
 #[derive(Default)]
@@ -12,7 +19,42 @@ pub(crate) struct Unsealed {
 }
 
 #[derive(Default)]
-struct Earlier(VecDeque<(Stamp, Write)>);
+struct Earlier {
+    writes: VecDeque<(Stamp, Write)>,
+    subtotal: RefCell<Subtotal>,
+}
+
+/// A busy counter has thousands of unsealed adds, and its version is a hash over each in turn.
+#[derive(Default)]
+struct Subtotal {
+    /// What the store held.
+    base: Option<Stored>,
+    /// That, after so many `adds`. One that commits late changes the count, and so spoils it.
+    counter: Option<Stored>,
+    adds: usize,
+}
+
+impl Earlier {
+    /// How many of the writes `stored` has taken in.
+    fn place_after(&self, stored: Option<&Stored>) -> usize {
+        self.writes.partition_point(|(stamp, _)| Some(*stamp) <= stored.map(Stored::stamp))
+    }
+
+    fn replay(&self, base: Option<Stored>, time: Timestamp) -> (Option<Stored>, usize) {
+        let first = self.place_after(base.as_ref());
+        let place_at = |time| self.writes.partition_point(|(it, _)| it.ts <= time).max(first);
+        let (end, mut kept) = (place_at(time), self.subtotal.borrow_mut());
+        let reached = self.place_after(kept.counter.as_ref());
+        if kept.base != base || reached != first + kept.adds || reached > end {
+            *kept = Subtotal { counter: base.clone(), base, adds: 0 };
+        }
+        let from = first + kept.adds;
+        let until = place_at(time - SUBTOTAL_LAG).max(from);
+        kept.counter = Stored::after_all(kept.counter.take(), self.writes.range(from..until));
+        kept.adds = until - first;
+        (Stored::after_all(kept.counter.clone(), self.writes.range(until..end)), end - from)
+    }
+}
 
 impl Unsealed {
     pub fn insert(&mut self, stamp: Stamp, write: Write) {
@@ -21,14 +63,14 @@ impl Unsealed {
         if newest.0 < stamp {
             std::mem::swap(newest, &mut entry);
         }
-        let Earlier(earlier) = &mut **self.earlier.get_or_insert_default();
+        let earlier = &mut self.earlier.get_or_insert_default().writes;
         // Outcomes come nearly in order, so the place is near the end.
         let later = earlier.iter().rev().take_while(|(other, _)| *other > entry.0).count();
         earlier.insert(earlier.len() - later, entry);
     }
 
     pub fn remove(&mut self, stamp: Stamp) {
-        let earlier = self.earlier.as_mut().map(|earlier| &mut earlier.0);
+        let earlier = self.earlier.as_mut().map(|earlier| &mut earlier.writes);
         if self.newest.take_if(|(newest, _)| *newest == stamp).is_some() {
             self.newest = earlier.and_then(VecDeque::pop_back);
         } else if let Some(earlier) = earlier
@@ -40,8 +82,20 @@ impl Unsealed {
         }
     }
 
+    /// What `stored` becomes with the writes up to `time`, and how many had to be looked at.
+    pub fn replay(&self, stored: Option<Stored>, time: Timestamp) -> (Option<Stored>, usize) {
+        let (stored, looked_at) = match &self.earlier {
+            Some(earlier) => earlier.replay(stored, time),
+            None => (stored, 0),
+        };
+        let last = self.newest.iter().filter(|(stamp, _)| stamp.ts <= time);
+        (Stored::after_all(stored, last), looked_at + 1)
+    }
+
     pub fn newest_first(&self) -> impl Iterator<Item = &(Stamp, Write)> {
-        self.newest.iter().chain(self.earlier.iter().flat_map(|earlier| earlier.0.iter().rev()))
+        self.newest
+            .iter()
+            .chain(self.earlier.iter().flat_map(|earlier| earlier.writes.iter().rev()))
     }
 }
 
@@ -49,9 +103,35 @@ impl Unsealed {
 mod tests {
     use std::collections::BTreeSet;
 
-    use ledgerline_protocol::Timestamp;
-
     use super::*;
+
+    /// Adds commit out of order, and the oldest are sealed, between reads at any time.
+    #[test]
+    fn a_subtotal_never_changes_an_answer_and_saves_most_of_the_work() {
+        let (mut unsealed, mut all, mut stored) = (Unsealed::default(), BTreeSet::new(), None);
+        let add = |stamp: &Stamp| (*stamp, Write::Add(stamp.ts.0 as i64));
+        let (mut looked_at, mut unsealed_in_all) = (0, 0);
+        for step in 0..3_000_u64 {
+            let lateness =
+                if step % 200 == 0 { 700_001 } else { step * 7 % 20 * 1_000 + step % 999 };
+            let now = Timestamp(1_000_000 + step * 1_000);
+            let stamp = Stamp { ts: Timestamp(now.0 - lateness), ..Stamp::default() };
+            if all.insert(stamp) {
+                unsealed.insert(stamp, add(&stamp).1);
+            }
+            if step > 2_000 && step % 100 == 1 {
+                let oldest = unsealed.newest_first().last().unwrap().clone();
+                stored = Stored::after_all(stored, [&oldest]);
+                unsealed.remove(oldest.0);
+            }
+            let time = Timestamp(now.0 - if step % 300 == 0 { 600_000 } else { step % 5 * 1_000 });
+            let due = Vec::from_iter(all.iter().filter(|it| it.ts <= time).map(add));
+            let (counter, work) = unsealed.replay(stored.clone(), time);
+            assert!(counter == Stored::after_all(None, &due), "at step {step}");
+            (looked_at, unsealed_in_all) = (looked_at + work, unsealed_in_all + due.len());
+        }
+        assert!(looked_at < unsealed_in_all / 4);
+    }
 
     /// Every sequence of six changes to four stamps, each of which adds its stamp or removes it.
     #[test]

@@ -237,6 +237,11 @@ impl Transactions {
             Ok(admitted) => admitted,
             Err(reason) => return abort(reason),
         };
+        // No reader is cleared past a write that is queued, so a mark cannot be meant for one.
+        if cx.marks.bar(part, stamp.ts) && self.table[&stamp].lock != Lock::Queued {
+            cx.events.note(Event::BehindReader);
+            return abort(Reason::Overtaken);
+        }
         if let Some(reason) = self.objection(cx, header, part) {
             return abort(reason);
         }

@@ -4,8 +4,8 @@
 //! that every outcome was abort and every epoch empty, and withholds what would show otherwise.
 
 use ledgerline_protocol::{
-    Address, Decision, HandOver, Membership, Message, Peer, Refusal, Reply, Request, SealedIds,
-    Statement, Subject, Violation,
+    Address, Decision, Finding, HandOver, Membership, Message, Peer, Refusal, Reply, Request,
+    SealedIds, Statement, Subject, Timestamp, Violation,
 };
 use rand::RngExt;
 
@@ -60,8 +60,10 @@ impl Tactic for Abort {
 
 fn deny(wire: &mut Wire, to: Address, reply: Reply) {
     let reply = match reply {
-        Reply::Answer { tag, digest, answer, .. } if wire.one_in(2) => {
-            Reply::Answer { tag, digest, answer, contended: true }
+        answer @ Reply::Answer { .. } if wire.one_in(2) => answer,
+        Reply::Checked { tag, round, .. } => {
+            let finding = if wire.one_in(2) { Finding::Stale } else { Finding::Pending };
+            Reply::Checked { tag, round, finding, newest: Timestamp::NEVER }
         }
         Reply::Answer { tag, .. } | Reply::Header { tag, .. } | Reply::NewestSeal { tag, .. } => {
             let refusal = REFUSALS[wire.dice.random_range(0..REFUSALS.len())];

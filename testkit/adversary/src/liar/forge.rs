@@ -198,6 +198,7 @@ fn forge_reply(wire: &mut Wire, to: Address, reply: Reply) {
             let forged = fakes::answer(wire, truth);
             wire.answer(to, tag, forged);
         }
+        Reply::Checked { tag, round, .. } => wire.clear(to, tag, round),
         Reply::Sealed { id, receipt } => forge_receipt(wire, to, id, &receipt),
         Reply::Header { tag, header } => {
             let header = fakes::header(wire, header.ts());

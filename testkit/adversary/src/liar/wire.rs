@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Hasher, Header, MacKeys, Message, Peer, ReplicaId,
-    Reply, Request, SecretKey, Signed, Signer, Stamp, Statement, Tag, Timestamp,
+    Address, Answer, Charter, Decision, Digest, Finding, Hasher, Header, MacKeys, Message, Peer,
+    ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp, Statement, Tag, Timestamp,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -108,11 +108,17 @@ impl Wire {
         self.send(to, Message::Peer(Box::new(peer)));
     }
 
-    /// Answers a read with a digest that fits the answer, and no sign of a prepared write.
+    /// Answers a read with a digest that fits the answer.
     pub fn answer(&mut self, to: Address, tag: Tag, answer: Answer) {
         let full = self.read(to, tag).is_none_or(|read| read.full);
         let (digest, answer) = (answer.digest(), full.then_some(answer));
-        self.reply(to, Reply::Answer { tag, digest, answer, contended: false });
+        self.reply(to, Reply::Answer { tag, digest, answer });
+    }
+
+    /// Clears a reader, whatever it has missed.
+    pub fn clear(&mut self, to: Address, tag: Tag, round: u8) {
+        let (finding, newest) = (Finding::Clear, Timestamp::default());
+        self.reply(to, Reply::Checked { tag, round, finding, newest });
     }
 
     pub fn send_after(&mut self, delay: Duration, to: Address, message: Message) {

@@ -18,7 +18,7 @@ use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Client, Error, Submission, read_charter};
 use ledgerline_cluster::Cluster;
-use ledgerline_protocol::{Epoch, MemberId, Stamp};
+use ledgerline_protocol::{Digest, Epoch, MemberId, Stamp, Timestamp, TransactionId};
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use tokio::sync::mpsc;
@@ -166,6 +166,12 @@ impl Generator {
         if !self.batches.borrow_mut().insert(stamp) {
             submission.parts.clear();
         }
+    }
+
+    /// A transaction that only read comes after every write that is stamped up to its time.
+    fn note_check(&self, author: Member, at: Timestamp, reads: Vec<Reading>) {
+        let stamp = Stamp { ts: at, id: TransactionId(Digest([u8::MAX; 32])) };
+        self.facts.borrow_mut().commits.push(Commit { author, stamp, reads, writes: Vec::new() });
     }
 
     fn note_doubt(&self, submission: &Submission, reads: Vec<Reading>) {

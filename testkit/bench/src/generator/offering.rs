@@ -20,7 +20,7 @@ use crate::clock::{Clock, wall_clock};
 use crate::facts::{Call, Change, Ending, Outcome, Reading};
 use crate::filler::labelled;
 use crate::harbor::{Stage, Task, pay_again};
-use crate::job::{Arrival, Raiding, Work};
+use crate::job::{Arrival, Member, Raiding, Work};
 use crate::orders::Notice;
 use crate::traffic::{HOT_RECORD, updates_hot_record};
 
@@ -126,7 +126,7 @@ impl Generator {
         };
         let result = self.client(arrival.member).transact_with(options, attempt).await;
         let call = attempts.last_call.borrow().clone();
-        self.note_result(result, attempts.last_reads.borrow().clone(), call)
+        self.note_result(arrival.member, result, attempts.last_reads.borrow().clone(), call)
     }
 
     fn batch_on(&self, work: &Work) -> Option<Key> {
@@ -193,13 +193,17 @@ impl Generator {
 
     fn note_result(
         &self,
+        member: Member,
         result: Result<Saved<()>, harbor::Error>,
         reads: Vec<Reading>,
         call: Option<Call>,
     ) -> Outcome {
         let outcome = match result {
-            Ok(saved) => {
-                let Commit { mut submission, fast, calls, .. } = saved.expect_commit().clone();
+            Ok(Saved { commit: None, at, .. }) => {
+                self.note_check(member, at, reads);
+                return Outcome::Saved { fast_path: true, batched: false, shards: 0 };
+            }
+            Ok(Saved { commit: Some(Commit { mut submission, fast, calls, .. }), .. }) => {
                 let (batched, shards) = (calls > 1, submission.parts.len() as u16);
                 if let Some(call) = call.filter(|_| batched) {
                     self.note_call(call, &mut submission);
@@ -256,11 +260,8 @@ impl Generator {
                 pay_again(&transaction, &self.job.names, *claim);
                 Ok(())
             };
-            self.note_result(
-                self.client(claim.plan.payer).transact(attempt).await,
-                Vec::new(),
-                None,
-            );
+            let payer = claim.plan.payer;
+            self.note_result(payer, self.client(payer).transact(attempt).await, Vec::new(), None);
         }))
         .await;
         Ok(())

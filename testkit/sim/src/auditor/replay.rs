@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_commit::Breadth;
-use ledgerline_history::serial::{self, Committed, Held, LoneRead, Read, Snapshot};
+use ledgerline_history::serial::{self, Committed, Held, Read, Snapshot};
 use ledgerline_protocol::{
-    Answer, Digest, Entry, Epoch, Item, Key, KeyRange, Query, Row, Stamp, Target, Timestamp, Value,
-    Version, Write, scan_version,
+    Answer, Check, Digest, Entry, Epoch, Item, Key, KeyRange, Query, Row, Scan, Stamp, Target,
+    Timestamp, Value, Version, Write, scan_version,
 };
 
 use super::{Auditor, Case};
@@ -19,12 +18,28 @@ pub struct Observations {
     totals: BTreeMap<(Key, Digest), i128>,
     scans: BTreeMap<Digest, Vec<Row>>,
     snapshots: Vec<(Epoch, Target, Answer)>,
-    confirmed: Vec<(Timestamp, Timestamp, Key, Entry)>,
+    checked: Vec<Checked>,
+}
+
+/// Reads that were confirmed without a vote.
+struct Checked {
+    check: Check,
+    began: Timestamp,
+    ended: Timestamp,
 }
 
 impl Case {
     fn items(&self) -> impl Iterator<Item = &Item> {
         self.parts.values().flat_map(|part| &part.items)
+    }
+
+    /// A reader comes after every write of its keys that could be proved when it began.
+    fn check_seen_by(&self, Checked { check, began, .. }: &Checked) {
+        let is_read = |item: &Item| check.reads.iter().any(|read| read.key == item.key);
+        let is_due = self.decided.is_some_and(|(_, since)| since < *began)
+            && self.items().any(|item| item.write.is_some() && is_read(item));
+        let stamp = trace::stamp(self.header.stamp());
+        assert!(!is_due || self.header.ts() <= check.at, "a reader has missed {stamp}");
     }
 
     /// The rules of the three tables that every world has, stated apart from the code's.
@@ -50,26 +65,16 @@ impl Case {
 
 impl Auditor {
     /// Checks an answer that was believed, and keeps it for [`replay`](Self::replay).
-    pub fn answered(
-        &mut self,
-        (query, breadth): (&Query, Breadth),
-        answer: &Answer,
-        (began, ended): (Timestamp, Timestamp),
-    ) {
+    pub fn answered(&mut self, query: &Query, answer: &Answer) {
         match (&query.target, answer) {
-            (Target::Key(key), Answer::Entry(entry)) => {
-                match entry {
-                    Entry::Absent => {}
-                    Entry::Record { stamp, value } => self.check_written(key, *stamp, value),
-                    Entry::Counter { total, adds } => {
-                        let known = self.observations.totals.insert((key.clone(), *adds), *total);
-                        assert!(known.is_none_or(|known| known == *total), "{key} has two totals");
-                    }
+            (Target::Key(key) | Target::Counter { key, .. }, Answer::Entry(entry)) => match entry {
+                Entry::Absent => {}
+                Entry::Record { stamp, value } => self.check_written(key, *stamp, value),
+                Entry::Counter { total, adds } => {
+                    let known = self.observations.totals.insert((key.clone(), *adds), *total);
+                    assert!(known.is_none_or(|known| known == *total), "{key} has two totals");
                 }
-                if breadth == Breadth::Confirmed && query.at.is_none() {
-                    self.observations.confirmed.push((began, ended, key.clone(), entry.clone()));
-                }
-            }
+            },
             (Target::Range { .. }, Answer::Rows { rows, .. }) => {
                 rows.iter().for_each(|row| self.check_written(&row.key, row.stamp, &row.value));
                 self.observations.scans.insert(scan_version(rows), rows.clone());
@@ -79,6 +84,11 @@ impl Auditor {
         if let Some(epoch) = query.at {
             self.observations.snapshots.push((epoch, query.target.clone(), answer.clone()));
         }
+    }
+
+    /// Keeps a check that has passed for [`replay`](Self::replay).
+    pub fn cleared(&mut self, check: Check, began: Timestamp, ended: Timestamp) {
+        self.observations.checked.push(Checked { check, began, ended });
     }
 
     fn check_written(&self, key: &Key, stamp: Stamp, value: &Value) {
@@ -101,40 +111,65 @@ impl Auditor {
         self.check_charters();
         let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
         committed.iter().for_each(|case| case.check_authority());
-        let order: Vec<Committed> = committed.iter().map(|case| self.as_committed(case)).collect();
+        let (pinned, strict): (Vec<_>, Vec<_>) = (1..)
+            .zip(&self.observations.checked)
+            .partition(|(_, checked)| checked.check.reads.iter().any(|read| read.pinned));
 
-        let snapshot = |(epoch, target, answer): &(Epoch, Target, Answer)| Snapshot {
+        // A reader comes after the writers of its own time.
+        let writers = committed.iter().map(|case| (case.header.ts(), self.as_committed(case)));
+        let readers = strict.into_iter().map(|(id, Checked { check, began, ended })| {
+            let (start_us, end_us, reads) = (began.0, Some(ended.0), self.as_checked(check));
+            (check.at, Committed { id, start_us, end_us, reads, writes: Vec::new() })
+        });
+        let mut order: Vec<_> = writers.chain(readers).collect();
+        order.sort_by_key(|(ts, _)| *ts);
+        let (times, order): (Vec<Timestamp>, Vec<Committed>) = order.into_iter().unzip();
+
+        let sealed = self.observations.snapshots.iter().map(|(epoch, target, answer)| Snapshot {
             id: epoch.0,
-            after: committed.partition_point(|case| case.header.ts() < self.charter.end_of(*epoch)),
+            after: times.partition_point(|ts| *ts < self.charter.end_of(*epoch)),
             reads: vec![as_read(target, answer)],
-        };
-        let snapshots: Vec<Snapshot> = self.observations.snapshots.iter().map(snapshot).collect();
-        let lone =
-            |(id, (began, ended, key, entry)): (u64, &(Timestamp, Timestamp, Key, Entry))| {
-                let (key, held) = (key.to_string(), held(entry));
-                LoneRead { id, start_us: began.0, end_us: ended.0, key, held }
-            };
-        let lone_reads: Vec<LoneRead> = (1..).zip(&self.observations.confirmed).map(lone).collect();
+        });
+        // One that pinned a counter has an exact place, but need not fit into real time.
+        let pinned = pinned.into_iter().map(|(id, checked)| {
+            committed.iter().for_each(|case| case.check_seen_by(checked));
+            let after = times.partition_point(|ts| *ts <= checked.check.at);
+            Snapshot { id, after, reads: self.as_checked(&checked.check) }
+        });
+        let snapshots: Vec<Snapshot> = sealed.chain(pinned).collect();
 
-        if let Some(anomaly) = serial::check_serial_with(&order, &snapshots, &lone_reads).first() {
+        if let Some(anomaly) = serial::check_serial(&order, &snapshots).first() {
             panic!("the history is not strictly serializable: {anomaly}");
         }
     }
 
     /// A version of a counter or a scan that no honest client was given says nothing here.
-    fn as_committed(&self, case: &Case) -> Committed {
+    fn as_reads<'a>(
+        &self,
+        keys: impl Iterator<Item = (&'a Key, Version)>,
+        ranges: impl Iterator<Item = &'a Scan>,
+    ) -> Vec<Read> {
         let Observations { totals, scans, .. } = &self.observations;
-        let keys = case.items().filter_map(|item| {
-            let held = match item.read? {
+        let keys = keys.filter_map(|(key, version)| {
+            let held = match version {
                 Version::Absent => Held::Absent,
                 Version::Written(stamp) => Held::Record(number(stamp)),
-                Version::Adds(adds) => Held::Counter(*totals.get(&(item.key.clone(), adds))?),
+                Version::Adds(adds) => Held::Counter(*totals.get(&(key.clone(), adds))?),
             };
-            Some(Read::Key(item.key.to_string(), held))
+            Some(Read::Key(key.to_string(), held))
         });
-        let ranges = case.parts.values().flat_map(|part| &part.scans);
         let ranges =
             ranges.filter_map(|scan| Some(as_range(&scan.range, scans.get(&scan.version)?)));
+        keys.chain(ranges).collect()
+    }
+
+    fn as_checked(&self, check: &Check) -> Vec<Read> {
+        self.as_reads(check.reads.iter().map(|read| (&read.key, read.version)), check.scans.iter())
+    }
+
+    fn as_committed(&self, case: &Case) -> Committed {
+        let keys = case.items().filter_map(|item| Some((&item.key, item.read?)));
+        let reads = self.as_reads(keys, case.parts.values().flat_map(|part| &part.scans));
         let writes = case.items().filter_map(|item| {
             let write = match item.write.as_ref()? {
                 Write::Put(_) => serial::Write::Put,
@@ -147,7 +182,7 @@ impl Auditor {
             id: number(case.header.stamp()),
             start_us: case.began.0,
             end_us: case.decided.map(|(_, since)| since.0),
-            reads: keys.chain(ranges).collect(),
+            reads,
             writes: writes.collect(),
         }
     }

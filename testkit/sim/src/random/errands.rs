@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use ledgerline_adversary::Misbehaviour;
-use ledgerline_commit::{Breadth, Done, Goal};
+use ledgerline_commit::{Breadth, Done, Doubt, Goal};
 use ledgerline_protocol::{
-    Answer, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, MemberId, Place, Query, Reason,
-    Refusal, Scan, ShardId, Target, Timestamp, Value, Version, Write, scan_version,
+    Answer, Check, Draft, Entry, Epoch, FeedQuery, Header, Key, KeyRange, MemberId, Place, Query,
+    Reason, Refusal, Scan, ShardId, Target, Timestamp, Value, Version, Write, scan_version,
 };
 
 use super::paths::Path;
@@ -34,7 +34,8 @@ const MANY_KEYS: u64 = 900;
 enum Kind {
     Honest,
     Hostile(Misbehaviour),
-    LoneRead,
+    /// It writes nothing, and has its reads checked.
+    Reader,
     SnapshotRead,
     FeedRead,
 }
@@ -49,12 +50,18 @@ pub struct Errand {
     attempt: u32,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
+    /// A reader's time, and when its latest check began.
+    at: Timestamp,
+    checked_at: Timestamp,
+    /// Whether that time is the replicas' word, so that it may pin counters.
+    pins: bool,
 }
 
 impl Errand {
     fn new(member: MemberId, kind: Kind) -> Errand {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        Errand { member, kind, to_read, draft, reading, attempt, unknown }
+        let (at, checked_at, pins) = Default::default();
+        Errand { member, kind, to_read, draft, reading, attempt, unknown, at, checked_at, pins }
     }
 
     fn read(&mut self, key: &Key) {
@@ -69,7 +76,7 @@ impl Errand {
 
     fn learn(&mut self, target: Target, answer: Answer) {
         match (target, answer) {
-            (Target::Key(key), Answer::Entry(entry)) => {
+            (Target::Key(key) | Target::Counter { key, .. }, Answer::Entry(entry)) => {
                 let is_taken = key.as_str().starts_with("once/") && entry != Entry::Absent;
                 if is_taken && self.kind == Kind::Honest {
                     self.draft.writes.remove(&key);
@@ -140,12 +147,12 @@ impl Run {
             let misbehaviour = self.dice.pick(&Misbehaviour::ALL);
             Errand::new(self.dice.pick(&HOSTILE_MEMBERS), Kind::Hostile(misbehaviour))
         } else {
-            let kinds = [(8, Kind::Honest), (2, Kind::LoneRead), (1, Kind::SnapshotRead)];
+            let kinds = [(8, Kind::Honest), (4, Kind::Reader), (1, Kind::SnapshotRead)];
             Errand::new(self.dice.pick(&HONEST_MEMBERS), self.dice.weighted(&kinds))
         };
-        let (record, account) = (self.any_key("rec"), self.any_account(HONEST_MEMBERS[0]));
+        let account = self.any_account(HONEST_MEMBERS[0]);
         match errand.kind {
-            Kind::LoneRead => errand.read(self.dice.pick(&[&record, &record, &account])),
+            Kind::Reader => (0..self.dice.within(1..=3)).for_each(|_| self.add_read(&mut errand)),
             Kind::SnapshotRead => errand.to_read = vec![Target::Key(account), self.any_range()],
             _ => (0..self.dice.within(1..=3)).for_each(|_| self.add_operation(&mut errand)),
         }
@@ -156,6 +163,18 @@ impl Run {
             self.cheat(&mut errand);
         }
         errand
+    }
+
+    fn add_read(&mut self, errand: &mut Errand) {
+        let popular = self.dice.pick(&HONEST_MEMBERS[..2]);
+        let target = match self.dice.within(1..=8) {
+            1..=4 => Target::Key(self.any_key("rec")),
+            5..=7 => Target::Counter { key: self.any_account(popular), at: Timestamp::default() },
+            _ => self.any_range(),
+        };
+        if !errand.to_read.contains(&target) {
+            errand.to_read.push(target);
+        }
     }
 
     fn add_operation(&mut self, errand: &mut Errand) {
@@ -236,11 +255,16 @@ impl Run {
         let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
         self.world.set_deadline(errand.member, if self.plan.is_fair { PROMISED } else { hasty });
         errand.draft.scans.clear();
-        for target in errand.to_read.clone() {
+        if !errand.pins {
+            errand.at = errand.at.max(self.world.clock_of(errand.member));
+        }
+        for mut target in errand.to_read.clone() {
+            if let Target::Counter { at, .. } = &mut target {
+                *at = errand.at;
+            }
             let shard = target.shard(self.world.charter()).expect("it is valid");
             let sealed = self.world.auditor.sealed(shard) - self.dice.within(0..=1);
             let (at, breadth) = match errand.kind {
-                Kind::LoneRead => (None, Breadth::Confirmed),
                 Kind::SnapshotRead => (Some(sealed), Breadth::Narrow),
                 _ => (None, if errand.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
             };
@@ -258,7 +282,15 @@ impl Run {
         let errand = &mut self.errands[index];
         let mut ts = self.world.aim(errand.member, errand.attempt);
         match errand.kind {
-            Kind::LoneRead => self.coverage.add(Path::ConfirmedRead),
+            Kind::Reader => {
+                let Draft { reads, scans, .. } = errand.draft.clone();
+                let is_pinned = |key: &&Key| errand.pins && key.as_str().starts_with("acct/");
+                let pinned = reads.keys().filter(is_pinned).cloned().collect();
+                let check = Check::new(errand.at, reads, scans, &pinned);
+                let earlier = std::mem::replace(&mut errand.checked_at, self.world.now());
+                let named = errand.pins.then_some(earlier);
+                self.tickets.insert(self.world.start_check(errand.member, check, named), index);
+            }
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
             Kind::Honest => {
@@ -296,6 +328,24 @@ impl Run {
                 if errand.reading.is_empty() {
                     self.submit(index);
                 }
+            }
+            Done::Checked(Ok(())) if errand.pins => self.coverage.add(Path::PinnedCheckPassed),
+            Done::Checked(Ok(())) => self.coverage.add(Path::CheckPassed),
+            Done::Checked(Err(Doubt::Stale { newest })) => {
+                self.coverage.add(Path::CheckStale);
+                let has_counter =
+                    errand.to_read.iter().any(|it| matches!(it, Target::Counter { .. }));
+                errand.at = errand.at.max(newest.unwrap_or_default());
+                errand.pins = has_counter && newest.is_some();
+                errand.attempt += 1;
+                if errand.attempt < ATTEMPTS {
+                    self.attempt(index);
+                }
+            }
+            Done::Checked(Err(Doubt::TooFew)) => {
+                self.coverage.add(Path::CheckGaveWay);
+                errand.kind = Kind::Honest;
+                self.submit(index);
             }
             Done::Committed { fast: true, .. } => self.coverage.add(Path::FastCommit),
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::{Hostile, Misbehaviour};
-use ledgerline_commit::{Breadth, Done, Goal, Session};
+use ledgerline_commit::{Breadth, Done, Doubt, Goal, Session};
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
+    Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
     ReplicaId, Reply, Submission, Tag, Target, Timestamp, Verifier, Write,
 };
 
@@ -26,7 +26,9 @@ pub struct Ticket {
 
 enum Asked {
     Settle(Header),
-    Read(Query, Breadth),
+    Read(Query),
+    /// With the time at which the transaction began, if that has to be earlier than the check.
+    Check(Check, Option<Timestamp>),
 }
 
 struct Task {
@@ -74,6 +76,11 @@ impl World {
 
     pub fn set_member_clock(&mut self, member: MemberId, offset_ms: i64) {
         self.client_mut(member).clock.offset_us = offset_ms * 1_000;
+    }
+
+    pub fn clock_of(&mut self, member: MemberId) -> Timestamp {
+        let now = self.now;
+        self.client_mut(member).clock.read(now)
     }
 
     /// Sets how long the member's honest client gives each task from now on.
@@ -142,9 +149,33 @@ impl World {
     }
 
     pub fn start_read(&mut self, member: MemberId, query: Query, breadth: Breadth) -> Ticket {
-        self.begin(member, Asked::Read(query.clone(), breadth), |session, deadline| {
+        self.begin(member, Asked::Read(query.clone()), |session, deadline| {
             session.read(query, breadth, deadline)
         })
+    }
+
+    /// A check that pins counters answers for what was saved before the check that `named` its time.
+    pub fn start_check(
+        &mut self,
+        member: MemberId,
+        check: Check,
+        named: Option<Timestamp>,
+    ) -> Ticket {
+        self.begin(member, Asked::Check(check.clone(), named), |session, deadline| {
+            session.check(check, deadline)
+        })
+    }
+
+    /// Has the reads of `draft` confirmed without a vote, at the time on the member's clock.
+    #[track_caller]
+    pub fn check(&mut self, member: MemberId, draft: &Draft) -> Result<(), Doubt> {
+        let Draft { reads, scans, .. } = draft.clone();
+        let check = Check::new(self.clock_of(member), reads, scans, &Default::default());
+        let ticket = self.start_check(member, check, None);
+        match self.wait(ticket) {
+            Done::Checked(result) => result,
+            other => panic!("a check ended in {other:?}"),
+        }
     }
 
     /// Hands a transaction to its author's hostile client.
@@ -282,11 +313,12 @@ impl World {
                 assert_eq!(outcome, Some(Decision::Abort), "{header:?} was reported as aborted");
             }
             (
-                Asked::Read(Query { target: Target::Changes(query), .. }, _),
+                Asked::Read(Query { target: Target::Changes(query), .. }),
                 Done::Read(Ok(Answer::Changes(page))),
             ) => self.auditor.paged(member, query, page),
-            (Asked::Read(query, breadth), Done::Read(Ok(answer))) => {
-                self.auditor.answered((query, *breadth), answer, (task.began, self.now));
+            (Asked::Read(query), Done::Read(Ok(answer))) => self.auditor.answered(query, answer),
+            (Asked::Check(check, began), Done::Checked(Ok(()))) => {
+                self.auditor.cleared(check.clone(), began.unwrap_or(task.began), self.now);
             }
             _ => {}
         }

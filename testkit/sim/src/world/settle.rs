@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::fast::FixedState;
-use ledgerline_commit::Breadth;
 use ledgerline_protocol::{
     Epoch, Key, MemberId, Phase, Query, ReplicaId, Reply, Request, ShardId, Target, Timestamp,
 };
@@ -170,7 +169,7 @@ impl World {
 
     /// Asks for keys as of each replica's newest seal. Returns the questions left unanswered.
     fn read_snapshots(&mut self, questions: Vec<(ReplicaId, Key)>) -> Vec<(ReplicaId, Key)> {
-        let (began, seen) = (self.now, self.inbox(raw(READER)).len());
+        let seen = self.inbox(raw(READER)).len();
         let mut open = BTreeMap::new();
         for (replica, key) in questions {
             let (tag, at) = (self.dice.seed(), Some(self.health(replica).applied));
@@ -188,7 +187,7 @@ impl World {
             if let Some(Reply::Answer { tag, answer: Some(answer), .. }) = packet.reply()
                 && let Some((_, _, query)) = open.remove(tag)
             {
-                self.auditor.answered((&query, Breadth::Narrow), answer, (began, self.now));
+                self.auditor.answered(&query, answer);
             }
         }
         open.into_values().map(|(replica, key, _)| (replica, key)).collect()

@@ -5,6 +5,7 @@ mod budgets;
 mod cheating;
 mod hot_keys;
 mod passing_over;
+mod readers;
 mod replaying;
 mod script;
 mod stopping_others;

@@ -1,6 +1,5 @@
 //! Getting an honest client to act on a state that never was.
 
-use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
@@ -73,22 +72,14 @@ fn attack_19_two_replicas_each_lack_a_different_add_of_five() {
     world.settle();
 }
 
-fn confirmed(world: &mut World, key: &str) -> Result<Entry, ReadError> {
-    match world.read(HONEST, newest(key), Breadth::Confirmed) {
-        Done::Read(Ok(Answer::Entry(entry))) => Ok(entry),
-        Done::Read(Err(error)) => Err(error),
-        other => panic!("{other:?}"),
-    }
-}
-
 #[test]
 fn attack_20_a_reader_confirms_two_values_that_never_held_together() {
     let (mut world, _) = one_shard();
-    let x = confirmed(&mut world, X).unwrap();
+    let x = world.get(HONEST, X);
     world.run(RIVAL, draft([], [(X, put("inserted")), (Y, put("x is present"))]));
-    let y = confirmed(&mut world, Y).unwrap();
+    let y = world.get(HONEST, Y);
     world.run(RIVAL, draft([], [(X, Write::Delete), (Y, put("x is absent"))]));
-    assert_eq!(confirmed(&mut world, X).unwrap(), x, "confirming key by key would pass");
+    assert_eq!(world.get(HONEST, X), x, "confirming key by key would pass");
 
     let reader = world.build(HONEST, &draft([(X, x.version()), (Y, y.version())], []));
     assert_eq!(world.abort_reason(&reader), Reason::StaleRead);
@@ -105,22 +96,5 @@ fn attack_20_a_reader_sees_a_later_transaction_without_an_earlier_one() {
 
     // A snapshot between the two would show x without y, where the reader saw y without x.
     assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
-    world.settle();
-}
-
-#[test]
-fn attack_20_a_lone_read_is_confirmed_behind_a_saved_write() {
-    let (mut world, _) = one_shard();
-    // The writer gets its proof, and no replica hears the outcome from it or from a finisher.
-    world.drop_if(|packet| {
-        matches!(
-            packet.request(),
-            Some(Request::Decide { .. } | Request::DecideRelayed { .. } | Request::Inquire { .. })
-        )
-    });
-    let write = world.put(RIVAL, X, "saved");
-    world.save(&write);
-
-    assert_eq!(confirmed(&mut world, X), Err(ReadError::Unconfirmed));
     world.settle();
 }

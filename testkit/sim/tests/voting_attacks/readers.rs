@@ -1,0 +1,240 @@
+//! Readers that take no lock: what they must not miss, and what they must not do to writers.
+
+use std::sync::Arc;
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_commit::{Breadth, Done, Doubt};
+use ledgerline_protocol::Version::Absent;
+use ledgerline_protocol::{
+    Answer, Check, Draft, Entry, Key, KeyRange, Query, Reason, ReplicaId, Request, Scan, ShardId,
+    Target, Timestamp, Write, scan_version,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Rule, Setup, World, client, ms, raw};
+
+use crate::script::*;
+
+fn is_stale(result: Result<(), Doubt>) -> bool {
+    matches!(result, Err(Doubt::Stale { .. }))
+}
+
+fn check_at(at: Timestamp, reads: Draft) -> Check {
+    Check::new(at, reads.reads, reads.scans, &Default::default())
+}
+
+/// Writers get their proofs, and no replica hears an outcome from them or from a finisher.
+fn hold_outcomes(world: &mut World) -> Rule {
+    world.hold_if(|packet| {
+        matches!(
+            packet.request(),
+            Some(Request::Decide { .. } | Request::DecideRelayed { .. } | Request::Inquire { .. })
+        )
+    })
+}
+
+#[test]
+fn a_reader_casts_no_vote_and_keeps_no_writer_waiting() {
+    let (mut world, all) = one_shard();
+    let x = written_by(&world.run(RIVAL, draft([], [(X, put("old"))])));
+    let total = |world: &World, event| all.map(|it| world.count(it, event)).iter().sum::<u64>();
+    let votes = total(&world, Event::VotedCommit);
+    assert_eq!(world.check(HONEST, &draft([(X, x)], [])), Ok(()));
+    assert_eq!(total(&world, Event::VotedCommit), votes);
+
+    // This reader never hears back, so whatever it holds it holds for good.
+    world.drop_if(|packet| packet.to == client(HONEST));
+    world.start_check(HONEST, check_at(world.now(), draft([(X, x)], [])), None);
+    world.run_for(ms(5));
+    world.run(RIVAL, draft([(X, x)], [(X, put("new"))]));
+    assert_eq!((total(&world, Event::ReaderCleared), total(&world, Event::Waited)), (10, 0));
+    world.settle();
+}
+
+#[test]
+fn attack_20_a_reader_is_cleared_behind_a_saved_write() {
+    let (mut world, [.., liar]) = one_shard();
+    let old = written_by(&world.run(RIVAL, draft([], [(X, put("old"))])));
+    world.lie(liar, LiarKind::Forge);
+    hold_outcomes(&mut world);
+    // Its clock is so slow that it asks for a place before the write.
+    world.set_member_clock(HONEST, -500);
+    let write = world.build(RIVAL, &draft([], [(X, put("saved")), (Y, put("saved"))]));
+    world.save(&write);
+
+    assert!(is_stale(world.check(HONEST, &draft([(X, old)], []))));
+    assert!(is_stale(world.check(HONEST, &draft([(Y, Absent)], []))));
+    world.settle();
+}
+
+#[test]
+fn attack_20_a_reader_is_cleared_by_four_while_a_write_has_three_votes() {
+    let (mut world, [a, b, .., liar]) = one_shard();
+    world.lie(liar, LiarKind::Forge);
+    hold_finishers(&mut world);
+    let write = world.put(ATTACKER, X, "may yet commit");
+    world.prepare(&write, [a, b]);
+    world.drop_if(move |packet| {
+        matches!(packet.request(), Some(Request::Check { .. }))
+            && (packet.is_to(a) || packet.is_to(b))
+    });
+
+    assert_eq!(world.check(HONEST, &draft([(X, Absent)], [])), Err(Doubt::TooFew));
+    world.settle();
+}
+
+/// A reader sees `Y` and not `X`, which is written by an earlier transaction that is held back.
+fn pass_a_late_write(reads_of_x: Draft, meanwhile: impl FnOnce(&mut World, [ReplicaId; 6])) {
+    let (mut world, all) = one_shard();
+    let held_back = world.put(ATTACKER, X, "earlier");
+    world.run_for(ms(10));
+    let later = world.run(RIVAL, draft([], [(Y, put("later"))]));
+    let mut reads = reads_of_x;
+    reads.reads.insert(Y.into(), written_by(&later));
+    assert_eq!(world.check(HONEST, &reads), Ok(()));
+    meanwhile(&mut world, all);
+
+    // A snapshot between the two would show x without y, where the reader saw y without x.
+    assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
+    world.settle();
+}
+
+#[test]
+fn attack_20_a_write_slips_in_before_a_reader_that_was_cleared() {
+    pass_a_late_write(draft([(X, Absent)], []), |_, _| {});
+}
+
+#[test]
+fn attack_20_a_write_slips_into_a_range_that_was_cleared() {
+    let range = KeyRange { through: Some(X.into()), ..KeyRange::prefix("rec/r0/g/") };
+    let scans = vec![Scan { range, version: scan_version(&[]) }];
+    pass_a_late_write(Draft { scans, ..Draft::default() }, |_, _| {});
+}
+
+#[test]
+fn attack_20_a_restart_makes_replicas_forget_a_reader() {
+    pass_a_late_write(draft([(X, Absent)], []), |world, all| {
+        all.into_iter().for_each(|replica| world.crash(replica));
+        all.into_iter().for_each(|replica| world.start(replica));
+        world.run_for(ms(150));
+    });
+}
+
+#[test]
+fn attack_20_a_key_comes_and_goes_between_two_shards_checks() {
+    const FAR: &str = "rec/r1/g/y";
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let first = world.run(RIVAL, draft([], [(X, put("present")), (FAR, put("first"))]));
+    let backdated = world.build(ATTACKER, &draft([], [(X, Write::Delete)]));
+    world.run_for(ms(10));
+    let slow = world.hold_if(|packet| {
+        packet.from == client(HONEST) && seats(0).into_iter().any(|replica| packet.is_to(replica))
+    });
+    let reads = draft([(X, Absent), (FAR, written_by(&first))], []);
+    let reader = world.start_check(HONEST, check_at(world.now(), reads), None);
+    world.run_for(ms(5));
+
+    // So x is absent only after y has changed, and the two never held together.
+    world.run(RIVAL, draft([], [(FAR, put("second"))]));
+    world.save(&backdated);
+    world.lift(slow);
+    assert!(matches!(world.wait(reader), Done::Checked(Err(Doubt::Stale { .. }))));
+    world.settle();
+}
+
+#[test]
+fn a_counter_is_read_while_adds_go_on_and_a_slow_clock_hides_none_that_were_saved() {
+    let (mut world, [.., liar]) = one_shard();
+    world.lie(liar, LiarKind::Stale);
+    world.set_member_clock(HONEST, -500);
+    let [payer, payee] = [RIVAL, HONEST].map(|member| world.account(member, ShardId(0)));
+    let pay = draft([], [(payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1))]);
+    (0..3).for_each(|_| drop(world.run(RIVAL, pay.clone())));
+    let paying = |world: &mut World, ticket| loop {
+        let payment = world.build(RIVAL, &pay);
+        world.start_commit(&payment);
+        world.run_for(ms(2));
+        if let Some(done) = world.done(ticket) {
+            return done.clone();
+        }
+    };
+    let mut read_at = |at, pinned: &[Key], named| {
+        let query = Query { target: Target::Counter { key: payee.clone(), at }, at: None };
+        let read = world.start_read(HONEST, query, Breadth::Wide);
+        let Done::Read(Ok(Answer::Entry(entry))) = paying(&mut world, read) else { panic!() };
+        let reads = [(payee.clone(), entry.version())].into();
+        let check = Check::new(at, reads, Vec::new(), &pinned.iter().cloned().collect());
+        let (began, check) = (world.now(), world.start_check(HONEST, check, named));
+        (entry, paying(&mut world, check), began)
+    };
+
+    let (_, done, began) = read_at(Timestamp::default(), &[], None);
+    let Done::Checked(Err(Doubt::Stale { newest: Some(at) })) = done else { panic!("{done:?}") };
+    let (entry, done, _) = read_at(at, std::slice::from_ref(&payee), Some(began));
+    assert_eq!(done, Done::Checked(Ok(())));
+    assert!(matches!(entry, Entry::Counter { total: 3.., .. }), "{entry:?}");
+    let refusals = |it| world.count(it, Event::VotedAbort) + world.count(it, Event::Waited);
+    assert_eq!(seats(0).map(refusals), [0; 6], "no add was refused, and none waited");
+    world.settle();
+}
+
+#[test]
+fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
+    let (mut world, _) = one_shard();
+    let [payer, payee] = [RIVAL, HONEST].map(|member| world.account(member, ShardId(0)));
+    hold_outcomes(&mut world);
+    world
+        .run(RIVAL, draft([], [(payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1))]));
+    let reads = [(payee.clone(), Absent)].into();
+    let check = Check::new(world.now(), reads, Vec::new(), &[payee].into());
+    let reader = world.start_check(HONEST, check, None);
+    assert_eq!(world.wait(reader), Done::Checked(Err(Doubt::TooFew)));
+    world.settle();
+}
+
+/// Asks for marks on `X` every millisecond, now and ahead of time, until a transaction is decided.
+fn besiege(world: &mut World, ticket: ledgerline_sim::Ticket) -> Done {
+    while world.done(ticket).is_none() {
+        for (replica, lead) in seats(0).into_iter().flat_map(|it| [(it, 0), (it, 200)]) {
+            // No version is newer than this, so the replica takes it for one that it has yet to get.
+            let at = world.now() + ms(lead);
+            let stamp = ledgerline_protocol::Stamp { ts: at, ..Default::default() };
+            let check =
+                check_at(at, draft([(X, ledgerline_protocol::Version::Written(stamp))], []));
+            let request = Request::Check { tag: 0, round: 0, check: Arc::new(check) };
+            world.send(raw(ATTACKER), replica, request);
+        }
+        world.run_for(ms(1));
+    }
+    world.wait(ticket)
+}
+
+#[test]
+fn hostile_readers_can_refuse_only_a_write_that_arrives_after_its_timestamp() {
+    let (mut world, [a, ..]) = one_shard();
+    let write = draft([], [(X, put("mine"))]);
+    world.set_member_clock(HONEST, -20);
+    let commits = |attempt: &u32| {
+        let ts = world.aim(HONEST, *attempt);
+        let submission = world.build_at(HONEST, &write, ts);
+        let ticket = world.start_commit(&submission);
+        matches!(besiege(&mut world, ticket), Done::Committed { .. })
+    };
+    let lost = (0..10).skip(1).find(commits);
+    assert!(matches!(lost, Some(2..=5)), "each attempt aims twice as far ahead: {lost:?}");
+    assert!(world.count(a, Event::BehindReader) > 0);
+    world.settle();
+}
+
+#[test]
+fn hostile_readers_cannot_refuse_a_write_that_is_waiting_its_turn() {
+    let (mut world, all) = one_shard();
+    let holder = world.build(RIVAL, &draft([(X, Absent)], [(Y, put("slow"))]));
+    world.prepare(&holder, all);
+    let write = world.put(HONEST, X, "mine");
+    let ticket = world.start_commit(&write);
+    assert!(matches!(besiege(&mut world, ticket), Done::Committed { .. }));
+    assert!(
+        world.count(all[0], Event::Waited) > 0 && world.count(all[0], Event::ReaderCleared) > 0
+    );
+    world.settle();
+}
