@@ -50,6 +50,8 @@ pub(crate) struct Job {
 pub enum Apart {
     /// It updates the one hot record.
     HotRecord,
+    /// It reads the balance of the one busy account.
+    BalanceRead,
     /// It touches a key that is stranded.
     Stranded,
     /// It writes the key that raids are aimed at.

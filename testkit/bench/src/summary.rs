@@ -67,6 +67,7 @@ impl Report {
         rows.extend(self.apart.iter().map(|(apart, service)| {
             let label = match apart {
                 Apart::HotRecord => "hot",
+                Apart::BalanceRead => "balance",
                 Apart::Stranded => "stranded",
                 Apart::VictimWrite => "victim",
                 Apart::LargeWrite => "1 MiB",

@@ -20,11 +20,15 @@ const RECORD_BYTES: usize = 200;
 const DOCUMENT_BYTES: usize = 1_000;
 
 pub(crate) const HOT_RECORD: &str = "rec/r0/hot/record";
+const BUSY_ACCOUNT: &str = "acct/m0/busy";
 const STALLED_RECORDS: u32 = 64;
 
 /// What comes on top of the rate: updates a second of a much-read record, and of a contested one.
 const RARE_UPDATES_PER_S: f64 = 2.0;
 const CONTESTED_UPDATES_PER_S: f64 = 1_000.0;
+
+/// Reads a second of the account that everyone pays.
+const BALANCE_READS_PER_S: f64 = 10.0;
 
 /// Warm records, and how many of them are stranded.
 const WARM_RECORDS: u64 = 300;
@@ -55,6 +59,12 @@ pub enum Traffic {
     HotStalls,
     /// One member updates one record, and there is nothing else.
     OneRecord,
+    /// Each reads two records, and writes nothing.
+    ReadOnly,
+    /// Each pays the same account, and does nothing else.
+    OneAccount,
+    /// As `one-account`, while its owner reads the balance ten times a second.
+    Balance,
     /// Each updates two of a million records, which follow Zipf 0.9.
     Zipf,
     /// As `zipf`, while 30% of the members stall on one transaction in three.
@@ -96,6 +106,7 @@ struct Drawing {
 pub(crate) fn apart(traffic: Traffic, trace: &Trace) -> BTreeMap<u64, Apart> {
     let why = |operation: &Operation| match operation.key() {
         HOT_RECORD if operation.writes() && traffic != Traffic::OneRecord => Some(Apart::HotRecord),
+        BUSY_ACCOUNT if operation.reads() => Some(Apart::BalanceRead),
         key => key.ends_with("-stranded").then_some(Apart::Stranded),
     };
     let apart = |line: &Transaction| Some((line.id, line.operations().find_map(why)?));
@@ -113,6 +124,7 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
     let mut drawing = Drawing { traffic, random, members, honest, regions };
     let extra_rate = match traffic {
         Traffic::HotRead => RARE_UPDATES_PER_S,
+        Traffic::Balance => BALANCE_READS_PER_S,
         Traffic::HotUpdate => CONTESTED_UPDATES_PER_S,
         Traffic::HotStalls | Traffic::ZipfStalls => {
             options.rate * f64::from(members - honest) / f64::from(honest)
@@ -127,6 +139,8 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
         let (member, operations, misbehave) = if !drawing.random.random_bool(extra_rate / rate) {
             let member = drawing.author();
             (member, drawing.ordinary(id, member), None)
+        } else if traffic == Traffic::Balance {
+            (0, vec![Get(BUSY_ACCOUNT.into())], None)
         } else if traffic == Traffic::HotStalls {
             let how = Misbehave::ALL.choose(&mut drawing.random).copied();
             let stall = vec![Update(drawing.stalled_record(), RECORD_BYTES)];
@@ -147,7 +161,8 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
         transactions.sort_by_key(|line| line.at_us);
     }
     let read = transactions.iter().flat_map(Transaction::operations).filter(|it| it.reads());
-    let read = read.filter(|operation| !operation.key().ends_with("/new"));
+    let read = read
+        .filter(|operation| !operation.key().ends_with("/new") && operation.key() != BUSY_ACCOUNT);
     let keys = BTreeSet::from_iter(read.map(Operation::key));
     let loads = keys.into_iter().map(|key| Load { key: key.into(), size: RECORD_BYTES }).collect();
     Trace { name: format!("{traffic:?}"), members, regions, loads, transactions }
@@ -232,11 +247,16 @@ impl Drawing {
                 });
             }
             Traffic::OneRecord => return vec![Update(HOT_RECORD.into(), RECORD_BYTES)],
+            Traffic::OneAccount | Traffic::Balance => {
+                return vec![Add(format!("acct/m{member}/main"), -1), Add(BUSY_ACCOUNT.into(), 1)];
+            }
             Traffic::HotRead if self.random.random_bool(0.5) => HOT_RECORD.into(),
             Traffic::HotStalls if self.random.random_bool(0.2) => self.stalled_record(),
             _ => self.record("terms"),
         };
-        if self.traffic == Traffic::ReadMostly && self.random.random_bool(0.9) {
+        if self.traffic == Traffic::ReadOnly
+            || self.traffic == Traffic::ReadMostly && self.random.random_bool(0.9)
+        {
             return vec![Get(read), Get(self.record("status"))];
         }
         let mut operations = vec![Get(read), Put(self.key("once", id, "document"), DOCUMENT_BYTES)];
