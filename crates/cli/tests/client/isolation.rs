@@ -79,10 +79,10 @@ async fn only_a_reader_of_a_record_that_others_change_is_stamped_early() {
                 transaction.put(KEY, "updated");
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
-            Ok(Timestamp::from(SystemTime::now()))
+            Ok::<_, Error>(Timestamp::from(SystemTime::now()))
         };
-        let saved = run(&client, work).await.unwrap();
-        saved.expect_commit().proof.header.ts() < saved.value
+        let saved = client.transact_with(Options { prove: true, ..patient() }, work).await.unwrap();
+        saved.at < saved.value
     };
     put(&client, KEY, "ours").await;
     assert!(!is_early(false).await);

@@ -8,6 +8,7 @@ mod errors;
 mod idempotency;
 mod isolation;
 mod operations;
+mod reading;
 mod sealed;
 
 use std::time::{Duration, Instant};
