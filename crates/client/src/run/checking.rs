@@ -77,6 +77,9 @@ impl Run<'_> {
 
     async fn check(&self, draft: &Draft) -> Result<Result<Timestamp, Doubt>, Error> {
         let (deadline, pinned) = (self.deadline, &self.checks.pinned);
+        if let Some(shard) = draft.shards(self.client.charter())?.pop_first() {
+            self.client.check_clock_before(shard, deadline).await;
+        }
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
         let oldest = self.client.now() - self.client.charter().timing().close_after() / 2;
