@@ -10,8 +10,6 @@ pub use ledgerline_bench::Options as Arguments;
 use ledgerline_bench::{Distant, Report, Severable};
 use ledgerline_transport::read_charter;
 
-use crate::replica;
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let binary = std::env::current_exe()?;
     match &arguments.results {
@@ -75,7 +73,7 @@ pub struct ReplicaArguments {
     round_trip_ms: u64,
 
     #[command(flatten)]
-    replica: replica::Arguments,
+    replica: ledgerline_server::Arguments,
 }
 
 pub fn run_replica(arguments: ReplicaArguments) -> Result<()> {

@@ -12,7 +12,7 @@ pub struct Arguments {
     kind: LiarKind,
 
     #[command(flatten)]
-    replica: crate::replica::Arguments,
+    replica: ledgerline_server::Arguments,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {

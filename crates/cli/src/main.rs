@@ -11,31 +11,16 @@ mod keygen;
 mod liar;
 mod money;
 mod playground;
-mod replica;
 mod shell;
 mod verify;
 
-use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
-use std::sync::LazyLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use ledgerline_protocol::WIRE_VERSION;
-use ledgerline_replica::DISK_FORMAT;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
+use ledgerline_server::process::{self, LogFormat, VERSION};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// Freed memory is kept for good. By default it goes back to the kernel after a second, and the next
-/// epoch or the next burst has to wait while it is cleared again, a huge page at a time.
-const NEVER_PURGE: std::ffi::c_long = -1;
-
-static VERSION: LazyLock<String> = LazyLock::new(|| {
-    let release = env!("CARGO_PKG_VERSION");
-    format!("{release} (wire version {WIRE_VERSION}, disk format {DISK_FORMAT})")
-});
 
 /// A sharded transactional database for organizations that do not trust each other.
 #[derive(Parser)]
@@ -54,12 +39,6 @@ struct Arguments {
     die_with: Option<u32>,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
-}
-
 #[derive(Subcommand)]
 enum Command {
     /// Settle claims on a temporary cluster, check a proof, and try to cheat.
@@ -72,8 +51,8 @@ enum Command {
     Verify(verify::Arguments),
     /// Serve a member's own HTTP API, and the console.
     Gateway(gateway::Arguments),
-    /// Run one replica.
-    Replica(replica::Arguments),
+    /// Run one replica. On a server, use `ledgerline-replica`.
+    Replica(ledgerline_server::Arguments),
     /// Make a secret key, and the public half to share.
     Keygen(keygen::Arguments),
     /// Found a consortium, or change its charter.
@@ -98,22 +77,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER_PURGE);
     let matches = help::grouped(Arguments::command()).get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let log_format = arguments.log_format;
-    match run(arguments) {
-        Ok(code) => code,
-        Err(error) if log_format == LogFormat::Json => {
-            tracing::error!("{error:#}");
-            ExitCode::FAILURE
-        }
-        Err(error) => {
-            // Unlike `eprintln!`, this does not panic when the error is that the disk is full.
-            let _ = writeln!(io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    run(arguments).unwrap_or_else(|error| process::fail(log_format, &error))
 }
 
 fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -121,11 +88,10 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let is_brief =
         matches!(arguments.command, Command::Shell(_) | Command::Charter(_) | Command::Demo(_));
     let level = if is_brief { "info,ledgerline_transport::endpoint=error" } else { "info" };
-    start_logging(arguments.log_format, level);
+    process::prepare(arguments.log_format, level);
     if let Some(parent) = arguments.die_with {
         ledgerline_cluster::die_with(parent)?;
     }
-    use_allowed_descriptors();
     let result = match arguments.command {
         Command::Shell(command) => return Ok(shell::run(command)),
         Command::Completions(arguments) => help::completions(arguments, Arguments::command()),
@@ -133,7 +99,7 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Verify(arguments) => verify::run(arguments),
         Command::Gateway(arguments) => gateway::run(arguments),
-        Command::Replica(arguments) => replica::run(arguments),
+        Command::Replica(arguments) => arguments.run(),
         Command::Keygen(arguments) => keygen::run(arguments),
         Command::Charter(arguments) => charter::run(arguments),
         Command::Backup(arguments) => backup::run(arguments),
@@ -144,26 +110,4 @@ fn run(arguments: Arguments) -> anyhow::Result<ExitCode> {
         Command::Liar(arguments) => liar::run(arguments),
     };
     result.map(|()| ExitCode::SUCCESS)
-}
-
-/// Logs to standard error. `LEDGERLINE_LOG=debug` shows more.
-fn start_logging(format: LogFormat, level: &str) {
-    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| level.into());
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        .with_target(false)
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => logger.init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
-}
-
-/// The usual soft limit of 1,024 is for programs that use `select`, and is less than a replica's
-/// connections and files. If it cannot be lifted to the hard limit, running out is reported later.
-fn use_allowed_descriptors() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -4,10 +4,10 @@ mod common;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use common::examples::{check_text, read_document};
-use common::{TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
+use common::{BINARY, TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::Proposal;
 
@@ -17,6 +17,11 @@ const GUIDE: &str = "docs/operating.md";
 #[test]
 fn the_guide_works_and_no_secret_leaves_its_file() {
     let (idle, folder) = (TestCluster::create(&Plan::new(2, 8)), tempfile::tempdir().unwrap());
+    let lean = Path::new(BINARY).with_file_name("ledgerline-replica");
+    assert!(
+        lean.exists(),
+        "the guide runs {lean:?}, which is in another package: run `make build`"
+    );
     let mut guide = read_document(GUIDE);
     for (port, replica) in (7001..).zip(idle.replicas()) {
         let free = &idle.charter().replica(replica).address;
@@ -54,11 +59,4 @@ fn whoever_writes_a_proposal_cannot_hide_a_clause_or_alter_it_once_signed() {
     assert!(printed_by(&diff(&proposal)).contains("Signed by m0: 1 of the 8"));
     proposal.terms.threshold = 1;
     assert_fails_with(&diff(&proposal), "is bad");
-}
-
-#[test]
-fn the_service_runs_a_command_that_exists() {
-    let unit = read_document("deploy/ledgerline-replica@.service").replace("\\\n", " ");
-    let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-    assert_fails_with(&ledgerline(command.split_whitespace().skip(1)), "cannot read /etc/");
 }

@@ -4,6 +4,7 @@
 //! There is no orderly shutdown. A replica must survive losing power at any moment, so it is
 //! stopped by killing it, and the path that a crash takes is the one that every start exercises.
 
+mod arguments;
 mod clock;
 mod config;
 mod disk;
@@ -13,9 +14,11 @@ mod memory;
 mod metrics;
 mod monitor;
 mod network;
+pub mod process;
 mod read_log;
 mod server;
 
+pub use arguments::Arguments;
 pub use config::Config;
 pub use error::ServerError;
 pub use intercept::Intercept;

@@ -1,12 +1,13 @@
-//! `ledgerline replica`: one replica of one shard.
+//! The flags of `ledgerline-replica`, which `ledgerline replica` has too.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::ensure;
-use ledgerline_server::Config;
 use ledgerline_transport::{read_charter, read_key};
+
+use crate::Config;
 
 #[derive(clap::Args)]
 #[group(id = "replica")]
@@ -55,8 +56,9 @@ impl Arguments {
             waive_fence_before: self.waive_fence_before.map(Into::into),
         })
     }
-}
 
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    Ok(ledgerline_server::run(arguments.config()?, ())?)
+    /// Runs an honest replica, and returns only with the reason that it had to stop.
+    pub fn run(self) -> anyhow::Result<()> {
+        Ok(crate::run(self.config()?, ())?)
+    }
 }

@@ -1,0 +1,66 @@
+//! What the `main` of a program that runs a replica does first and last.
+
+use std::io::{self, IsTerminal, Write};
+use std::process::ExitCode;
+use std::sync::LazyLock;
+
+use ledgerline_protocol::WIRE_VERSION;
+use ledgerline_replica::DISK_FORMAT;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tracing_subscriber::EnvFilter;
+
+/// Freed memory is kept for good. By default it goes back to the kernel after a second, and the next
+/// epoch or the next burst has to wait while it is cleared again, a huge page at a time.
+const NEVER_PURGE: std::ffi::c_long = -1;
+
+/// What `--version` prints.
+pub static VERSION: LazyLock<String> = LazyLock::new(|| {
+    let release = env!("CARGO_PKG_VERSION");
+    format!("{release} (wire version {WIRE_VERSION}, disk format {DISK_FORMAT})")
+});
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// Sets up the allocator, the limit on open files, and a log of this `level` on standard error.
+/// The program must have mimalloc as its global allocator.
+pub fn prepare(format: LogFormat, level: &str) {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NEVER_PURGE);
+    start_logging(format, level);
+    use_allowed_descriptors();
+}
+
+/// Reports the error that ends the program.
+pub fn fail(format: LogFormat, error: &anyhow::Error) -> ExitCode {
+    match format {
+        LogFormat::Json => tracing::error!("{error:#}"),
+        // Unlike `eprintln!`, this does not panic when the error is that the disk is full.
+        LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+    }
+    ExitCode::FAILURE
+}
+
+/// `LEDGERLINE_LOG=debug` shows more.
+fn start_logging(format: LogFormat, level: &str) {
+    let filter = EnvFilter::try_from_env("LEDGERLINE_LOG").unwrap_or_else(|_| level.into());
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}
+
+/// The usual soft limit of 1,024 is for programs that use `select`, and is less than a replica's
+/// connections and files. If it cannot be lifted to the hard limit, running out is reported later.
+fn use_allowed_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}

@@ -1,0 +1,45 @@
+//! `ledgerline-replica` holds a replica and nothing else. The test of the operator's guide runs it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-replica");
+
+/// All of our crates that an operator has to trust.
+const TRUSTED: [&str; 6] = ["commit", "protocol", "replica", "server", "storage", "transport"];
+
+/// The names that follow `prefix` in `text`.
+fn names_after<'a>(prefix: &str, text: &'a str) -> BTreeSet<&'a str> {
+    let name = |rest: &'a str| rest.split(|it: char| !it.is_ascii_lowercase()).next();
+    text.split(prefix).skip(1).filter_map(name).collect()
+}
+
+#[test]
+fn it_depends_on_no_liar_benchmark_demo_or_client() {
+    let tree = Command::new(env!("CARGO"))
+        .args(["tree", "--locked", "--package", env!("CARGO_PKG_NAME"), "--edges", "no-dev"])
+        .args(["--prefix", "none"])
+        .output()
+        .unwrap();
+    assert!(tree.status.success(), "{}", String::from_utf8_lossy(&tree.stderr));
+    let lines = format!("\n{}", String::from_utf8_lossy(&tree.stdout));
+    assert_eq!(names_after("\nledgerline-", &lines), TRUSTED.into());
+}
+
+/// A symbol's name holds that of its crate.
+#[test]
+fn no_other_crate_of_ours_has_a_symbol_in_it() {
+    let binary = fs::read(BINARY).unwrap();
+    assert_eq!(names_after("ledgerline_", &String::from_utf8_lossy(&binary)), TRUSTED.into());
+}
+
+#[test]
+fn the_service_runs_it_with_flags_that_it_has() {
+    let unit = include_str!("../../../deploy/ledgerline-replica@.service").replace("\\\n", " ");
+    let start = "ExecStart=/usr/local/bin/ledgerline-replica ";
+    let flags = unit.lines().find_map(|line| line.strip_prefix(start)).unwrap();
+    let output = Command::new(BINARY).args(flags.split_whitespace()).output().unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && complaint.contains("cannot read /etc/"), "{complaint}");
+}
