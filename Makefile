@@ -8,7 +8,7 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: install-python planted matrix promises fuzz build test test-python lint demo setup
+.PHONY: install-python planted matrix promises fuzz build quick test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -20,10 +20,22 @@ lint:
 	scripts/setup.sh --test
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
+	scripts/cargo-tool.sh deny --locked check licenses bans sources
+
+# A verdict within a minute on a small change: every unit test, the tests of the protocol and of its
+# state machines, the scripted attacks, and a few seeds. It starts no cluster.
+QUICK_TESTS := protocol session layers voting_attacks simulator
+quick: export CARGO_INCREMENTAL := 1
+quick: setup
+	cargo fmt --all --check
+	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --lib $(QUICK_TESTS:%=--test %) \
+		--filterset 'not test(a_slice_of_seeds_passes)' --status-level fail
+	target/release/ledgerline-sim --seeds 100
 
 test: lint build
 	scripts/test-tools.sh
-	scripts/test-rust.sh $(CARGO_FLAGS)
+	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS)
+	cargo test $(CARGO_FLAGS) --doc --quiet
 	$(MAKE) test-python
 	target/release/ledgerline-promises
 
