@@ -50,6 +50,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Ending calls in time when every replica restarts](redialling.md)
 - [Reading the protocol as an attacker](protocol-review.md)
 - [What hostile bytes can do to the decoders](hostile-bytes.md)
+- [Taking out our own cryptography, and a test that flickered](libraries.md)
 
 ## The parts
 

@@ -7,6 +7,8 @@ measurement](transport.md) could not show this. `cargo run --release -p ledgerli
 
 ## What was built
 
+*The record layer was [later removed](libraries.md). The rest stays.*
+
 **Our own record layer.** rustls still runs the handshake and derives every key. Then it hands over the traffic keys, through the interface that it
 has for kernel TLS, and `tls/records.rs` seals and opens records with the same cipher from aws-lc, in one scratch buffer for each endpoint. The profile
 had shown rustls spending nearly as much outside the cipher as in it, besides an allocation and a copy for each record in each direction. Its

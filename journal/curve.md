@@ -1,5 +1,7 @@
 # Verifying from tables, with arithmetic of our own
 
+*This was [later removed](libraries.md). The code and the example are last in 54ffb3f.*
+
 After [the first round](verifying.md), Ed25519 was still 165 µs of a transaction's 1,800 at its client, and 35 at the replicas: about 20 µs a signature,
 in batches of 5 to 30 under distinct keys. Over half was doubling and adding points, and a quarter was decompressing each `R`. The library had nothing more
 to give. But only 96 keys ever sign, and they are known in advance.

@@ -31,6 +31,8 @@ The fuzzer could not have found the first problem above, since its inputs stop a
 
 ## TLS records
 
+*This layer and its test were [later removed](libraries.md) in favour of rustls.*
+
 Our own [record layer](cold-connections.md) cannot be fuzzed from the wire, where every mutation stops at the first tag. So `tls/records/hostile.rs` lets plain rustls
 play either end of a handshake, opens its records with its own secrets, tampers with them, and seals them again under any of its keys or none. It splits, joins,
 reorders, retypes and injects records on both sides of each change of key. A stream must not panic, finish a handshake that was altered, take data that was not under a

@@ -1,5 +1,7 @@
 # What a signature costs to verify
 
+*We have since [gone back to the first row](libraries.md). The equation and the example are last in 54ffb3f.*
+
 Profiles showed that a member's verification of its proof was the largest single cost in user space: 9 to 13 signatures a transaction,
 nearly always in one batch, by distinct signers among the charter's 96 replicas.
 
