@@ -193,7 +193,8 @@ async fn transact(
     let options = Options {
         batch_on: None,
         idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
-        prove: true,
+        // Some of those that only read still ask for a proof, so that both ways are checked.
+        prove: plan.purpose != Purpose::Contended || made.call.id.is_multiple_of(4),
         request: None,
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
         skip_local_checks: matches!(plan.purpose, Purpose::Forbidden | Purpose::Probe),
@@ -201,7 +202,10 @@ async fn transact(
     let id = made.call.id;
     let work = |transaction| attempt(transaction, plan, id, attempts);
     let saved = client.transact_with(options, work).await?;
-    made.saved(saved.expect_commit().clone());
+    match saved.commit {
+        Some(commit) => made.saved(commit),
+        None => (made.call.answer, made.call.checked_at) = (Answer::Read, Some(saved.at.0)),
+    }
     Ok(())
 }
 

@@ -126,6 +126,8 @@ pub struct Call {
     pub orphaned: bool,
     /// The last attempt's, if it ended as saved or unknown. An orphan has one only if it committed.
     pub stamp: Option<Stamp>,
+    /// The time at which it says that it read, if it was confirmed without a vote.
+    pub checked_at: Option<u64>,
     /// The transaction whose proof came with `AlreadySaved`.
     pub repeats: Option<Stamp>,
     /// Each shard in the commit proof, and who signed for it.
@@ -141,6 +143,12 @@ impl Call {
             Answer::Unknown => self.rulings.contains(&Ruling::Committed),
             _ => false,
         }
+    }
+
+    /// Where it claims to stand in the serial order. A reader follows the writers of its time.
+    pub fn place(&self) -> Option<Stamp> {
+        let checked = self.checked_at.map(|ts| Stamp { ts, id: [u8::MAX; 32] });
+        checked.or(self.stamp.filter(|_| self.committed()))
     }
 
     /// Only the last attempt can have had an effect.
@@ -222,7 +230,7 @@ pub enum Write {
 #[derive(Clone, Debug, Default, PartialEq, Deserialize, Serialize)]
 pub enum Answer {
     Saved,
-    /// A lone read or a snapshot returned.
+    /// A lone read, a snapshot or a transaction that only reads returned, with no proof.
     Read,
     Conflict,
     Denied,

@@ -48,7 +48,9 @@ pub fn reads_are_committed(record: &Record) -> Finding {
 /// Looks for a cycle among "conflicts with and comes before" and "returned before it began".
 pub fn respects_real_time(record: &Record) -> Finding {
     let is_ordered = |call: &&Call| {
-        call.committed() || (call.purpose == Purpose::LoneRead && call.answer == Answer::Read)
+        call.committed()
+            || call.checked_at.is_some()
+            || (call.purpose == Purpose::LoneRead && call.answer == Answer::Read)
     };
     let calls: Vec<&Call> = record.calls.iter().filter(is_ordered).collect();
     let mut graph = Graph::new();
@@ -93,7 +95,7 @@ fn replay(record: &Record, judged: impl Fn(Purpose) -> bool) -> Finding {
         }
         // After everything, whatever stamp it was given.
         Purpose::ReadBack if call.committed() => Some(Stamp { ts: u64::MAX, id: [0; 32] }),
-        _ => call.stamp.filter(|_| call.committed()),
+        _ => call.place(),
     };
     let mut calls: Vec<&Call> = record.calls.iter().filter(|call| place(call).is_some()).collect();
     calls.sort_by_key(|call| place(call));
@@ -143,7 +145,7 @@ fn add_conflicts(graph: &mut Graph, calls: &[&Call], writers: &Writers) {
     let mut by_key = HashMap::<&String, Vec<_>>::new();
     for (index, call) in calls.iter().enumerate() {
         // A lone read has no stamp. Its place is just after the write that it saw.
-        let place = match (call.stamp, call.reads().next()) {
+        let place = match (call.place(), call.reads().next()) {
             (Some(stamp), _) => (Some(stamp), false),
             (None, Some((key, Held::Text(text)))) => (writers.get(&(key, text)).copied(), true),
             (None, _) => (None, true),

@@ -128,6 +128,7 @@ fn promised(record: &Record, purpose: Purpose) -> impl Iterator<Item = &Call> {
 fn ended_well(call: &Call) -> bool {
     let decided = match call.answer {
         Answer::Saved => true,
+        Answer::Read => call.checked_at.is_some(),
         Answer::Conflict | Answer::Taken(_) | Answer::AlreadySaved => {
             call.purpose == Purpose::Contended
         }
