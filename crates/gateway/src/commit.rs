@@ -38,6 +38,9 @@ pub struct Commit {
     #[serde(default)]
     #[schema(max_items = 1000)]
     writes: Vec<Write>,
+    /// Asks for a proof even if there are no writes. It then takes locks, as a writer does.
+    #[serde(default)]
+    prove: bool,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -89,7 +92,8 @@ pub struct Saved {
     /// Whether it was an earlier request with this `Idempotency-Key` and these writes that
     /// saved it.
     repeated: bool,
-    /// Missing only from a repeat whose proof the replicas no longer keep, or were slow to supply.
+    /// Missing from a commit that wrote nothing and asked for no proof, and from a repeat whose
+    /// proof the replicas no longer keep, or were slow to supply.
     #[serde(skip_serializing_if = "Option::is_none")]
     transaction: Option<Committed>,
     /// Shows, beside the proof, what was written. No one else has it, and a repeat does not either.
@@ -140,12 +144,13 @@ pub async fn commit(
     let options = idempotency_key(&headers)?.map_or_else(Options::default, |key| {
         Options::idempotent(key).with_request(shared.client.request_to(|it| commit.write(it)))
     });
-    let (charter, options) = (shared.client.charter(), Options { prove: true, ..options });
+    let (charter, options) = (shared.client.charter(), Options { prove: commit.prove, ..options });
     let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
     match shared.meter.time(saving).await {
         Ok(saved) => {
-            let commit = saved.expect_commit();
-            Ok(Json(Saved::new(charter, Some(&commit.proof), Some(&commit.submission))))
+            let (proof, parts) =
+                saved.commit.as_ref().map(|it| (&it.proof, &it.submission)).unzip();
+            Ok(Json(Saved { repeated: false, ..Saved::new(charter, proof, parts) }))
         }
         Err(Failure::Ledger(Error::AlreadySaved { proof })) => {
             Ok(Json(Saved::new(charter, proof.as_deref(), None)))

@@ -22,6 +22,7 @@ pub struct Saving {
     idempotency_key: Option<String>,
 
     /// Keep NAME.proof, and NAME.parts, which shows what was written. `verify` takes them.
+    /// A transaction that only reads gets a proof only with this.
     #[arg(long, global = true, value_name = "NAME")]
     keep: Option<PathBuf>,
 }
@@ -37,11 +38,13 @@ impl Saving {
         tell: impl FnOnce(T) -> std::io::Result<()>,
     ) -> anyhow::Result<()> {
         let idempotency_key = self.idempotency_key.clone().map(String::into_bytes);
-        let options =
-            Options { idempotency_key, prove: true, ..member.options() }.with_request(request);
+        let options = Options { idempotency_key, prove: self.keep.is_some(), ..member.options() }
+            .with_request(request);
         let reported = match member.client.transact_with(options, work).await {
             Ok(saved) => {
-                let Commit { proof, submission, .. } = saved.expect_commit().clone();
+                let Some(Commit { proof, submission, .. }) = saved.commit else {
+                    return Ok(tell(saved.value)?);
+                };
                 // The files come first, and do not depend on anyone reading what is printed.
                 let kept = self.keep("proof", &*proof);
                 let kept = kept.and_then(|()| self.keep("parts", &submission));

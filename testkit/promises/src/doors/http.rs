@@ -123,7 +123,8 @@ impl Gateway {
             return Ok(());
         }
         let writes: Vec<Value> = attempt.writes.iter().map(operation).collect();
-        self.commit(plan, json!({"reads": reads, "scans": scans, "writes": writes}), made).await
+        let body = json!({"reads": reads, "scans": scans, "writes": writes, "prove": true});
+        self.commit(plan, body, made).await
     }
 
     async fn commit(&self, plan: &Plan, body: Value, made: &mut Made) -> Result<()> {

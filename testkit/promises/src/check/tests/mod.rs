@@ -145,6 +145,19 @@ fn catches_reading(check: Check, call: usize, read: usize, held: Held) {
 }
 
 #[test]
+fn a_reader_that_had_no_vote_must_fit_its_place_and_real_time() {
+    let reads_one_at = |at| {
+        move |record: &mut Record| {
+            let reader = &mut record.calls[LONE_READ];
+            (reader.purpose, reader.checked_at) = (Purpose::Contended, Some(at));
+            reader.attempts[0].reads[0].1 = text("one");
+        }
+    };
+    catches(super::history::serializable, reads_one_at(20));
+    catches(super::history::respects_real_time, reads_one_at(0));
+}
+
+#[test]
 fn the_honest_record_keeps_every_promise_and_an_empty_one_keeps_none() {
     keeps_what_an_empty_record_does_not(&honest(), &CORE);
 }
