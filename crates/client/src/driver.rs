@@ -29,7 +29,7 @@ const QUEUED_COMMANDS: usize = 4_096;
 const TASKS: usize = 32_768;
 
 /// For how long after its timestamp a transaction is pursued although its caller has given up.
-/// Replicas suspend a member that keeps leaving them to finish its transactions.
+/// Until it is decided it holds its keys, and a slot in its member's window at each replica.
 const PURSUED_FOR: Duration = Duration::from_secs(3);
 
 /// How far apart steps get when the machine is short of processors.

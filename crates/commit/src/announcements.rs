@@ -1,7 +1,7 @@
 //! The signatures behind outcomes that were announced under MACs.
 //!
 //! A liar's bad MAC can spoil an announcement, and the complaint comes when its task is over. Left
-//! unanswered, it would keep the transaction's keys held, and have its honest author blamed.
+//! unanswered, it would keep the transaction's keys held until a finisher came.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -30,7 +30,7 @@ pub use sweep::{Failure, Sweep, sweep};
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
 const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
 
-/// One run in so many has a member run up a debt, which chance alone seldom does.
+/// One run in so many has a member overdraw its lock time, which chance alone seldom does.
 const HOGGED_ONE_IN: u64 = 31;
 
 const FEED_READS: usize = 12;

@@ -10,6 +10,7 @@ use ledgerline_protocol::{
     Scan, SealedIds, ShardId, Signed, Statement, Submission, Target, Timestamp, Value, Version,
     Write, limits,
 };
+use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw, replica};
 
 const HONEST: MemberId = MemberId(6);
@@ -105,19 +106,25 @@ fn a_scan_pays_for_the_deleted_keys_that_it_passes() {
 }
 
 /// Each item is 6 bytes on the wire, and about 100 in memory.
-fn with_empty_items(world: &mut World, author: MemberId, count: usize) -> Submission {
+fn with_empty_items(
+    world: &mut World,
+    author: MemberId,
+    count: usize,
+    ts: Timestamp,
+) -> Submission {
     let Submission { header, parts } = world.put(author, "rec/r0/g/x", "");
     let items = vec![Item { key: "".into(), read: None, write: None }; count];
     let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
-    let header = Header::new((consortium, 1), author, header.ts(), digests, header.nets());
+    let header = Header::new((consortium, 1), author, ts, digests, header.nets());
     Submission { header, parts: vec![(ShardId(0), part)] }
 }
 
 #[test]
 fn a_part_is_charged_for_the_memory_that_it_takes() {
     let mut world = World::new(Setup::default());
-    let Submission { header, parts } = with_empty_items(&mut world, HOSTILE, 100_000);
+    let now = world.now();
+    let Submission { header, parts } = with_empty_items(&mut world, HOSTILE, 100_000, now);
     let part = &parts[0].1;
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
     let requests = (0..20).map(|number| {
@@ -149,19 +156,21 @@ fn a_member_cannot_take_all_the_room_for_decided_transactions() {
 #[test]
 fn members_that_each_take_half_of_what_is_free_leave_room_for_the_rest() {
     const MEMBERS: u16 = 80;
-    let mut setup = Setup { members: MEMBERS, ..Setup::default() };
-    setup.timing.close_after_ms = 20_000;
-    let mut world = World::new(setup);
-    let mut items = 100_000;
+    let mut world = World::new(Setup { members: MEMBERS, ..Setup::default() });
+    // They are dated ahead, so that none is voted on and leaves memory during the test.
+    let (mut items, ts) = (100_000, world.now() + ms(480));
     for greedy in (HOSTILE.0..MEMBERS).map(MemberId) {
-        let submission = with_empty_items(&mut world, greedy, items);
-        world.prepare(&submission, ShardId(0).replicas());
-        if world.vote(replica(0, 0), &submission.header).is_none() {
+        let refused = world.count(replica(0, 0), Event::PartRefused);
+        let request = prepare(with_empty_items(&mut world, greedy, items, ts));
+        ShardId(0).replicas().for_each(|to| world.send(raw(greedy), to, request.clone()));
+        world.run_for(ms(3));
+        if world.count(replica(0, 0), Event::PartRefused) > refused {
             items /= 2;
         }
     }
     assert!(items < 100_000, "they have filled the room");
-    save(&mut world, HONEST, &writing([key(0)], &Write::Put(vec![0; 100_000].into())));
+    save(&mut world, HONEST, &writing([key(0)], &put_largest()));
+    assert!(world.now() < ts);
     world.settle();
 }
 
@@ -171,12 +180,17 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
     let submissions = std::iter::repeat_with(|| world.build(HOSTILE, &denied));
     let logged_here = submissions.filter(|it| it.header.log_shard() == ShardId(0));
     let mut headers = Vec::new();
-    for Submission { header, mut parts } in Vec::from_iter(logged_here.take(count)) {
+    let (submissions, seen) =
+        (Vec::from_iter(logged_here.take(count)), world.inbox(raw(HOSTILE)).len());
+    for Submission { header, mut parts } in submissions {
+        // No more at once than a backlog holds.
+        if headers.len() % 250 == 249 {
+            world.run_for(ms(2));
+        }
         let request = Request::Prepare { header: header.clone(), part: parts.remove(1).1 };
         ShardId(1).replicas().for_each(|voter| world.send(raw(HOSTILE), voter, request.clone()));
         headers.push(header);
     }
-    let seen = world.inbox(raw(HOSTILE)).len();
     world.run_for(ms(20));
     let mut votes = BTreeMap::<_, Vec<_>>::new();
     for packet in &world.inbox(raw(HOSTILE))[seen..] {

@@ -16,7 +16,7 @@ use ledgerline_protocol::{
 };
 
 use crate::io::{Effects, Events, Peers, Store, Timers};
-use crate::policy::Policy;
+use crate::policy::{Policy, Work};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;
@@ -63,6 +63,7 @@ impl<S: Store> Context<S> {
             me: mac_keys.owner(),
             peers: Peers::new(mac_keys.owner().seat),
             gate: Gate::new(&charter, &mac_keys.public()),
+            policy: Policy::new(mac_keys.owner().shard, charter.timing()),
             charter,
             verifier,
             mac_keys,
@@ -74,7 +75,6 @@ impl<S: Store> Context<S> {
             wake: Timestamp::default(),
             background: background::Background::default(),
             marks: Marks::new(seed),
-            policy: Policy::default(),
             ledger: Ledger::open(store, seed),
         }
     }
@@ -137,7 +137,7 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn may_ask_for_work(&self, party: Party) -> bool {
-        self.policy.quota.may_ask_for_work(party, self.now)
+        self.policy.may(party, Work::Reading, self.now)
     }
 
     /// Refuses a party that has asked for too much reading lately.
@@ -146,7 +146,7 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn spend_work(&mut self, party: Party, bytes: usize) {
-        self.policy.quota.spend_work(party, self.now, bytes);
+        self.policy.spend(party, Work::Reading, bytes, self.now);
     }
 
     pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {

@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 use super::Epochs;
 use crate::context::{Context, WalRecord};
 use crate::io::{BySeat, Event};
-use crate::policy::quota::PASSING_WORK_BYTES;
+use crate::policy::PASSING_WORK_BYTES;
 use crate::safety::seal_rules::{self, RUN_EPOCHS};
 use crate::safety::sign_gate::Stage;
 use crate::txn::Transactions;

@@ -30,14 +30,16 @@ events! {
     Behind "behind",
     /// Voted abort on a transaction whose part never came.
     Abandoned "abandoned",
-    /// Voted abort on a member that is in debt, or whose parts have been too dear to check.
+    /// Put off a vote, because the author's window was full or it was overdrawn.
+    HeldBack "held_back",
+    /// Voted abort on a member whose window stayed full, or whose parts have been too dear to check.
     Throttled "throttled",
-    /// Voted abort on a member with too poor a record for a key that was lately deserted.
-    Distrusted "distrusted",
-    /// Added to the debt of a member whose slow transaction kept others waiting.
-    Blamed "blamed",
-    /// Began to refuse a member that keeps deserting its transactions, or withholding their parts.
-    MemberSuspended "member_suspended",
+    /// Refused a part, because its author had too many waiting, or no room.
+    PartRefused "part_refused",
+    /// Charged a member for the time that its transaction kept others waiting.
+    Stalled "stalled",
+    /// Could not finish a transaction, and stopped anyone from waiting for it.
+    Stuck "stuck",
     ReadParked "read_parked",
     /// Confirmed what a transaction had read, with no lock and no vote.
     ReaderCleared "reader_cleared",

@@ -68,7 +68,7 @@ impl Lifecycle {
         let Some(Unproved { header, prove_at, .. }) = &mut self.unproved else { return };
         if cx.now >= *prove_at {
             *prove_at = cx.now + PROVING_EVERY;
-            txns.prove(header, cx.now);
+            txns.prove(cx, header);
         }
         cx.wake_by(*prove_at);
     }

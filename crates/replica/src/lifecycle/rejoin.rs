@@ -16,7 +16,7 @@ use super::{Lifecycle, witness};
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::{BySeat, Event};
-use crate::policy::quota::{PASSING_WORK_BYTES, TRANSACTION_BYTES, weight};
+use crate::policy::{PASSING_WORK_BYTES, weight};
 use crate::safety::finality::Decided;
 use crate::safety::sign_gate::Stage;
 use crate::state::page_format::{PAGE_BYTES, PAGE_ROWS};
@@ -108,7 +108,7 @@ fn list_held(
             .collect();
         held.sort_by_key(|listed| listed.header.stamp());
         for listed in held {
-            let size = weight(&listed.part) + TRANSACTION_BYTES;
+            let size = weight(Some(&listed.part));
             if !page.is_empty() && bytes + size > PAGE_BYTES {
                 return (page, bytes + passed * PASSING_WORK_BYTES, true);
             }
@@ -203,7 +203,7 @@ impl Lifecycle {
         if !plausible {
             return;
         }
-        let bytes = weight(&part) + TRANSACTION_BYTES;
+        let bytes = weight(Some(&part));
         let (Some(is_new), Some(rejoin)) = (txns.take_over(cx, &header, part), &mut self.rejoin)
         else {
             return;

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
 use super::Replica;
 use crate::context::Context;
 use crate::io::Store;
-use crate::policy::quota::Topic;
+use crate::policy::Work;
 use crate::read::CheckRequest;
 use crate::txn::{Transactions, Votes, equivocation};
 use crate::{epoch, lifecycle, read};
@@ -22,7 +22,7 @@ impl<S: Store> Replica<S> {
         read::prefetch(&mut self.cx, &inbox);
         for (from, message) in &inbox {
             if let Message::Request(request) = message
-                && !self.cx.policy.quota.has_forged(from.party(), self.cx.now)
+                && !self.cx.policy.owes(from.party(), Work::Forgery, self.cx.now)
             {
                 self.expect_signatures(from.party(), request);
             }
@@ -30,7 +30,7 @@ impl<S: Store> Replica<S> {
         self.cx.verifier.verify_expected();
         for (from, message) in inbox.drain(..) {
             // A bad signature is free to make and dear to find out, and no honest party sends one.
-            if !self.cx.policy.quota.is_forging(from.party(), self.cx.now) {
+            if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
                 let failures = self.cx.verifier.failures();
                 if self.txns.may_restore_for(&self.cx, &message) {
                     self.meter_restoring(from, message);
@@ -38,7 +38,7 @@ impl<S: Store> Replica<S> {
                     self.on_message(from, message);
                 }
                 let forgeries = self.cx.verifier.failures() - failures;
-                self.cx.policy.quota.charge_forgeries(from.party(), self.cx.now, forgeries);
+                self.cx.policy.spend(from.party(), Work::Forgery, forgeries as usize, self.cx.now);
             }
         }
         self.inbox = inbox;
@@ -59,7 +59,7 @@ impl<S: Store> Replica<S> {
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
                 if !cx.verifier.knows(shard, header.ts(), signature)
-                    && cx.policy.quota.charge_batching(sender, cx.now)
+                    && cx.policy.spend_one(sender, Work::Batching, cx.now)
                 {
                     cx.verifier.expect(sender, shard, header.ts(), signature);
                 }
@@ -175,14 +175,14 @@ impl<S: Store> Replica<S> {
 
     /// A liar can sign each message under a fresh root, which costs it less than it costs its peers.
     fn meter_peer(&mut self, peer: ReplicaId, message: Peer) {
-        let Some(topic) = Topic::of(&message).filter(|_| peer != self.cx.me) else {
+        let Some(work) = Work::of_verifying(&message).filter(|_| peer != self.cx.me) else {
             return self.on_peer(peer, message);
         };
-        if self.cx.policy.quota.may_be_verified(peer.seat, topic, self.cx.now) {
+        if self.cx.policy.may(Party::Replica(peer), work, self.cx.now) {
             let before = self.cx.verifier.verifications();
             self.on_peer(peer, message);
             let count = self.cx.verifier.verifications() - before;
-            self.cx.policy.quota.charge_signatures(peer.seat, topic, self.cx.now, count);
+            self.cx.policy.spend(Party::Replica(peer), work, count as usize, self.cx.now);
         }
     }
 

@@ -19,7 +19,6 @@ impl<S: Store> Replica<S> {
                     self.epochs.prune_history(cx);
                 }
                 cx.ledger.age_snapshots(cx.now);
-                cx.policy.forget_the_past(cx.now);
             }
         }
         cx.wake_by(self.next_beat);

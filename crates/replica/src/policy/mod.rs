@@ -1,27 +1,291 @@
-//! What holds a hostile party back. It can refuse, delay or have us vote abort, and nothing else, so
-//! only promise 4 rests on it.
+//! What holds a hostile party back. It can refuse a request, delay a vote or have us vote abort, and
+//! nothing else, so only promise 4 rests on it. Section 5 of the protocol.
+//!
+//! [`Policy`] is the one door, and `limits` has every number. Behind the door:
+//!
+//! | | limits, for each party |
+//! |---|---|
+//! | `window` | its transactions that hold keys and are undecided |
+//! | `lock_time` | the time for which its stalls keep others waiting |
+//! | `room` | the memory that its transactions take |
+//! | `buckets` | the reading and verifying that it asks for |
 
-mod conduct;
-mod latency;
-mod quarantine;
-pub(crate) mod quota;
+mod buckets;
+mod limits;
+mod lock_time;
+mod room;
+mod window;
 
-use ledgerline_protocol::Timestamp;
+use std::time::Duration;
 
-pub(crate) use conduct::Offence;
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::{
+    Decision, Header, MemberId, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
+};
 
+pub(crate) use buckets::Work;
+use limits::{
+    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, URGENT_GRACES, URGENT_STAGGER,
+    WAIT_GRACES,
+};
+pub(crate) use limits::{
+    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
+};
+pub(crate) use room::weight;
+
+/// All that the policy can do to a vote. There is no way to ask for a commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Objection {
+    Abort(Reason),
+    /// Ask again at this time by the shard's clock, or when woken. It holds no key meanwhile.
+    HoldBack(Timestamp),
+}
+
+/// How a transaction came to its outcome.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// A member showed us the evidence.
+    ByMember,
+    ByReplicas,
+    /// Our own finisher aborted it, because replicas had never been sent their parts.
+    Abandoned,
+}
+
+/// What the policy keeps about one transaction until it is decided.
 #[derive(Default)]
+pub(crate) struct Tab {
+    slots: window::Slots,
+    queued_at: Option<Timestamp>,
+    prepared_at: Option<Timestamp>,
+    /// Whether anyone has had to wait for it.
+    is_in_the_way: bool,
+    /// The replicas which told our finisher that its part has not come.
+    lacked_by: Vec<ReplicaId>,
+    is_stuck: bool,
+}
+
+impl Tab {
+    /// Notes that it waits for a key, and says since when it has.
+    pub fn queue(&mut self, now: Timestamp) -> Timestamp {
+        *self.queued_at.get_or_insert(now)
+    }
+
+    pub fn prepared(&mut self, now: Timestamp) {
+        self.prepared_at = Some(now);
+    }
+
+    pub fn lacked_by(&mut self, witness: ReplicaId) {
+        if !self.lacked_by.contains(&witness) {
+            self.lacked_by.push(witness);
+        }
+    }
+
+    pub fn is_in_the_way(&self) -> bool {
+        self.is_in_the_way
+    }
+
+    /// Whether finishing it has failed, which takes a shard with too few working replicas.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
+    }
+
+    /// Whether so many replicas of a shard lacked its part that no one could commit it. Fewer prove
+    /// nothing: one may be lying, and an honest author passes one over.
+    fn was_withheld(&self) -> bool {
+        let of = |shard| self.lacked_by.iter().filter(|it| it.shard == shard).count();
+        self.lacked_by.iter().any(|witness| REPLICAS - of(witness.shard) < OVERLAP)
+    }
+}
+
 pub(crate) struct Policy {
-    pub quota: quota::Quota,
-    pub conduct: conduct::Conduct,
-    pub quarantine: quarantine::Quarantine,
-    pub latency: latency::MedianLatency,
+    grace: Duration,
+    windows: window::Windows,
+    lock_time: lock_time::LockTime,
+    room: room::Room,
+    buckets: buckets::Buckets,
 }
 
 impl Policy {
-    pub fn forget_the_past(&mut self, now: Timestamp) {
-        self.quota.forget_the_past(now);
-        self.conduct.forget_the_past(now);
-        self.quarantine.forget_the_past(now);
+    pub fn new(home: ShardId, timing: &Timing) -> Policy {
+        let (lock_time, room, buckets) = Default::default();
+        Policy {
+            grace: timing.grace(),
+            windows: window::Windows::new(home),
+            lock_time,
+            room,
+            buckets,
+        }
+    }
+
+    // A transaction, from its arrival to its outcome.
+
+    /// Opens a tab for a part of this [`weight`] from its author, unless it is to be refused.
+    pub fn take_in(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Tab> {
+        let size = 1 + (weight / BACKLOG_UNIT_BYTES) as i64;
+        let has_room = self.has_room(header.author(), weight);
+        let slots = has_room.then(|| self.windows.enter(header, size, now))??;
+        Some(Tab { slots, ..Tab::default() })
+    }
+
+    /// Objects if the author's parts have lately been too dear to check.
+    pub fn check(&self, author: Party, now: Timestamp) -> Result<(), Objection> {
+        self.may(author, Work::Checking, now)
+            .then_some(())
+            .ok_or(Objection::Abort(Reason::Throttled))
+    }
+
+    /// A part may hold no key, nor queue for one, until it has a slot in its author's windows.
+    pub fn seat(
+        &mut self,
+        header: &Header,
+        tab: &mut Tab,
+        now: Timestamp,
+        clock: Timestamp,
+    ) -> Result<(), Objection> {
+        match header.ts() + self.patience(0) {
+            _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
+            until if clock < until => Err(Objection::HoldBack(until)),
+            _ => Err(Objection::Abort(Reason::Throttled)),
+        }
+    }
+
+    /// The parts that were held back for a slot, and may now get one.
+    pub fn take_turns(&mut self, now: Timestamp) -> Vec<Stamp> {
+        self.windows.take_turns(now)
+    }
+
+    /// When a part stops waiting for a write, by the shard's clock.
+    pub fn waits_until(&self, header: &Header) -> Timestamp {
+        header.ts() + self.grace * WAIT_GRACES
+    }
+
+    /// A member that is overdrawn may not `queue` for a key. It gets one that others use only once its
+    /// grace is over, when anyone can end its transaction at once.
+    pub fn share_key(
+        &self,
+        header: &Header,
+        queue: bool,
+        now: Timestamp,
+        clock: Timestamp,
+    ) -> Result<(), Objection> {
+        match header.ts() + self.grace {
+            _ if !self.lock_time.is_overdrawn(header.author(), now) => Ok(()),
+            _ if queue => Err(Objection::Abort(Reason::Overtaken)),
+            grace_ends if clock < grace_ends => Err(Objection::HoldBack(grace_ends)),
+            _ => Ok(()),
+        }
+    }
+
+    /// We have voted. Only a commit vote keeps the slots.
+    pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Decision) {
+        self.windows.leave_backlog(header, &mut tab.slots);
+        if vote == Decision::Abort {
+            self.windows.give_back(header.author(), &mut tab.slots, |_| true);
+        }
+    }
+
+    /// Someone `is_waiting` for a prepared transaction, or else a seal is. Says when the replica that
+    /// has this `turn` is to finish it.
+    pub fn hasten(&self, tab: &mut Tab, is_waiting: bool, turn: u32) -> Option<Timestamp> {
+        let prepared_at = tab.prepared_at.filter(|_| !tab.is_stuck)?;
+        tab.is_in_the_way |= is_waiting;
+        // Its time in the queue counts, or a row of stalls would each be waited for in turn.
+        let urgent = self.grace.mul_f64(URGENT_GRACES);
+        let first = prepared_at.max(tab.queued_at.unwrap_or(prepared_at) + urgent);
+        Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
+    }
+
+    /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
+    pub fn patience(&self, turn: u32) -> Duration {
+        self.grace.mul_f64(IDLE_GRACES * (1.0 + IDLE_STAGGER * turn as f64))
+    }
+
+    /// No wait that is shorter than this counts as a stall.
+    pub fn stall(&self) -> Duration {
+        self.grace / 2
+    }
+
+    pub fn finisher_life(&self) -> Duration {
+        self.grace * FINISHER_GRACES
+    }
+
+    /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards
+    /// that are down, so that no more pile up for those.
+    pub fn give_up(&mut self, header: &Header, tab: &mut Tab, is_up: impl FnMut(ShardId) -> bool) {
+        tab.is_stuck = true;
+        self.windows.give_back(header.author(), &mut tab.slots, is_up);
+    }
+
+    /// Settles the tab of a transaction that has been decided. Says whether it had stalled others.
+    pub fn decided(
+        &mut self,
+        header: &Header,
+        tab: &mut Tab,
+        decision: Decision,
+        ending: Ending,
+        now: Timestamp,
+    ) -> bool {
+        let author = header.author();
+        // Headers are unsigned, so only a part that came from its author is certainly its doing.
+        let stalled_since = self.stalled_since(tab, now).filter(|_| tab.slots.are_taken());
+        if let Some(since) = stalled_since {
+            self.lock_time.charge(author, since, self.grace, now);
+        }
+        if ending == Ending::Abandoned && !tab.is_stuck {
+            self.windows.penalize(author, &tab.slots, now);
+        } else if (ending, decision) == (Ending::ByMember, Decision::Commit) {
+            self.windows.reward(header, now);
+            self.lock_time.reward(author);
+        }
+        self.close_tab(header, tab);
+        stalled_since.is_some()
+    }
+
+    /// Since when a transaction has held its keys, if it has kept others waiting for a part that it
+    /// withheld. No other delay is charged: finishers cut short what else an author can cause.
+    fn stalled_since(&self, tab: &Tab, now: Timestamp) -> Option<Timestamp> {
+        let since = tab.queued_at.or(tab.prepared_at)?;
+        let is_stall = tab.is_in_the_way && tab.was_withheld() && now.since(since) > self.stall();
+        (is_stall && !tab.is_stuck).then_some(since)
+    }
+
+    /// Gives back all that is on a tab.
+    pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
+        self.voted(header, tab, Decision::Abort);
+    }
+
+    // Memory.
+
+    pub fn has_room(&self, member: MemberId, weight: usize) -> bool {
+        self.room.fits(member, weight)
+    }
+
+    /// One of a member's transactions has changed its [`weight`].
+    pub fn reweigh(&mut self, member: MemberId, from: usize, to: usize) {
+        self.room.reweigh(member, from, to);
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.room.total()
+    }
+
+    // Work.
+
+    pub fn may(&self, party: Party, work: Work, now: Timestamp) -> bool {
+        self.buckets.is_open(party, work, now)
+    }
+
+    pub fn spend(&mut self, party: Party, work: Work, amount: usize, now: Timestamp) {
+        self.buckets.spend(party, work, amount as u64, now);
+    }
+
+    /// Spends one unit if the party may, and says whether it did.
+    pub fn spend_one(&mut self, party: Party, work: Work, now: Timestamp) -> bool {
+        self.may(party, work, now).then(|| self.spend(party, work, 1, now)).is_some()
+    }
+
+    /// Whether a party has yet to make up for all of this work that it has had.
+    pub fn owes(&self, party: Party, work: Work, now: Timestamp) -> bool {
+        self.buckets.owes(party, work, now)
     }
 }

@@ -1,7 +1,6 @@
 //! Answering a read, at once or when the write that it would miss has been decided.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
@@ -15,10 +14,6 @@ use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
 use crate::txn::Transactions;
-
-/// How long a read waits for the outcome of a write: so many median latencies, or at least this.
-const PARK_LATENCIES: u32 = 8;
-const PARK_LEAST: Duration = Duration::from_millis(40);
 
 const PARKED_READS: usize = 16_384;
 
@@ -146,6 +141,7 @@ impl Reads {
         let awaited = awaited(cx, &read.query);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
         if let Some((key, writer)) = awaited
+            && !txns.get(writer).is_some_and(|it| it.is_stuck())
             && self.count < PARKED_READS
             && cx.phase() == Phase::Serving
         {
@@ -168,12 +164,8 @@ impl Reads {
 
     fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {
         let holder = cx.ledger.locks().prepared(&parked.key, Access::Write).unwrap_or(writer);
-        txns.hasten(cx, holder, Some(parked.member));
-        // Readers with early timestamps may go on passing a waiting write for half of the grace.
-        let is_waiting = txns.get(writer).is_some_and(|it| it.lock() == Lock::Queued);
-        let least = if is_waiting { cx.charter.timing().grace() } else { PARK_LEAST };
-        let patience = (cx.policy.latency.median() * PARK_LATENCIES).max(least);
-        cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
+        txns.hasten(cx, holder, true);
+        cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + cx.charter.timing().grace()));
         self.count += 1;
         self.parked.entry(writer).or_default().push(parked);
     }

@@ -57,7 +57,7 @@ impl Ballot {
 pub(crate) enum Lock {
     #[default]
     None,
-    /// It is waiting its turn. Later ones queue behind it, and earlier ones pass it.
+    /// It is waiting its turn. Later ones queue behind it. Earlier ones could safely pass it.
     Queued,
     /// We voted commit, and it is undecided.
     Prepared,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::key_map::{Handle, KeyMap};
 use super::unsealed::Unsealed;
-use crate::safety::vote_rules::{Lock, Obstacle, obstacle};
+use crate::safety::vote_rules::Lock;
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
 const LOCK_WORK_BYTES: usize = 16;
@@ -24,10 +24,9 @@ struct Holders {
 }
 
 impl Holders {
-    fn worst_obstacle(&self, mine: Stamp) -> Option<Obstacle> {
+    fn all(&self) -> impl Iterator<Item = (Stamp, Lock)> {
         let committed = self.newest_committed.map(|stamp| (stamp, Lock::Committed));
-        let all = self.undecided.iter().copied().chain(committed);
-        all.filter_map(|(other, lock)| obstacle(mine, other, lock)).max()
+        self.undecided.iter().copied().chain(committed)
     }
 
     fn change(&mut self, stamp: Stamp, before: Lock, after: Lock) {
@@ -67,16 +66,19 @@ impl OnKey {
         }
     }
 
-    fn obstacle(&self, stamp: Stamp, mine: Access) -> Option<Obstacle> {
+    fn conflicts(&self, mine: Access, visit: &mut impl FnMut(Stamp, Access, Lock)) {
         match self {
-            OnKey::None => None,
-            OnKey::One(other, theirs, lock) => {
-                obstacle(stamp, *other, *lock).filter(|_| mine.conflicts_with(*theirs))
+            OnKey::One(other, theirs, lock) if mine.conflicts_with(*theirs) => {
+                visit(*other, *theirs, *lock);
             }
             OnKey::Many(many) => {
-                let rivals = ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs));
-                rivals.filter_map(|theirs| many[theirs as usize].worst_obstacle(stamp)).max()
+                for theirs in ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs)) {
+                    many[theirs as usize]
+                        .all()
+                        .for_each(|(other, lock)| visit(other, theirs, lock));
+                }
             }
+            _ => {}
         }
     }
 }
@@ -151,25 +153,26 @@ impl Locks {
         self.keys.keys_in(range)
     }
 
-    /// A later conflicting transaction if there is one, and otherwise the last of the earlier ones.
-    pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
-        let on_keys =
-            part.items.iter().filter_map(|item| self.on(&item.key)?.obstacle(stamp, item.access()));
-        let in_my_ranges = part.scans.iter().flat_map(|scan| {
+    /// Visits every undecided lock that conflicts with a part, its own included, and the newest
+    /// committed one of each kind on each key.
+    pub fn conflicts(&self, part: &Part, mut visit: impl FnMut(Stamp, Access, Lock)) {
+        for item in &part.items {
+            self.on(&item.key).inspect(|on| on.conflicts(item.access(), &mut visit));
+        }
+        for scan in &part.scans {
             // Adding its lock, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
             let within = self.keys.keys_in(&scan.range).inspect(|_| self.pass(1));
-            within.filter_map(|key| self.on(key)?.obstacle(stamp, Access::Read))
-        });
-        let in_their_ranges =
-            part.writes().filter(|_| !self.ranges.is_empty()).flat_map(|(key, _)| {
-                let locks = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
-                let covering = locks
-                    .inspect(|_| self.pass(1))
-                    .filter(|(range, ..)| range.contains(key.as_str()));
-                covering.filter_map(|(_, other, lock)| obstacle(stamp, *other, *lock))
-            });
-        on_keys.chain(in_my_ranges).chain(in_their_ranges).max()
+            within
+                .filter_map(|key| self.on(key))
+                .for_each(|on| on.conflicts(Access::Read, &mut visit));
+        }
+        for (key, _) in part.writes().filter(|_| !self.ranges.is_empty()) {
+            let locks = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
+            let covering =
+                locks.inspect(|_| self.pass(1)).filter(|(range, ..)| range.contains(key.as_str()));
+            covering.for_each(|(_, other, lock)| visit(*other, Access::Read, *lock));
+        }
     }
 
     fn pass(&self, locks: usize) {

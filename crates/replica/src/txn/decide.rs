@@ -11,6 +11,7 @@ use super::entry::{Pending, add_asker};
 use super::{Transactions, equivocation};
 use crate::context::Context;
 use crate::io::Event;
+use crate::policy::{Ending, Work};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::view_change::ViewState;
@@ -23,7 +24,7 @@ pub(crate) enum Votes {
 
 /// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
 fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
-    cx.policy.quota.charge_forgeries(from.party(), cx.now, 1);
+    cx.policy.spend(from.party(), Work::Forgery, 1, cx.now);
     Refusal::Invalid
 }
 
@@ -83,7 +84,7 @@ impl Transactions {
         }
         if is_unknown
             && justified.decision() == Decision::Abort
-            && !cx.policy.quota.charge_unknown(from.party(), cx.now)
+            && !cx.policy.spend_one(from.party(), Work::Unknown, cx.now)
         {
             return Err(Refusal::Throttled);
         }
@@ -139,7 +140,6 @@ impl Transactions {
         header: &Header,
         evidence: &Evidence,
     ) {
-        self.hear_announcement(cx, from, header);
         if !self.wants_outcome(cx, header) {
             return;
         }
@@ -157,7 +157,6 @@ impl Transactions {
         evidence: &Relayed,
         part: Option<Arc<Part>>,
     ) {
-        self.hear_announcement(cx, from, header);
         if !self.wants_outcome(cx, header) {
             return;
         }
@@ -182,24 +181,36 @@ impl Transactions {
         if outcome.decision() == Decision::Abort
             && self.load(cx, header.stamp()).is_none()
             && (cx.epoch_of(header.stamp()) <= cx.closed()
-                || !cx.policy.quota.charge_unknown(from.party(), cx.now))
+                || !cx.policy.spend_one(from.party(), Work::Unknown, cx.now))
         {
             return;
         }
-        if from.party() == Party::Member(header.author()) {
-            self.note_latency(cx, header.stamp());
-        }
-        self.learn(cx, header, Decided::by_evidence(header.stamp(), outcome));
+        let is_member = matches!(from, Address::Member { .. });
+        let ending = if is_member { Ending::ByMember } else { Ending::ByReplicas };
+        self.learn_from(cx, ending, header, Decided::by_evidence(header.stamp(), outcome));
     }
 
+    /// Takes in an outcome that replicas have reached among themselves.
     pub fn learn(&mut self, cx: &mut Context, header: &Header, outcome: Decided) {
+        self.learn_from(cx, Ending::ByReplicas, header, outcome);
+    }
+
+    pub(super) fn learn_from(
+        &mut self,
+        cx: &mut Context,
+        ending: Ending,
+        header: &Header,
+        outcome: Decided,
+    ) {
         let stamp = header.stamp();
         assert_eq!(outcome.stamp(), stamp, "the outcome is another transaction's");
         if !cx.may_learn_of(header) || self.load_or_add(cx, header).state.outcome().is_some() {
             return;
         }
-        self.account_for_delay(cx, stamp);
-        self.refund(cx, stamp);
+        let tab = &mut self.load_or_add(cx, header).pending.tab;
+        if cx.policy.decided(header, tab, outcome.decision(), ending, cx.now) {
+            cx.events.note(Event::Stalled);
+        }
         self.stop_chasing(cx, stamp);
         if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
             self.keep_part(cx, header, part);
@@ -207,6 +218,9 @@ impl Transactions {
         self.record(cx, header, Fact::outcome(outcome));
 
         let transaction = self.load_or_add(cx, header);
+        if outcome.decision() == Decision::Abort {
+            transaction.drop_part(cx);
+        }
         let (outcome, lacks_part) =
             (transaction.outcome_statement(), transaction.lacks_committed_part());
         let Pending { vote_askers, ack_askers, justified, .. } =

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Address, Decision, Header, Justification, Justified, Listed, Part, ReplicaId, Stamp, Statement,
-    Timestamp,
+    Address, Decision, Header, Justification, Justified, Listed, Part, Statement,
 };
 use smallvec::SmallVec;
 
-use super::blame::Testimony;
+use crate::context::Context;
 use crate::io::BySeat;
+use crate::policy::{Tab, weight};
 use crate::safety::txn_state::TxnState;
 use crate::safety::vote_rules::Lock;
 use crate::state::Handles;
@@ -28,12 +28,9 @@ pub(crate) struct Transaction {
     pub(super) part: Option<Arc<Part>>,
     pub(super) part_logged: bool,
     pub(super) state: TxnState,
-    /// What its part counts for against its author's quota.
+    /// What it takes of its author's room. Nothing, if anyone could have made it up.
     #[borsh(skip)]
     pub(super) weight: usize,
-    /// Whether its author has told us the outcome.
-    #[borsh(skip)]
-    pub(super) announced: bool,
     /// The peers that have told us the outcome, and so need no help in reaching it.
     #[borsh(skip)]
     pub(super) known_to: BySeat<bool>,
@@ -54,21 +51,15 @@ pub(super) struct Pending {
     /// The first justified decision that we were shown, and its votes if they were signed.
     pub justified: Option<Justified>,
     pub justification: Option<Box<Justification>>,
-    /// Whether its author's quota is paying for it.
-    pub charged: bool,
-    /// Whether it is to get an abort vote: its author has withdrawn it, or was not trusted with a key.
-    pub is_dismissed: bool,
+    pub tab: Tab,
+    /// Whether the policy has put off its vote.
+    pub is_held_back: bool,
+    /// Whether its author has asked for an abort vote.
+    pub is_withdrawn: bool,
     /// Whether we have asked our peers for a version that it read.
     pub waited_for_version: bool,
-    /// The transaction that it is queued behind.
-    pub waits_for: Option<Stamp>,
-    pub prepared_at: Option<Timestamp>,
-    /// When we first set about finishing it.
-    pub chased_at: Option<Timestamp>,
-    /// What replicas have told our finisher of why they have not voted.
-    pub testimonies: Vec<(ReplicaId, Testimony)>,
-    /// Since when it has been in the way of another member.
-    pub blocking_since: Option<Timestamp>,
+    /// Whether it has waited so long that all which are before it are being finished.
+    pub has_hastened_all: bool,
 }
 
 pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
@@ -85,7 +76,6 @@ impl Transaction {
             part_logged: false,
             state: TxnState::default(),
             weight: 0,
-            announced: false,
             known_to: BySeat::default(),
             lock: Lock::None,
             handles: Handles::default(),
@@ -115,6 +105,25 @@ impl Transaction {
 
     pub fn lacks_committed_part(&self) -> bool {
         self.is_committed() && self.part.is_none()
+    }
+
+    /// Whether it holds its keys, and cannot be finished for now.
+    pub fn is_stuck(&self) -> bool {
+        self.pending.tab.is_stuck()
+    }
+
+    /// Charges its author for what it now takes in memory.
+    pub(super) fn weigh(&mut self, cx: &mut Context) {
+        let before = std::mem::replace(&mut self.weight, weight(self.part.as_deref()));
+        cx.policy.reweigh(self.header.author(), before, self.weight);
+    }
+
+    /// Frees the room of a part that holds no key. Should it commit after all, peers have it.
+    pub(super) fn drop_part(&mut self, cx: &mut Context) {
+        assert_eq!(self.lock, Lock::None, "its locks are found by its part");
+        if self.part.take().is_some() {
+            self.weigh(cx);
+        }
     }
 
     /// Whoever is still waiting for our vote or our ack.

@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 use super::{Transactions, equivocation};
 use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
+use crate::policy::Work;
 use crate::safety::finality::Decided;
 use crate::safety::view_change::{Heard, Proposal, ViewState, view_and_decision};
 
@@ -25,10 +26,6 @@ const REPEAT_EVERY: Duration = Duration::from_millis(300);
 /// so a liar cannot have every replica sign, broadcast and verify view states for all of them.
 const DOUBT_FOR: Duration = Duration::from_millis(100);
 
-/// Under load none of these waits is less than so many median latencies. A view that ends before it
-/// could have succeeded only adds to the load.
-const LEAST_WAIT_LATENCIES: u32 = 2;
-
 #[derive(Default)]
 pub(super) struct Fallback {
     heard: Heard,
@@ -40,17 +37,13 @@ pub(super) struct Fallback {
     speaks: bool,
 }
 
-fn paced(cx: &Context, wait: Duration) -> Duration {
-    wait.max(cx.policy.latency.median() * LEAST_WAIT_LATENCIES)
-}
-
 impl Transactions {
     /// Someone has asked for our ack again. Under load that is mostly because the first was still on
     /// its way, and talk of it would cost every replica more than the transaction did. So we wait
-    /// as long as is usual before we tell our peers where we stand.
+    /// a little before we tell our peers where we stand.
     pub(super) fn suspect_split(&mut self, cx: &mut Context, stamp: Stamp) {
         if !self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks) {
-            cx.timers.set(stamp, Timer::Fallback, cx.now + paced(cx, Duration::ZERO));
+            cx.timers.set(stamp, Timer::Fallback, cx.now + FIRST_VIEW_TIMEOUT);
         }
     }
 
@@ -67,7 +60,7 @@ impl Transactions {
         if speaks && self.table[&stamp].state.view().is_some() {
             let everyone = cx.me.shard.replicas().collect();
             self.send_view(cx, stamp, everyone);
-            cx.timers.set(stamp, Timer::Fallback, cx.now + paced(cx, REPEAT_EVERY));
+            cx.timers.set(stamp, Timer::Fallback, cx.now + REPEAT_EVERY);
         }
     }
 
@@ -78,7 +71,7 @@ impl Transactions {
             self.announce_view(cx, stamp);
             // If it is prepared nowhere, nothing else would end the talk while seals are held up.
             if cx.epoch_of(stamp) <= cx.closed() && !self.unsettled.contains(&stamp) {
-                self.finish_if_undecided(cx, stamp);
+                self.line_up(cx, stamp);
             }
         }
     }
@@ -107,11 +100,11 @@ impl Transactions {
             && header.log_shard() == cx.me.shard
             && header.ts() <= cx.clock
             && (self.load(cx, header.stamp()).is_some()
-                || cx.policy.quota.charge_unknown(Party::Replica(peer), cx.now));
+                || cx.policy.spend_one(Party::Replica(peer), Work::Unknown, cx.now));
         if joins {
             self.load_or_add(cx, header);
             if !self.fallbacks.entry(header.stamp()).or_default().speaks {
-                cx.timers.set(header.stamp(), Timer::Fallback, cx.now + paced(cx, DOUBT_FOR));
+                cx.timers.set(header.stamp(), Timer::Fallback, cx.now + DOUBT_FOR);
             }
         }
         joins
@@ -187,7 +180,7 @@ impl Transactions {
             return self.enter_view(cx, header, ours.enter(ahead));
         }
         if undecided && views.reached_by(RESPONSIVE) >= Some(ours.view()) {
-            let timeout = paced(cx, FIRST_VIEW_TIMEOUT) * (1 << ours.view().min(16));
+            let timeout = FIRST_VIEW_TIMEOUT * (1 << ours.view().min(16));
             cx.timers.set(stamp, Timer::NextView, cx.now + timeout.min(LONGEST_VIEW_TIMEOUT));
         }
         self.propose_if_leader(cx, header, ours.view());

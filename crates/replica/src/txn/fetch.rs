@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 use super::Transactions;
 use crate::context::Context;
 use crate::io::{Event, Timer};
+use crate::policy::SPARE_PART_BYTES;
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
@@ -21,9 +22,6 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 /// A transaction that no one vouches for may not exist, so we ask for only so many, and so often.
 const UNVOUCHED_FETCHES: usize = 8_192;
 const UNVOUCHED_ATTEMPTS: u32 = 6;
-
-/// A part that comes before the outcome is kept only if it is small. Others are asked for again.
-const EARLY_PART_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub(super) struct Fetch {
@@ -120,7 +118,7 @@ impl Transactions {
             self.take_committed_part(cx, header, part);
         } else if let Some(fetch) = self.fetches.get_mut(&stamp) {
             // It did not come from its author, so it must never be voted on as if it had.
-            fetch.part = Some(part).filter(|part| part.bytes() <= EARLY_PART_BYTES);
+            fetch.part = Some(part).filter(|part| part.bytes() <= SPARE_PART_BYTES);
         }
     }
 }

@@ -1,45 +1,34 @@
 //! Finishing transactions that their authors left undecided.
+//!
+//! Those that are due wait in one line. Each tick starts as many as there is room for, so they go
+//! through the protocol as a batch, and share their writes, syncs and signatures.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_commit::{Done, Goal, Session};
 use ledgerline_protocol::{
-    Address, Charter, Header, MemberId, Message, Proof, ReplicaId, Reply, Stamp, Tag, Timestamp,
-    TransactionId,
+    Address, Charter, Epoch, Header, Message, Proof, Reason, Refusal, ReplicaId, Reply, Stamp,
+    Subject, Tag, Timestamp,
 };
 
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Event, Timer};
+use crate::policy::{Ending, FINISHERS};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
-/// In multiples of the median latency: when a transaction is finished if someone is waiting for it, and
-/// when even if no one is.
-const HASTEN_AFTER: u32 = 2;
-const IDLE_AFTER: u32 = 6;
-
-/// With no one waiting there is no hurry, and so time for one finisher to spare the rest the work.
-const IDLE_PATIENCE: Duration = Duration::from_millis(400);
-const IDLE_STAGGER: Duration = Duration::from_millis(50);
-
-/// Nearly all are decided by this age, so only older ones get a timer. There is a tick at least as
-/// often, and so no timer is set too late.
-const FRESH_FOR: Duration = Duration::from_millis(200);
-
-/// A finisher takes about this many of median latencies, so under load the turns are that far apart.
-const FINISHING_TAKES: u32 = 3;
-
-/// The most finishers, while the median latency is no more than this. There are fewer as it grows: under
-/// overload most slow transactions have live authors, and finishing them only adds to the load.
-const FINISHERS: usize = 512;
-const UNLOADED_LATENCY: Duration = Duration::from_millis(20);
-
-/// A finisher that gets nowhere makes way for others, and is tried again after a rest.
-const FINISHER_LIFE: Duration = Duration::from_millis(1_500);
-const FINISHER_REST: Duration = Duration::from_millis(250);
+/// The order in which transactions are finished.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// Someone is waiting for its keys.
+    Urgent,
+    /// The seal of this epoch will wait for it.
+    Seal(Epoch),
+    /// It has failed before, and any number of those may be waiting for a shard that is down.
+    Stuck,
+}
 
 pub(super) struct Finishers {
     session: Session,
@@ -49,31 +38,25 @@ pub(super) struct Finishers {
     proving: Option<Tag>,
     /// What was lately prepared, and when.
     fresh: VecDeque<(Timestamp, Stamp)>,
+    /// Those that are due, by need and then by our turn, so that each replica begins with its own.
+    line: BTreeSet<(Need, u32, Stamp)>,
 }
 
 impl Finishers {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishers {
-        let (tags, headers, proving) = Default::default();
-        Finishers {
-            session: Session::new(charter, seed),
-            tags,
-            headers,
-            proving,
-            fresh: VecDeque::new(),
-        }
+        let (tags, headers, proving, fresh, line) = Default::default();
+        Finishers { session: Session::new(charter, seed), tags, headers, proving, fresh, line }
     }
 
-    /// The stamp of a transaction that is being finished.
-    pub fn stamp_of(&self, id: TransactionId) -> Option<Stamp> {
-        self.tags.keys().find(|stamp| stamp.id == id).copied()
+    fn next_in_line(&mut self) -> Option<Stamp> {
+        let room = if self.line.first()?.0 == Need::Stuck { FINISHERS / 2 } else { FINISHERS };
+        (self.tags.len() < room).then(|| self.line.pop_first())?.map(|(.., stamp)| stamp)
     }
+}
 
-    /// Any number may be waiting for a shard that has lost its quorum, so those get only half.
-    fn has_room_for(&mut self, cx: &Context, header: &Header) -> bool {
-        let load = cx.policy.latency.median().div_duration_f64(UNLOADED_LATENCY).max(1.0);
-        let taken = self.tags.len() as f64 * load / FINISHERS as f64;
-        taken < 0.5 || (taken < 1.0 && header.shards().all(|it| self.session.reachable(it, cx.now)))
-    }
+fn is_ours_to_finish(known: &&mut Transaction) -> bool {
+    known.lock == Lock::Prepared
+        || (known.state.view().is_some() && known.state.outcome().is_none())
 }
 
 impl Transactions {
@@ -92,81 +75,102 @@ impl Transactions {
 
     /// Another replica's answer to one of our finishers.
     pub fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
-        self.hear_testimony(from, &reply);
+        if let Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } =
+            reply
+            && let Some(stamp) = self.finishers.tags.keys().find(|stamp| stamp.id == id)
+            && let Some(known) =
+                self.table.get_mut(stamp).filter(|it| it.header.touches(from.shard))
+        {
+            known.pending.tab.lacked_by(from);
+        }
         self.finishers.session.receive(from, reply);
     }
 
     /// Sets about proving a committed change to the charter, unless that is under way.
-    pub fn prove(&mut self, header: &Header, now: Timestamp) {
+    pub fn prove(&mut self, cx: &Context, header: &Header) {
         let Finishers { session, proving, .. } = &mut self.finishers;
         proving.get_or_insert_with(|| {
-            session.finish(header.clone(), Goal::Proof, now + FINISHER_LIFE)
+            session.finish(header.clone(), Goal::Proof, cx.now + cx.policy.finisher_life())
         });
     }
 
     /// Starts the clock on a transaction that has just become prepared.
     pub(super) fn watch(&mut self, cx: &mut Context, stamp: Stamp) {
         let transaction = self.table.get_mut(&stamp).expect("it is prepared");
-        transaction.pending.prepared_at = Some(cx.now);
+        transaction.pending.tab.prepared(cx.now);
         self.finishers.fresh.push_back((cx.now, stamp));
 
-        let waiters = self.waiters_of(stamp).filter_map(|waiter| self.table.get(&waiter));
-        for member in Vec::from_iter(waiters.map(|waiter| waiter.header.author())) {
-            self.hasten(cx, stamp, Some(member));
+        let is_queued = |waiter| self.get(waiter).is_some_and(|it| it.lock == Lock::Queued);
+        if self.waiters_of(stamp).any(is_queued) {
+            self.hasten(cx, stamp, true);
         }
     }
 
-    /// Sets the time at which to finish what is no longer fresh, even if no one waits for it.
+    /// Sets the time at which to finish what is past its grace, even if no one waits for it. Nearly all
+    /// are decided before then, and so never get a timer.
     pub fn set_finishing_timers(&mut self, cx: &mut Context) {
-        let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + FRESH_FOR <= cx.now;
+        let grace = cx.charter.timing().grace();
+        let is_old = |(at, _): &mut (Timestamp, Stamp)| *at + grace <= cx.now;
         while let Some((prepared_at, stamp)) = self.finishers.fresh.pop_front_if(is_old) {
-            if !self.unsettled.contains(&stamp) {
-                continue;
+            if self.unsettled.contains(&stamp) {
+                let is_of_log_shard = self.table[&stamp].header.log_shard() == cx.me.shard;
+                let turn = cx.turn(stamp) + if is_of_log_shard { 0 } else { 3 };
+                cx.timers.set(stamp, Timer::Finish, prepared_at + cx.policy.patience(turn));
             }
-            let is_of_log_shard = self.table[&stamp].header.log_shard() == cx.me.shard;
-            let turn = cx.turn(stamp) + if is_of_log_shard { 0 } else { 3 };
-            let usual = cx.policy.latency.median();
-            let patience = IDLE_PATIENCE.max(usual * IDLE_AFTER)
-                + IDLE_STAGGER.max(usual * FINISHING_TAKES) * turn;
-            cx.timers.set(stamp, Timer::Finish, prepared_at + patience);
         }
     }
 
-    /// A prepared transaction holds up a seal, or else a read or a transaction of the `victim`'s.
-    pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, victim: Option<MemberId>) {
-        let usual = cx.policy.latency.median();
-        // Each replica must ask for itself, and before the grace is over, who lacks the part.
-        let latest = (cx.charter.timing().grace() / 2).max(usual * (HASTEN_AFTER + 1));
-        let delay = (usual * (HASTEN_AFTER + cx.turn(stamp))).min(latest);
-        let Some(transaction) = self.table.get_mut(&stamp) else { return };
-        let Some(prepared_at) = transaction.pending.prepared_at else { return };
-        let is_wronged = |victim: MemberId| {
-            victim != transaction.header.author() && !cx.policy.quota.is_in_debt(victim, cx.now)
-        };
-        if victim.is_some_and(is_wronged) {
-            transaction.pending.blocking_since.get_or_insert(cx.now);
+    /// A read or a transaction `is_waiting` for a prepared one, or else a seal is.
+    pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
+        if let Some(known) = self.table.get_mut(&stamp)
+            && let Some(at) = cx.policy.hasten(&mut known.pending.tab, is_waiting, cx.turn(stamp))
+        {
+            cx.timers.set(stamp, Timer::Finish, at);
         }
-        cx.timers.set(stamp, Timer::Finish, prepared_at + delay);
     }
 
-    pub(super) fn finish_if_undecided(&mut self, cx: &mut Context, stamp: Stamp) {
-        let is_ours_to_finish = |it: &&Transaction| {
-            it.lock == Lock::Prepared || (it.state.view().is_some() && it.state.outcome().is_none())
-        };
-        let Some(known) = self.table.get(&stamp).filter(is_ours_to_finish) else { return };
-        if !self.finishers.has_room_for(cx, &known.header) {
-            return cx.timers.set(stamp, Timer::Finish, cx.now + FINISHER_REST);
+    /// Has a transaction finished as soon as there is room, if it is still undecided.
+    pub(super) fn line_up(&mut self, cx: &mut Context, stamp: Stamp) {
+        let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) else { return };
+        let (session, now) = (&mut self.finishers.session, cx.now);
+        if !known.header.shards().all(|shard| session.reachable(shard, now)) {
+            self.give_up(cx, stamp);
         }
-        let (header, now) = (known.header.clone(), cx.now);
-        self.load_or_add(cx, &header).pending.chased_at.get_or_insert(now);
-        self.finish(cx, header);
+        let need = match &self.table[&stamp] {
+            known if known.is_stuck() => Need::Stuck,
+            known if known.pending.tab.is_in_the_way() => Need::Urgent,
+            _ => Need::Seal(cx.epoch_of(stamp)),
+        };
+        self.finishers.line.insert((need, cx.turn(stamp), stamp));
+    }
+
+    /// Lets go of all who are waiting for a transaction that cannot be finished for now.
+    fn give_up(&mut self, cx: &mut Context, stamp: Stamp) {
+        let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) else { return };
+        if !known.is_stuck() {
+            cx.events.note(Event::Stuck);
+        }
+        let (session, now) = (&mut self.finishers.session, cx.now);
+        cx.policy.give_up(&known.header, &mut known.pending.tab, |it| session.reachable(it, now));
+        self.wake_waiters(stamp);
+        self.unlocked.push(stamp);
+    }
+
+    fn start_finishers(&mut self, cx: &mut Context) {
+        while let Some(stamp) = self.finishers.next_in_line() {
+            if let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) {
+                let header = known.header.clone();
+                self.finish(cx, header);
+            }
+        }
     }
 
     pub fn finish(&mut self, cx: &mut Context, header: Header) {
         let Finishers { session, tags, headers, .. } = &mut self.finishers;
         tags.entry(header.stamp()).or_insert_with(|| {
             cx.events.note(Event::FinisherStarted);
-            let tag = session.finish(header.clone(), Goal::Outcome, cx.now + FINISHER_LIFE);
+            let tag =
+                session.finish(header.clone(), Goal::Outcome, cx.now + cx.policy.finisher_life());
             headers.insert(tag, header);
             tag
         });
@@ -174,6 +178,7 @@ impl Transactions {
 
     /// Returns the proof of a change to the charter, if that has just been found.
     pub fn step_finishers(&mut self, cx: &mut Context) -> Option<Proof> {
+        self.start_finishers(cx);
         let step = self.finishers.session.step(cx.now, &mut cx.verifier);
         for (to, request) in step.requests {
             cx.effects.send(Address::Replica(to), Message::Request(request));
@@ -190,13 +195,21 @@ impl Transactions {
             let stamp = header.stamp();
             self.finishers.tags.remove(&stamp);
             match Decided::by_finisher(stamp, &done) {
+                Some(outcome)
+                    if matches!(done, Done::Aborted { reason: Some(Reason::Abandoned), .. }) =>
+                {
+                    self.learn_from(cx, Ending::Abandoned, &header, outcome);
+                }
                 Some(outcome) => self.learn(cx, &header, outcome),
                 None => {
-                    let rest = FINISHER_REST * (1 + cx.turn(stamp));
+                    self.give_up(cx, stamp);
+                    let rest = cx.charter.timing().grace() * (1 + cx.turn(stamp));
                     cx.timers.set(stamp, Timer::Finish, cx.now + rest);
                 }
             }
         }
+        // Their first requests leave in the next tick, which the session asks for at once.
+        self.start_finishers(cx);
         proved
     }
 
@@ -206,17 +219,6 @@ impl Transactions {
         if let Some(tag) = self.finishers.tags.remove(&stamp) {
             self.finishers.headers.remove(&tag);
             self.finishers.session.cancel(tag);
-        }
-    }
-
-    /// Notes how long an author took to tell us the outcome. What replicas finished does not count:
-    /// they wait longer than is usual, and so would push it up without end.
-    pub(super) fn note_latency(&mut self, cx: &mut Context, stamp: Stamp) {
-        if let Some(known) = self.table.get(&stamp)
-            && let Some(prepared_at) = known.pending.prepared_at
-        {
-            let took = cx.now.since(prepared_at);
-            cx.policy.latency.observe(known.header.author(), took, cx.now);
         }
     }
 }

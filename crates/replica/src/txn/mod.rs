@@ -1,10 +1,9 @@
 //! A transaction's life at a replica, from first hearing of it until its epoch is applied.
 //!
-//! It is voted on in `prepare`, and its outcome is learned in `decide`. The rest is for when that goes
-//! wrong: `fetch` asks peers for what did not arrive, `finisher` takes over from an author that has
+//! It is voted on in `prepare`, perhaps after `waiting`, and its outcome is learned in `decide`. The rest
+//! is for when that goes wrong: `fetch` asks peers for what did not arrive, `finisher` takes over from an author that has
 //! stalled, `fallback` settles split acks, and `spill` makes room while seals are held up.
 
-mod blame;
 mod decide;
 mod entry;
 pub(crate) mod equivocation;
@@ -14,6 +13,7 @@ mod finisher;
 mod prepare;
 mod spill;
 mod table;
+mod waiting;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
@@ -23,7 +23,6 @@ use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp};
 
 use crate::context::{Context, Name, WalRecord};
 use crate::io::Timer;
-use crate::policy::quota;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
 pub(crate) use decide::Votes;
@@ -114,7 +113,7 @@ impl Transactions {
     pub fn on_timer(&mut self, cx: &mut Context, stamp: Stamp, timer: Timer) {
         match timer {
             Timer::Vote => drop(self.due.insert(stamp)),
-            Timer::Finish => self.finish_if_undecided(cx, stamp),
+            Timer::Finish => self.line_up(cx, stamp),
             Timer::Fetch => self.fetch_again(cx, stamp),
             Timer::Fallback => self.repeat_view(cx, stamp),
             Timer::NextView => self.leave_view(cx, stamp),
@@ -130,9 +129,9 @@ impl Transactions {
     /// The epochs with these stamps are being closed.
     pub fn close(&mut self, cx: &mut Context, stamps: Range<Stamp>) {
         let end = stamps.end;
-        // Now the seal is waiting for them, and under load their turns would be seconds away.
+        // Now the seal is waiting for them.
         for stamp in Vec::from_iter(self.unsettled.range(stamps).copied()) {
-            self.hasten(cx, stamp, None);
+            self.hasten(cx, stamp, false);
         }
         // Its waiters are refused. A waiter always comes after what it waits for.
         let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);
@@ -143,9 +142,8 @@ impl Transactions {
     fn keep_part(&mut self, cx: &mut Context, header: &Header, part: Arc<Part>) {
         let transaction = self.load_or_add(cx, header);
         if transaction.part.is_none() {
-            let weight = quota::weight(&part);
-            (transaction.part, transaction.weight) = (Some(part), weight);
-            cx.policy.quota.hold(header, weight);
+            transaction.part = Some(part);
+            transaction.weigh(cx);
         }
     }
 
@@ -242,14 +240,12 @@ impl Transactions {
     /// Takes a transaction, and all that hangs on it, out of memory.
     pub fn evict(&mut self, cx: &mut Context, stamp: Stamp) -> Box<Transaction> {
         self.stop_chasing(cx, stamp);
-        self.refund(cx, stamp);
         self.set_lock(cx, stamp, Lock::None);
         self.unsettled.remove(&stamp);
         self.fallbacks.remove(&stamp);
-        let transaction = self.table.remove(&stamp).expect("only a known one is evicted");
-        if transaction.part.is_some() {
-            cx.policy.quota.release(&transaction.header, transaction.weight);
-        }
+        let mut transaction = self.table.remove(&stamp).expect("only a known one is evicted");
+        cx.policy.close_tab(&transaction.header, &mut transaction.pending.tab);
+        cx.policy.reweigh(transaction.header.author(), transaction.weight, 0);
         transaction
     }
 
@@ -277,13 +273,5 @@ impl Transactions {
         }
         self.committed_ids = None;
         cx.ledger.clear_spill();
-    }
-
-    /// Gives an author back what a transaction took of its quota.
-    fn refund(&mut self, cx: &mut Context, stamp: Stamp) {
-        let transaction = self.table.get_mut(&stamp).expect("only a known one is charged");
-        if std::mem::take(&mut transaction.pending.charged) {
-            cx.policy.quota.refund(&transaction.header, cx.me.shard, transaction.weight);
-        }
     }
 }

@@ -4,29 +4,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Reply, Stamp, limits,
-    scan_version,
+    Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp, limits, scan_version,
 };
 
 use super::Transactions;
 use super::entry::add_asker;
+use super::waiting::Rivals;
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::quota;
+use crate::policy::{
+    CHANGE_WORK_BYTES, Objection, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, weight,
+};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Ruling, Vote};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
-
-/// A member's transaction does not queue behind more than this many of its own, among so many ahead
-/// of it. Otherwise it could hold a key with a long row of stalls, each too short to be blamed.
-const OWN_AHEAD: usize = 2;
-const QUEUE_SEARCHED: usize = 64;
-
-/// What checking a change to the charter costs, in bytes of reading.
-const CHANGE_WORK_BYTES: usize = 4 << 20;
 
 /// The worst among all of a part's reads.
 fn freshness(cx: &Context, part: &Part) -> Freshness {
@@ -68,26 +62,12 @@ impl Transactions {
                     || known.state.vote().is_some()
                     || known.state.outcome().is_some() => {}
             _ => {
-                if cx.policy.conduct.review(header.author(), cx.now) {
-                    cx.events.note(Event::MemberSuspended);
-                }
-                if !cx.policy.conduct.admit(header.author(), header.ts(), cx.now)
-                    || !cx.policy.quota.charge(
-                        &cx.charter,
-                        header,
-                        cx.me.shard,
-                        quota::weight(&part),
-                    )
-                {
-                    return Err(Refusal::Throttled);
-                }
-                let distrusted = cx.policy.quarantine.turns_away(header.author(), &part, cx.now);
-                if distrusted {
-                    cx.events.note(Event::Distrusted);
-                }
+                let tab = cx.policy.take_in(header, weight(Some(&part)), cx.now);
+                let tab = tab
+                    .ok_or(Refusal::Throttled)
+                    .inspect_err(|_| cx.events.note(Event::PartRefused))?;
                 self.keep_part(cx, header, part);
-                let pending = &mut self.load_or_add(cx, header).pending;
-                (pending.charged, pending.is_dismissed) = (true, distrusted);
+                self.load_or_add(cx, header).pending.tab = tab;
                 self.due.insert(header.stamp());
             }
         }
@@ -102,7 +82,7 @@ impl Transactions {
             && known.lock == Lock::Queued
         {
             cx.events.note(Event::Withdrawn);
-            known.pending.is_dismissed = true;
+            known.pending.is_withdrawn = true;
             self.due.insert(header.stamp());
         }
     }
@@ -117,7 +97,6 @@ impl Transactions {
             return Err(Refusal::NotReady);
         }
         let grace_is_over = cx.is_past_grace(header);
-        let was_refused = cx.policy.conduct.may_have_refused(header.author(), header.ts(), cx.now);
         let known = self.load(cx, header.stamp());
         let ack = known.as_ref().and_then(|known| known.state.view()?.ack(header.stamp()));
         let abandoned = grace_is_over
@@ -125,31 +104,43 @@ impl Transactions {
                 it.part.is_none() && it.state.vote().is_none() && it.state.outcome().is_none()
             });
         if known.is_none() && !abandoned {
-            // A finisher holds a missing part against its author, so not one that we have refused.
-            let testifies = matches!(from, Address::Replica(_)) && !was_refused;
-            return if testifies { Err(Refusal::NotKept) } else { Ok(()) };
+            // A finisher holds a missing part against its author.
+            return if let Address::Replica(_) = from { Err(Refusal::NotKept) } else { Ok(()) };
         }
-        if known.is_none() && !cx.policy.quota.charge_unknown(from.party(), cx.now) {
+        if known.is_none() && !self.pay_for_unknown(cx, from.party(), header) {
             return Err(Refusal::Throttled);
         }
         if abandoned {
             cx.events.note(Event::Abandoned);
-            let reason = if was_refused { Reason::Throttled } else { Reason::Abandoned };
-            self.cast(cx, header, Ballot::abort(reason));
+            self.cast(cx, header, Ballot::abort(Reason::Abandoned));
         }
         self.answer_with_vote(cx, from, header);
         cx.send_statement(from, header, ack);
-        if let Address::Replica(_) = from {
-            self.excuse(cx, header, &[from]);
-        }
         Ok(())
+    }
+
+    /// Charges a header that we have never seen to the party that has us abort it, if it can pay.
+    /// An author can also pay with its room, so that it can end whatever we have refused.
+    fn pay_for_unknown(&mut self, cx: &mut Context, party: Party, header: &Header) -> bool {
+        if cx.policy.spend_one(party, Work::Unknown, cx.now) {
+            return true;
+        }
+        let author = header.author();
+        let has_room =
+            party == Party::Member(author) && cx.policy.has_room(author, TRANSACTION_BYTES);
+        if has_room {
+            self.load_or_add(cx, header).weigh(cx);
+        }
+        has_room
     }
 
     /// Sends our vote now, or when there is one, and the outcome if we know it.
     fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         let (vote, outcome) = (transaction.state.vote(), transaction.outcome_statement());
-        let is_owed = outcome.is_some() || transaction.state.is_handed_over();
+        // Who is asking may decide whether a part is still held back.
+        let is_held_back = transaction.pending.is_held_back && matches!(to, Address::Replica(_));
+        let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_held_back;
         match vote {
             Some(vote) => cx.send_vote(to, header, vote),
             None => add_asker(&mut transaction.pending.vote_askers, to),
@@ -165,17 +156,26 @@ impl Transactions {
         if cx.phase() != Phase::Serving {
             return;
         }
-        while let Some(stamp) = self.due.first().copied() {
-            if stamp.ts > cx.clock {
-                return cx.wake_by(cx.now + stamp.ts.since(cx.clock));
-            }
-            self.due.pop_first();
+        self.due.extend(cx.policy.take_turns(cx.now));
+        while let Some(stamp) = self.next_due(cx) {
             let header = self.table.get(&stamp).map(|known| known.header.clone());
             if let Some(header) = header.filter(|header| cx.may_speak_on(header)) {
                 self.vote_if_possible(cx, &header);
                 self.ack_if_justified(cx, &header);
             }
         }
+        if let Some(stamp) = self.due.first() {
+            cx.wake_by(cx.now + stamp.ts.since(cx.clock));
+        }
+    }
+
+    fn next_due(&mut self, cx: &mut Context) -> Option<Stamp> {
+        let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
+        if !self.due.first().is_some_and(is_due) {
+            // Abort votes have given slots back.
+            self.due.extend(cx.policy.take_turns(cx.now));
+        }
+        self.due.first().is_some_and(is_due).then(|| self.due.pop_first())?
     }
 
     fn vote_if_possible(&mut self, cx: &mut Context, header: &Header) {
@@ -184,28 +184,29 @@ impl Transactions {
         let ruling = match (transaction.state.vote(), outcome, transaction.part.clone()) {
             (Some(_), ..) | (None, None, None) => return,
             (None, Some(outcome), None) if outcome.decision() == Decision::Commit => return,
-            (None, Some(outcome), _) => Ruling::Cast(Ballot::echo(outcome)),
+            (None, Some(outcome), _) => Ok(Ruling::Cast(Ballot::echo(outcome))),
             (None, None, Some(part)) => self.judge(cx, header, &part),
         };
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
-        cx.policy.quota.charge_checking(header.author(), cx.now, work_bytes);
-        let stamp = header.stamp();
+        let (stamp, author) = (header.stamp(), Party::Member(header.author()));
+        cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
+        self.load_or_add(cx, header).pending.is_held_back =
+            matches!(ruling, Err(Objection::HoldBack(_)));
+        let ruling = match ruling {
+            Ok(ruling) => ruling,
+            Err(Objection::Abort(reason)) => Ruling::Cast(Ballot::abort(reason)),
+            Err(Objection::HoldBack(_)) if self.is_being_finished(stamp) => {
+                Ruling::Cast(Ballot::abort(Reason::Overtaken))
+            }
+            Err(Objection::HoldBack(until)) => return self.hold_back(cx, stamp, until),
+        };
         match ruling {
             Ruling::Cast(ballot) => self.cast(cx, header, ballot),
             Ruling::Overtaken(later) => {
                 self.note_blocked(cx, header, later);
                 self.cast(cx, header, Ballot::abort(Reason::Overtaken));
             }
-            Ruling::WaitFor(earlier) => {
-                cx.events.note(Event::Waited);
-                self.set_lock(cx, stamp, Lock::Queued);
-                self.waiters.insert((earlier, stamp));
-                let pending = &mut self.load_or_add(cx, header).pending;
-                pending.waits_for = Some(earlier);
-                let askers = pending.vote_askers.clone();
-                self.excuse(cx, header, &askers);
-                self.note_blocked(cx, header, earlier);
-            }
+            Ruling::WaitFor(earlier) => self.queue(cx, header, earlier),
             Ruling::Behind(writer) => {
                 cx.events.note(Event::Behind);
                 // The version may be made up, so no one is kept queueing behind it meanwhile.
@@ -216,21 +217,24 @@ impl Transactions {
                 let before = self.restored_bytes();
                 self.fetch(cx, writer);
                 let restored_bytes = self.restored_bytes() - before;
-                cx.policy.quota.charge_checking(header.author(), cx.now, restored_bytes);
+                cx.policy.spend(author, Work::Checking, restored_bytes, cx.now);
             }
         }
     }
 
-    /// Applies the voting rules, and between them the policy, which can only make it an abort.
-    fn judge(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Ruling {
-        let stamp = header.stamp();
-        let abort = |reason| Ruling::Cast(Ballot::abort(reason));
+    /// Applies the voting rules, and between them the policy.
+    fn judge(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+    ) -> Result<Ruling, Objection> {
+        let (stamp, author) = (header.stamp(), Party::Member(header.author()));
+        let abort = |reason| Ok(Ruling::Cast(Ballot::abort(reason)));
         if part.charter_record().is_some() {
             // Rule 1 is cheap for any other part.
-            if !cx.policy.quota.may_be_checked(header.author(), cx.now) {
-                return abort(Reason::Throttled);
-            }
-            cx.policy.quota.charge_checking(header.author(), cx.now, CHANGE_WORK_BYTES);
+            cx.policy.check(author, cx.now)?;
+            cx.policy.spend(author, Work::Checking, CHANGE_WORK_BYTES, cx.now);
         }
         let admitted = match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, part)
         {
@@ -242,58 +246,20 @@ impl Transactions {
             cx.events.note(Event::BehindReader);
             return abort(Reason::Overtaken);
         }
-        if let Some(reason) = self.objection(cx, header, part) {
-            return abort(reason);
+        let pending = &mut self.load_or_add(cx, header).pending;
+        if pending.is_withdrawn {
+            return abort(Reason::Overtaken);
         }
-        let may_fetch = |writer: Stamp| {
-            writer < stamp
-                && cx.epoch_of(writer) > cx.sealed()
-                && !self.table[&stamp].pending.waited_for_version
-        };
-        match vote_rules::rule(admitted, cx.ledger.locks().obstacle(stamp, part), || {
-            freshness(cx, part)
-        }) {
-            Ruling::WaitFor(earlier) if self.own_ahead(header, earlier) > OWN_AHEAD => {
-                abort(Reason::Overtaken)
-            }
+        cx.policy.check(author, cx.now)?;
+        cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;
+
+        let has_fetched = pending.waited_for_version;
+        let may_fetch =
+            |writer| writer < stamp && cx.epoch_of(writer) > cx.sealed() && !has_fetched;
+        let rivals = Rivals::of(cx, stamp, part);
+        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
             Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
-            ruling => ruling,
-        }
-    }
-
-    /// The policy's reason, if any, to vote abort without looking at the locks or the reads.
-    fn objection(&self, cx: &mut Context, header: &Header, part: &Part) -> Option<Reason> {
-        let is_barred = cx.policy.quota.is_in_debt(header.author(), cx.now)
-            && cx.policy.quarantine.bars_debtor(part, cx.now);
-        if is_barred || !cx.policy.quota.may_be_checked(header.author(), cx.now) {
-            cx.events.note(Event::Throttled);
-            return Some(Reason::Throttled);
-        }
-        self.table[&header.stamp()].pending.is_dismissed.then_some(Reason::Overtaken)
-    }
-
-    /// The transaction that this one is queued behind, if it is queued.
-    fn ahead_of(&self, stamp: Stamp) -> Option<&Header> {
-        let queued = self.table.get(&stamp).filter(|it| it.lock == Lock::Queued)?;
-        Some(&self.table.get(&queued.pending.waits_for?)?.header)
-    }
-
-    /// How many of its author's transactions are in the queue that ends with `last`.
-    fn own_ahead(&self, header: &Header, last: Stamp) -> usize {
-        let last = self.table.get(&last).map(|known| &known.header);
-        let queue = std::iter::successors(last, |later| self.ahead_of(later.stamp()));
-        queue.take(QUEUE_SEARCHED).filter(|ahead| ahead.author() == header.author()).count()
-    }
-
-    /// Tells the replicas among `askers` that a transaction is waiting for another member, so that
-    /// they do not blame its author. A member in debt is no excuse, as it may be an accomplice.
-    fn excuse(&mut self, cx: &mut Context, header: &Header, askers: &[Address]) {
-        let is_excuse = |by: &&Header| {
-            by.author() != header.author() && !cx.policy.quota.is_in_debt(by.author(), cx.now)
-        };
-        let Some(by) = self.ahead_of(header.stamp()).filter(is_excuse).cloned() else { return };
-        for asker in askers.iter().filter(|asker| matches!(asker, Address::Replica(_))) {
-            cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.clone() });
+            ruling => self.review(cx, header, &rivals, &ruling).map(|()| ruling),
         }
     }
 
@@ -301,39 +267,22 @@ impl Transactions {
         let vote = ballot.vote();
         self.record(cx, header, Fact::vote(ballot));
         cx.events.note(if vote == Vote::Commit { Event::VotedCommit } else { Event::VotedAbort });
+        if vote == Vote::Abort(Reason::Throttled) {
+            cx.events.note(Event::Throttled);
+        }
         let transaction = self.load_or_add(cx, header);
-        let prepared = transaction.lock == Lock::Prepared;
         for asker in std::mem::take(&mut transaction.pending.vote_askers) {
             cx.send_vote(asker, header, vote);
         }
-        if prepared {
-            self.watch(cx, header.stamp());
-        }
-    }
-
-    /// Names the undecided transaction that is in this one's way, and sees that it gets finished.
-    fn note_blocked(&mut self, cx: &mut Context, header: &Header, blocker: Stamp) {
-        let is_undecided = |lock| matches!(lock, Lock::Prepared | Lock::Queued);
-        let Some(by) = self.table.get(&blocker).filter(|it| is_undecided(it.lock)) else {
-            return;
-        };
-        let askers = &self.table[&header.stamp()].pending.vote_askers;
-        for asker in askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
-            cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.header.clone() });
-        }
-        self.hasten(cx, blocker, Some(header.author()));
-    }
-
-    /// Those that are waiting for a transaction.
-    pub(super) fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
-        let pairs = self.waiters.range((stamp, Stamp::default())..);
-        pairs.take_while(move |(awaited, _)| *awaited == stamp).map(|(_, waiter)| *waiter)
-    }
-
-    pub(super) fn wake_waiters(&mut self, stamp: Stamp) {
-        for waiter in Vec::from_iter(self.waiters_of(stamp)) {
-            self.waiters.remove(&(stamp, waiter));
-            self.due.insert(waiter);
+        cx.policy.voted(header, &mut transaction.pending.tab, vote.into_parts().0);
+        // One that has only lost a race here often commits all the same.
+        let lost_race = matches!(vote, Vote::Abort(Reason::Overtaken | Reason::StaleRead));
+        match transaction.lock {
+            Lock::Prepared => self.watch(cx, header.stamp()),
+            Lock::None if !lost_race || transaction.weight > SPARE_PART_BYTES => {
+                transaction.drop_part(cx);
+            }
+            _ => {}
         }
     }
 }

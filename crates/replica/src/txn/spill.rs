@@ -12,7 +12,7 @@ use ledgerline_protocol::{Epoch, Message, Peer, Request, Stamp};
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Change, Event};
-use crate::policy::quota::{self, TRANSACTION_BYTES};
+use crate::policy::TRANSACTION_BYTES;
 use crate::safety::vote_rules::Lock;
 use crate::state::page_format::PAGE_BYTES;
 use crate::state::schema;
@@ -112,7 +112,7 @@ impl Transactions {
     /// Spills a batch if seals are held up and memory is short, and says whether there may be more to spill.
     pub fn spill(&mut self, cx: &mut Context) -> bool {
         let (first, last) = (first_to_spill_whole(cx), cx.closed());
-        let bytes = cx.policy.quota.held_bytes() + self.table.len() * TRANSACTION_BYTES;
+        let bytes = cx.policy.held_bytes().max(self.table.len() * TRANSACTION_BYTES);
         if last < first || last <= self.spill.swept_through || bytes < self.spill.beyond_bytes {
             return false;
         }
@@ -225,9 +225,8 @@ impl Transactions {
         for mut transaction in transactions {
             let (stamp, lock) = (transaction.header.stamp(), transaction.due_lock());
             assert_ne!(lock, Lock::Prepared, "what is prepared is never spilled");
-            if let Some(part) = &transaction.part {
-                transaction.weight = quota::weight(part);
-                cx.policy.quota.hold(&transaction.header, transaction.weight);
+            if transaction.part.is_some() {
+                transaction.weigh(cx);
             }
             self.table.get_or_add(stamp, || transaction);
             self.set_lock(cx, stamp, lock);

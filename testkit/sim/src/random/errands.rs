@@ -21,8 +21,8 @@ const PROMISED: Duration = Duration::from_secs(5);
 /// Takes no part in the storm.
 const NEWCOMER: MemberId = MemberId(6);
 
-/// How long it takes the greatest debt to decay to what replicas tolerate.
-const LONGEST_DEBT: Duration = Duration::from_secs(10);
+/// How long it takes a window that is shut to open again, and more.
+const WINDOW_REOPENS: Duration = Duration::from_secs(2);
 
 const ATTEMPTS: u32 = 3;
 
@@ -384,7 +384,7 @@ impl Run {
         }
     }
 
-    /// No key is left locked, and no honest member is left barred for longer than a debt lasts.
+    /// No key is left locked, and no honest member is left barred for longer than a window stays shut.
     pub(super) fn commit_afresh(&mut self) {
         self.update_every_shard(NEWCOMER).expect("nothing commits after the storm");
         let first = self.dice.pick(&HONEST_MEMBERS);
@@ -400,7 +400,7 @@ impl Run {
         let mut result = self.update_every_shard(veteran);
         // To replicas, a member on a bad network looks just like one that stalls.
         if result == Err(Some(Reason::Throttled)) {
-            self.world.run_for(LONGEST_DEBT);
+            self.world.run_for(WINDOW_REOPENS);
             result = self.update_every_shard(veteran);
         }
         result.expect("an honest member cannot commit after the storm");

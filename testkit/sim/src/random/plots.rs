@@ -30,7 +30,7 @@ pub enum Move {
     Await(MemberId, Key, Vec<ReplicaId>),
 }
 
-/// Enough to run up a debt, and then to be refused for it.
+/// Enough to overdraw its lock time, and then to be held back for it.
 const STALLS_IN_A_ROW: u32 = 4;
 
 impl Run {
@@ -76,7 +76,7 @@ impl Run {
     }
 
     /// Holds a key with too few votes to commit while another member waits. Each stall takes a new
-    /// key, since a deserted one is closed to it, and the last goes back to the first.
+    /// key, and the last goes back to the first.
     fn hog(&mut self, stall: u32) {
         let [author, reader] = HOSTILE_MEMBERS;
         let key = format!("rec/r0/hogged/k{}", stall % (STALLS_IN_A_ROW - 1));

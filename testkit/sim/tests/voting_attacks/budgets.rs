@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Decision, Draft, KeyRange, MemberId, Reason, Refusal, Reply, Request, Scan, ShardId,
-    Submission, Write, scan_version,
+    Decision, Draft, KeyRange, MemberId, Refusal, Reply, Request, Scan, ShardId, Submission, Write,
+    scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Packet, Setup, World, ms, raw};
@@ -45,8 +45,8 @@ fn plant(world: &mut World, author: MemberId, draft: &Draft, shard: u16) -> Subm
 }
 
 #[track_caller]
-fn assert_no_one_is_blamed_in_shard_0(world: &World) {
-    assert_eq!(seats(0).map(|replica| world.count(replica, Event::Blamed)), [0; 6]);
+fn assert_no_one_is_charged_in_shard_0(world: &World) {
+    assert_eq!(seats(0).map(|replica| world.count(replica, Event::Stalled)), [0; 6]);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn attack_27_waiters_are_planted_behind_a_prompt_member() {
         commit_ahead_of_a_waiter(&mut world, "planted");
         world.run_for(ms(5));
     }
-    assert_no_one_is_blamed_in_shard_0(&world);
+    assert_no_one_is_charged_in_shard_0(&world);
     world.settle();
 }
 
@@ -85,7 +85,7 @@ fn attack_27_waiters_are_planted_behind_a_prompt_member() {
 fn attack_27_a_member_is_held_up_in_one_shard_with_a_waiter_planted_in_another() {
     let mut world = two_shards();
     for _ in 0..200 {
-        // Each of these is finished too soon to be blamed, but together they take long.
+        // Each of these is finished too soon to be charged, but together they take long.
         for accomplice in (2..8).cycle().take(18).map(MemberId) {
             plant(&mut world, accomplice, &draft([], [(FAR, put("in the way"))]), 1);
         }
@@ -102,7 +102,7 @@ fn attack_27_a_member_is_held_up_in_one_shard_with_a_waiter_planted_in_another()
 }
 
 #[test]
-fn attack_27_a_member_is_held_up_by_accomplices_who_announce_late_to_escape_suspension() {
+fn attack_27_a_member_is_held_up_by_accomplices_who_announce_late() {
     let mut world = two_shards();
     for _ in 0..200 {
         let stall = |by| plant(&mut world, MemberId(by), &draft([], [(FAR, put("in the way"))]), 1);
@@ -120,7 +120,7 @@ fn attack_27_a_member_is_held_up_by_accomplices_who_announce_late_to_escape_susp
         }
         world.run_for(ms(200));
     }
-    assert_no_one_is_blamed_in_shard_0(&world);
+    assert_no_one_is_charged_in_shard_0(&world);
     world.settle();
 }
 
@@ -143,7 +143,7 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
 }
 
 /// For ten seconds, `attack` is called every 10 ms while two honest members keep writing the hot
-/// key. Every write must commit. A debt decays, so the attacker gets its way now and then: but
+/// key. Every write must commit. Lock time comes back, so the attacker gets its way now and then: but
 /// in the last five seconds, for under a twentieth of the time, and no write takes [`PROMISED`].
 #[track_caller]
 fn assert_the_hot_key_stays_usable(world: &mut World, mut attack: impl FnMut(&mut World, u32)) {
@@ -192,12 +192,12 @@ fn hot_and_far() -> Draft {
 fn attack_28_a_hot_key_is_held_by_finishing_just_inside_the_grace() {
     let mut world = two_shards();
     assert_the_hot_key_stays_usable(&mut world, hold_inside_the_grace(hot_and_far()));
-    assert!(world.count(seats(0)[0], Event::Throttled) > 0);
+    assert!(world.count(seats(0)[0], Event::HeldBack) > 0);
     world.settle();
 }
 
 #[test]
-fn a_prompt_member_repays_its_debt_even_with_the_earliest_timestamps() {
+fn an_overdrawn_member_is_only_slowed_on_keys_that_others_use_and_its_commits_end_that() {
     let mut world = two_shards();
     for _ in 0..6 {
         let stall = plant(&mut world, HONEST, &hot_and_far(), 0);
@@ -208,21 +208,22 @@ fn a_prompt_member_repays_its_debt_even_with_the_earliest_timestamps() {
         world.commit(&stall);
         world.run_for(ms(20));
     }
-    let barred = world.put(HONEST, X, "in debt");
-    assert_eq!(world.abort_reason(&barred), Reason::Throttled);
-
-    for _ in 0..40 {
-        let ts = world.aim_back(HONEST, world.now() - ms(500));
-        let slow_reader = world.build_at(HONEST, &draft([(Y, Absent)], []), ts);
-        world.save(&slow_reader);
-        world.run_for(ms(20));
+    let is_prompt = |world: &mut World, key: &str| {
+        let began = world.now();
+        world.run(HONEST, draft([], [(key, put("saved"))]));
+        world.now().since(began) < PROMPTLY
+    };
+    assert!(!is_prompt(&mut world, X));
+    for number in 0..500 {
+        assert!(is_prompt(&mut world, &format!("rec/r0/g/{number}")));
     }
-    world.run(HONEST, draft([], [(X, put("has repaid"))]));
+    world.run(RIVAL, draft([], [(X, put("in use"))]));
+    assert!(is_prompt(&mut world, X));
     world.settle();
 }
 
 #[test]
-fn attack_28_a_hot_key_is_held_after_making_slowness_seem_usual() {
+fn attack_28_a_hot_key_is_held_with_lock_time_that_decoys_have_earned() {
     let mut world = two_shards();
     let mut hold = hold_inside_the_grace(hot_and_far());
     let mut decoys = VecDeque::new();

@@ -1,11 +1,7 @@
 //! Keys that many want at once, and not all of them honestly.
 
-use ledgerline_adversary::Misbehaviour;
-use ledgerline_commit::{Breadth, Done, Goal, PARKED_FOR};
-use ledgerline_protocol::{
-    Answer, Decision, MemberId, Query, Reason, Request, Submission, Target, Version,
-};
-use ledgerline_replica::Event;
+use ledgerline_commit::{Breadth, Done, PARKED_FOR};
+use ledgerline_protocol::{Answer, MemberId, Query, Reason, Request, Submission, Target, Version};
 use ledgerline_sim::{Rule, Ticket, World, ms, raw};
 
 use crate::script::*;
@@ -16,90 +12,6 @@ fn block(world: &mut World, key: &str) -> Rule {
     let blocker = world.put(ATTACKER, key, "in the way");
     world.prepare(&blocker, seats(0));
     held
-}
-
-/// Has the replicas finish a write of [`X`] that an honest member was waiting for.
-fn desert(world: &mut World) {
-    let stall = world.put(ATTACKER, X, "deserted");
-    world.misbehave(&stall, Misbehaviour::StallEarly);
-    world.run_for(ms(2));
-    world.run(HONEST, draft([], [(X, put("kept waiting"))]));
-}
-
-#[test]
-fn one_desertion_keeps_a_crowd_of_deserters_from_the_key_for_as_long_as_they_try() {
-    let (mut world, all) = one_shard();
-    desert(&mut world);
-    for member in (2..8).cycle().take(300).map(MemberId) {
-        let stall = world.put(member, X, "deserted");
-        world.misbehave(&stall, Misbehaviour::StallEarly);
-        world.run_for(ms(100));
-        assert_eq!(world.votes(&stall.header), [Some(Decision::Abort); 6]);
-    }
-    assert_eq!(world.count(all[0], Event::Distrusted), 300);
-    world.run(HONEST, draft([], [(X, put("has a record"))]));
-    world.settle();
-}
-
-#[test]
-fn a_newcomer_whose_announcement_comes_after_the_seal_gets_the_key_at_its_second_try() {
-    let (mut world, _) = one_shard();
-    desert(&mut world);
-    let late = world.hold_if(|packet| {
-        matches!(packet.request(), Some(Request::Decide { .. } | Request::DecideRelayed { .. }))
-    });
-    let first = world.put(RIVAL, X, "turned away");
-    assert!(matches!(world.commit(&first), Done::Aborted { .. }));
-    world.run_until_sealed(first.header.ts());
-    world.lift(late);
-    world.run_for(ms(10));
-
-    let second = world.put(RIVAL, X, "let in");
-    assert!(matches!(world.commit(&second), Done::Committed { .. }));
-    world.settle();
-}
-
-#[test]
-fn an_honest_member_with_the_worst_record_gets_a_deserted_key_at_its_fifth_try() {
-    let (mut world, _) = one_shard();
-    for number in 0..50 {
-        let orphan = world.put(RIVAL, &format!("rec/r0/g/{number}"), "lost in a crash");
-        world.misbehave(&orphan, Misbehaviour::StallEarly);
-    }
-    desert(&mut world);
-    for _ in 0..4 {
-        let attempt = world.put(RIVAL, X, "restarted");
-        assert_eq!(world.abort_reason(&attempt), Reason::Overtaken);
-        world.run_for(ms(10));
-    }
-    world.run(RIVAL, draft([], [(X, put("restarted"))]));
-    world.settle();
-}
-
-#[test]
-fn outcomes_that_are_announced_only_after_their_seal_earn_back_trust() {
-    let (mut world, _) = one_shard();
-    let orphans = ["a", "b", "c", "d"].map(|name| {
-        let orphan = world.put(RIVAL, &format!("rec/r0/g/{name}"), "lost in an outage");
-        world.misbehave(&orphan, Misbehaviour::StallEarly);
-        orphan
-    });
-    world.run_for(ms(10_000));
-    for orphan in &orphans {
-        world.finish(RIVAL, &orphan.header, Goal::Outcome);
-    }
-    desert(&mut world);
-    world.run(RIVAL, draft([], [(X, put("back"))]));
-}
-
-#[test]
-fn a_key_that_a_writer_deserted_is_open_to_any_reader_and_soon_to_all() {
-    let (mut world, _) = one_shard();
-    desert(&mut world);
-    let version = world.get(RIVAL, X).version();
-    world.run(RIVAL, draft([(X, version)], []));
-    world.run_for(ms(10_000));
-    world.run(MemberId(2), draft([], [(X, put("a stranger"))]));
 }
 
 #[test]
@@ -174,7 +86,7 @@ fn a_read_waits_for_a_write_that_is_itself_waiting_for_a_reader() {
 }
 
 #[test]
-fn a_read_outlasts_the_early_readers_that_pass_a_write_however_quick_is_usual() {
+fn a_read_outlasts_the_slow_readers_that_a_write_is_waiting_for() {
     let (mut world, _) = one_shard();
     for _ in 0..100 {
         world.run(HONEST, draft([], [(Y, put("quick"))]));
@@ -190,7 +102,7 @@ fn a_read_outlasts_the_early_readers_that_pass_a_write_however_quick_is_usual() 
 }
 
 #[test]
-fn a_reader_passes_a_waiting_write_only_with_the_timestamp_of_its_read() {
+fn no_reader_passes_a_waiting_write_whatever_its_timestamp() {
     let (mut world, _) = one_shard();
     let held = hold_finishers(&mut world);
     let (first, version) = hold_as_a_reader(&mut world);
@@ -200,7 +112,7 @@ fn a_reader_passes_a_waiting_write_only_with_the_timestamp_of_its_read() {
     let late = world.build(MemberId(2), &reads);
     let late = world.start_commit(&late);
     let early = world.build_at(MemberId(3), &reads, read_at);
-    world.save(&early);
+    assert_eq!(world.abort_reason(&early), Reason::Overtaken);
     assert_eq!(world.votes(&writer.header), [None; 6]);
 
     world.save(&first);

@@ -3,11 +3,12 @@
 
 mod budgets;
 mod cheating;
+mod crowds;
+mod desertion;
 mod hot_keys;
 mod passing_over;
 mod readers;
 mod replaying;
 mod script;
 mod stopping_others;
-mod suspension;
 mod wrong_answers;

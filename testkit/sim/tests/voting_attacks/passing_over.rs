@@ -59,13 +59,13 @@ fn a_liar_and_a_replica_that_was_passed_over_do_not_prove_that_a_part_was_withhe
         }
         Fate::Pass
     });
+    let stalls = |world: &World| seats(0).map(|replica| world.count(replica, Event::Stalled));
+    let of_the_rivals = stalls(&world);
     for _ in 0..6 {
         commit_ahead_of_a_waiter(&mut world, "waiting");
         world.run_for(ms(150));
     }
-    // At the full price, three stalls are a debt, and two replicas can abort a transaction.
-    let blamed = seats(0).map(|replica| world.count(replica, Event::Blamed));
-    assert!(blamed.iter().filter(|stalls| **stalls >= 3).count() >= 2, "{blamed:?}");
+    assert_eq!(stalls(&world), of_the_rivals);
     let next = world.put(HONEST, X, "genuine");
     world.save(&next);
     world.settle();

@@ -1,0 +1,94 @@
+//! Every number of the policy. Section 5 of the protocol adds them up to the bound of promise 4.
+
+use std::time::Duration;
+
+// Windows.
+
+/// The slots that every member has, whatever its past: for our own shard, and for each other one.
+pub(super) const HOME_FLOOR: i64 = 8;
+pub(super) const FOREIGN_FLOOR: i64 = 4;
+
+/// What a member has earned or lost of a window fades over this time.
+pub(super) const CREDIT_LIFE: Duration = Duration::from_secs(1);
+
+/// For each slot of its window, so many of a member's parts may be waiting for a vote. A large part
+/// counts once more for each [`BACKLOG_UNIT_BYTES`].
+pub(super) const BACKLOG_PER_SLOT: i64 = 64;
+pub(super) const BACKLOG_UNIT_BYTES: usize = 64 << 10;
+
+/// For how long a member's stalls may keep others waiting before it is overdrawn.
+pub(super) const LOCK_TIME: Duration = Duration::from_millis(100);
+
+/// That comes back at one part in so many of the time that passes, and by so much with each commit.
+pub(super) const LOCK_TIME_REFILL: u32 = 400;
+pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
+
+// Time, in graces: so that a charter for a slower network stretches all of it.
+
+/// How long after its `ts` a part may wait for a write that is in its way.
+pub(super) const WAIT_GRACES: u32 = 2;
+
+/// After how long a prepared transaction is finished: if it is in someone's way, and if it is not. The
+/// second is also how long a part may wait for a slot, which outlasts a holder that waits for a write.
+pub(super) const URGENT_GRACES: f64 = 0.125;
+pub(super) const IDLE_GRACES: f64 = 2.5;
+
+/// The replicas of a shard begin this share of that time apart, so that the first spares the rest.
+pub(super) const URGENT_STAGGER: f64 = 0.5;
+pub(super) const IDLE_STAGGER: f64 = 0.1;
+
+/// A finisher that has got nowhere for so long gives up, and its transaction is stuck.
+pub(super) const FINISHER_GRACES: u32 = 5;
+
+/// The most finishers that run at once. Those of stuck transactions get half.
+pub(crate) const FINISHERS: usize = 256;
+
+// Memory.
+
+/// What a transaction takes in memory beyond its part.
+pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
+
+/// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
+pub(super) const ITEM_BYTES: usize = 256;
+
+/// The room that is each member's own, and the room that all share.
+pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
+pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
+
+/// A part that may never be needed is kept only if it is this small. Others are fetched again.
+pub(crate) const SPARE_PART_BYTES: usize = 16 << 10;
+
+// Work.
+
+/// What a party may have in a second, and how much of it at once.
+#[derive(Clone, Copy)]
+pub(super) struct Rate {
+    pub per_s: u64,
+    pub burst: Duration,
+}
+
+const fn rate(per_s: u64, burst_ms: u64) -> Rate {
+    Rate { per_s, burst: Duration::from_millis(burst_ms) }
+}
+
+pub(super) const READING: Rate = rate(160 << 20, 200);
+pub(super) const FORGERIES: Rate = rate(50, 1_000);
+pub(super) const BATCHED: Rate = rate(2_000, 1_000);
+
+/// An honest peer signs once in a tick, and repeats whatever matters.
+pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
+
+/// Replicas get more, because they finish transactions for everyone: at once, more than all the
+/// windows at one replica hold.
+pub(super) const MEMBER_UNKNOWNS: Rate = rate(200, 5_000);
+pub(super) const REPLICA_UNKNOWNS: Rate = rate(2_000, 5_000);
+
+/// Checking a part is free up to this much, which costs no more than the rest of a vote.
+pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
+
+/// What it costs to check a change to the charter, in bytes of reading.
+pub(crate) const CHANGE_WORK_BYTES: usize = 4 << 20;
+
+/// The same, to pass one transaction on the way to those that a peer has asked for. Anyone can make
+/// up aborted ones.
+pub(crate) const PASSING_WORK_BYTES: usize = 256;

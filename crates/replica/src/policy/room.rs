@@ -1,0 +1,71 @@
+//! The memory that transactions take, from their arrival until their epoch is applied.
+
+use foldhash::HashMap;
+use ledgerline_protocol::{MemberId, Part};
+
+use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, SHARED_ROOM_BYTES, TRANSACTION_BYTES};
+
+/// What a transaction takes in memory, with its part if we hold that.
+pub(crate) fn weight(part: Option<&Part>) -> usize {
+    let in_memory = |part: &Part| part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES;
+    TRANSACTION_BYTES + part.map_or(0, in_memory)
+}
+
+/// Each member has some room of its own, which no one can take from it. Beyond that it may hold as
+/// much of the shared room as it leaves free.
+#[derive(Default)]
+pub(super) struct Room {
+    by_member: HashMap<MemberId, usize>,
+    total: usize,
+    shared: usize,
+}
+
+fn beyond_own(bytes: usize) -> usize {
+    bytes.saturating_sub(OWN_ROOM_BYTES)
+}
+
+impl Room {
+    pub fn fits(&self, member: MemberId, bytes: usize) -> bool {
+        let held = self.by_member.get(&member).copied().unwrap_or(0);
+        let (before, after) = (beyond_own(held), beyond_own(held + bytes));
+        after <= SHARED_ROOM_BYTES.saturating_sub(self.shared - before + after)
+    }
+
+    /// One of the member's transactions has changed its weight.
+    pub fn reweigh(&mut self, member: MemberId, from: usize, to: usize) {
+        let held = self.by_member.entry(member).or_default();
+        self.shared = self.shared - beyond_own(*held) + beyond_own(*held - from + to);
+        *held = *held - from + to;
+        self.total = self.total - from + to;
+    }
+
+    pub fn total(&self) -> usize {
+        self.total
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::limits::VALUE_BYTES;
+
+    use super::*;
+
+    /// Takes all that it can, and says how much that was.
+    fn grab(room: &mut Room, member: MemberId) -> usize {
+        for bytes in (10..30).rev().map(|power| 1 << power) {
+            while room.fits(member, bytes) {
+                room.reweigh(member, 0, bytes);
+            }
+        }
+        room.by_member[&member]
+    }
+
+    #[test]
+    fn members_that_take_all_they_can_leave_room_for_the_largest_value() {
+        let mut room = Room::default();
+        assert_eq!(grab(&mut room, MemberId(0)), OWN_ROOM_BYTES + SHARED_ROOM_BYTES / 2);
+        (1..100).for_each(|member| _ = grab(&mut room, MemberId(member)));
+        assert!(room.total() <= SHARED_ROOM_BYTES + 100 * OWN_ROOM_BYTES);
+        assert!(room.fits(MemberId(100), 2 * VALUE_BYTES));
+    }
+}

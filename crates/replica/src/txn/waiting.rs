@@ -1,0 +1,143 @@
+//! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
+//! has an end, and whoever is waited for gets finished.
+
+use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::{Access, Address, Header, Part, Reason, Reply, Stamp, Timestamp};
+
+use super::Transactions;
+use crate::context::Context;
+use crate::io::{Event, Timer};
+use crate::policy::Objection;
+use crate::safety::vote_rules::{self, Lock, Obstacle, Ruling, Vote};
+
+/// What the locks that conflict with a part come to.
+#[derive(Default)]
+pub(super) struct Rivals {
+    /// The worst for the voting rules. The rest is for the policy.
+    pub obstacle: Option<Obstacle>,
+    exist: bool,
+    /// A later write or add that is waiting its turn.
+    waiting_write: Option<Stamp>,
+    /// Whether it would have to wait for any that does more than read.
+    has_earlier_write: bool,
+}
+
+impl Rivals {
+    pub fn of(cx: &Context, stamp: Stamp, part: &Part) -> Rivals {
+        let mut rivals = Rivals::default();
+        cx.ledger.locks().conflicts(part, |other, access, lock| {
+            let (obstacle, writes) =
+                (vote_rules::obstacle(stamp, other, lock), access != Access::Read);
+            rivals.obstacle = rivals.obstacle.max(obstacle);
+            rivals.exist |= other != stamp;
+            rivals.has_earlier_write |= writes && obstacle == Some(Obstacle::Earlier(other));
+            if writes && lock == Lock::Queued && other > stamp {
+                rivals.waiting_write = Some(other);
+            }
+        });
+        rivals
+    }
+}
+
+impl Transactions {
+    /// Whether a part may have the lock, or the place in the queue, that the voting rules would give it.
+    pub(super) fn review(
+        &self,
+        cx: &Context,
+        header: &Header,
+        rivals: &Rivals,
+        ruling: &Ruling,
+    ) -> Result<(), Objection> {
+        let known = &self.table[&header.stamp()];
+        let awaited = match ruling {
+            Ruling::WaitFor(earlier) => Some(&self.table[earlier]),
+            Ruling::Cast(ballot) if ballot.vote() == Vote::Commit => None,
+            _ => return Ok(()),
+        };
+        // Whatever its timestamp, or a stream of backdated readers could starve the write.
+        let would_pass = rivals.waiting_write.is_some() && known.lock == Lock::None;
+        // Readers can be waited out, since no more get in. So a write outlasts all that were before it.
+        let is_overdue = rivals.has_earlier_write && cx.clock >= cx.policy.waits_until(header);
+        if would_pass || is_overdue || awaited.is_some_and(|it| it.is_stuck()) {
+            Err(Objection::Abort(Reason::Overtaken))
+        } else if rivals.exist {
+            cx.policy.share_key(header, awaited.is_some(), cx.now, cx.clock)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
+        cx.events.note(Event::HeldBack);
+        self.set_lock(cx, stamp, Lock::None);
+        cx.timers.set(stamp, Timer::Vote, cx.now + until.since(cx.clock));
+    }
+
+    pub(super) fn queue(&mut self, cx: &mut Context, header: &Header, earlier: Stamp) {
+        let stamp = header.stamp();
+        cx.events.note(Event::Waited);
+        self.set_lock(cx, stamp, Lock::Queued);
+        self.waiters.insert((earlier, stamp));
+        let pending = &mut self.load_or_add(cx, header).pending;
+
+        // Those before it may be many, and must not be finished one after another.
+        let hasten_all_at = pending.tab.queue(cx.now) + cx.policy.stall();
+        if cx.now < hasten_all_at {
+            cx.timers.set(stamp, Timer::Vote, hasten_all_at);
+        } else if !std::mem::replace(&mut pending.has_hastened_all, true) {
+            self.hasten_all_before(cx, header);
+        }
+        let left = cx.policy.waits_until(header).since(cx.clock);
+        if !left.is_zero() {
+            cx.timers.set(stamp, Timer::Vote, cx.now + left);
+        }
+        self.note_blocked(cx, header, earlier);
+    }
+
+    fn hasten_all_before(&mut self, cx: &mut Context, header: &Header) {
+        let (stamp, mut holders) = (header.stamp(), Vec::new());
+        let part = self.table[&stamp].part.as_ref().expect("it is queued");
+        cx.ledger.locks().conflicts(part, |other, _, lock| {
+            holders.extend((lock == Lock::Prepared).then_some(other));
+        });
+        holders.into_iter().for_each(|holder| self.hasten(cx, holder, true));
+    }
+
+    /// Whether honest finishers are asking for our vote. If we were to hold it back, it would stay in
+    /// someone's way elsewhere.
+    pub(super) fn is_being_finished(&self, stamp: Stamp) -> bool {
+        let known = &self.table[&stamp];
+        let finishers = known.pending.vote_askers.iter().filter_map(|asker| match asker {
+            Address::Replica(replica) => Some(replica.shard),
+            Address::Member { .. } => None,
+        });
+        let of = |shard| finishers.clone().filter(|other| *other == shard).count();
+        finishers.clone().any(|shard| of(shard) >= VOUCH)
+    }
+
+    /// Names the undecided transaction that is in this one's way, and sees that it gets finished.
+    pub(super) fn note_blocked(&mut self, cx: &mut Context, header: &Header, blocker: Stamp) {
+        let is_undecided = |lock| matches!(lock, Lock::Prepared | Lock::Queued);
+        let Some(by) = self.table.get(&blocker).filter(|it| is_undecided(it.lock)) else {
+            return;
+        };
+        let askers = &self.table[&header.stamp()].pending.vote_askers;
+        for asker in askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
+            cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.header.clone() });
+        }
+        self.hasten(cx, blocker, true);
+    }
+
+    /// Those that are waiting for a transaction.
+    pub(super) fn waiters_of(&self, stamp: Stamp) -> impl Iterator<Item = Stamp> {
+        let pairs = self.waiters.range((stamp, Stamp::default())..);
+        pairs.take_while(move |(awaited, _)| *awaited == stamp).map(|(_, waiter)| *waiter)
+    }
+
+    pub(super) fn wake_waiters(&mut self, stamp: Stamp) {
+        for waiter in Vec::from_iter(self.waiters_of(stamp)) {
+            self.waiters.remove(&(stamp, waiter));
+            self.due.insert(waiter);
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Crowds of members that have read the rules, and keep within them. Each test asserts promise 4.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_commit::Done;
+use ledgerline_protocol::Version::Absent;
+use ledgerline_protocol::{
+    Decision, Draft, Header, Item, MemberId, Part, Relayed, ReplicaId, Request, ShardId, Statement,
+    Submission, Timestamp, Write, limits,
+};
+use ledgerline_sim::{Setup, Ticket, World, ms, raw};
+
+use crate::script::*;
+
+/// Thirty members of a hundred.
+const CROWD: Range<u16> = 70..100;
+
+/// What the protocol document promises under any attack.
+const SEAL_AGE: Duration = ms(6_000);
+const WRITE_WITHIN: Duration = ms(5_000);
+
+fn with_a_crowd(shards: u16) -> World {
+    let mut world = World::new(Setup { shards, members: CROWD.end, ..Setup::default() });
+    world.run_for(ms(4_000));
+    world
+}
+
+/// An honest member that writes one key again and again, retrying as the real client does.
+struct Victim {
+    draft: Draft,
+    attempt: Option<(Ticket, u32)>,
+    began: Timestamp,
+    saved: u32,
+    slowest: Duration,
+}
+
+impl Victim {
+    /// It deletes the key, so that what the crowd has read stays current.
+    fn of(key: &str, world: &World) -> Victim {
+        let (draft, began) = (draft([], [(key, Write::Delete)]), world.now());
+        Victim { draft, attempt: None, began, saved: 0, slowest: Duration::ZERO }
+    }
+
+    fn step(&mut self, world: &mut World) {
+        self.slowest = self.slowest.max(world.now().since(self.began));
+        let failures = match self.attempt.map(|(ticket, failures)| (world.done(ticket), failures)) {
+            Some((None, _)) => return,
+            Some((Some(Done::Aborted { .. }), failures)) => failures + 1,
+            Some((Some(Done::Committed { .. }), _)) => {
+                (self.saved, self.began) = (self.saved + 1, world.now());
+                0
+            }
+            Some((Some(other), _)) => panic!("{other:?}"),
+            None => 0,
+        };
+        let ts = world.aim(HONEST, failures);
+        let write = world.build_at(HONEST, &self.draft, ts);
+        self.attempt = Some((world.start_commit(&write), failures));
+    }
+}
+
+/// Calls `attack` every 10 ms for `seconds`, while the victim keeps writing [`X`]. Returns the most
+/// that any replica of shard 0 had undecided.
+#[track_caller]
+fn assert_promise_4(
+    world: &mut World,
+    seconds: u32,
+    mut attack: impl FnMut(&mut World, u32),
+) -> u64 {
+    let (mut victim, mut most_undecided) = (Victim::of(X, world), 0);
+    for tick in 0..seconds * 100 {
+        attack(world, tick);
+        world.run_for(ms(10));
+        victim.step(world);
+        assert!(victim.slowest < WRITE_WITHIN, "the victim's write is held up at tick {tick}");
+        for health in seats(0).map(|replica| world.health(replica)) {
+            let age = world.now().since(world.charter().end_of(health.applied));
+            assert!(age < SEAL_AGE, "the newest seal is {age:?} old at tick {tick}");
+            most_undecided = most_undecided.max(health.undecided);
+        }
+    }
+    println!(
+        "{} writes, the slowest in {:?}; {most_undecided} undecided",
+        victim.saved, victim.slowest
+    );
+    most_undecided
+}
+
+/// The last moment of the oldest epoch that is still open.
+fn oldest_open(world: &World) -> Timestamp {
+    let charter = world.charter();
+    charter.end_of(charter.epoch_of(world.now() - charter.timing().close_after() + ms(20)) - 1)
+}
+
+/// Shows one replica a transaction that no other hears of, and announces it without evidence.
+fn desert_at(world: &mut World, to: ReplicaId, member: u16, reads: &Draft, ts: Timestamp) {
+    let member = MemberId(member);
+    let Submission { header, parts } = world.build_at(member, reads, ts);
+    let (_, part) = parts.into_iter().find(|(shard, _)| *shard == to.shard).unwrap();
+    let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
+    let evidence = Relayed { statement, macs: Vec::new() };
+    world.send(raw(member), to, Request::Prepare { header: header.clone(), part });
+    world.send(raw(member), to, Request::DecideRelayed { header, evidence, part: None });
+}
+
+/// Each of the crowd deserts `count` reads at each of these replicas.
+fn flood(world: &mut World, replicas: &[ReplicaId], reads: &Draft, count: u32, ts: Timestamp) {
+    for member in CROWD {
+        for to in (0..count).flat_map(|_| replicas) {
+            desert_at(world, *to, member, reads, ts);
+        }
+    }
+}
+
+#[test]
+fn attack_41_a_crowd_deserts_a_different_read_at_each_replica() {
+    let mut world = with_a_crowd(1);
+    let undecided = assert_promise_4(&mut world, 8, |world, tick| {
+        let count = if tick < 20 { 50 } else { u32::from(tick % 10 == 0) };
+        flood(world, &seats(0)[..3], &draft([(X, Absent)], []), count, world.now() - ms(250));
+    });
+    assert!(undecided <= 8 * CROWD.len() as u64 + 1);
+    world.settle();
+}
+
+#[test]
+fn attack_41_a_crowd_earns_large_windows_and_deserts_them_as_an_epoch_closes() {
+    const EARNED: u32 = 100;
+    let mut world = with_a_crowd(1);
+    let undecided = assert_promise_4(&mut world, 6, |world, tick| {
+        for member in CROWD.map(MemberId).filter(|_| tick < EARNED) {
+            let prompt = world.build(member, &draft([(Y, Absent)], []));
+            world.start_commit(&prompt);
+        }
+        if (EARNED..EARNED + 10).contains(&tick) {
+            flood(world, &seats(0), &draft([(Y, Absent)], []), 20, oldest_open(world));
+        }
+    });
+    let floors = 8 * CROWD.len() as u64;
+    assert!((2 * floors..floors + u64::from(EARNED) * CROWD.len() as u64).contains(&undecided));
+    world.settle();
+}
+
+#[test]
+fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_others() {
+    const SHARDS: u16 = 4;
+    let mut world = with_a_crowd(SHARDS);
+    assert_promise_4(&mut world, 7, |world, tick| {
+        for shard in (1..SHARDS).filter(|_| tick < 5 || tick % 50 == 0) {
+            let reads = draft([(X, Absent), (&format!("rec/r{shard}/g/x"), Absent)], []);
+            flood(world, &seats(shard), &reads, 4, oldest_open(world));
+            let undecided = world.health(seats(shard)[0]).undecided;
+            assert!(undecided <= 4 * CROWD.len() as u64, "{undecided} in shard {shard}");
+        }
+    });
+    world.settle();
+}
+
+#[test]
+fn attack_42_a_stream_of_backdated_readers_passes_a_waiting_write() {
+    let mut world = with_a_crowd(1);
+    let mut victim: Option<Victim> = None;
+    for tick in 0..2_000 {
+        for ts in [oldest_open(&world), oldest_open(&world) + ms(1_000)] {
+            let read = world.build_at(ATTACKER, &draft([(X, Absent)], []), ts);
+            world.start_commit(&read);
+        }
+        world.run_for(ms(1));
+        if tick >= 100 {
+            let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
+            victim.step(&mut world);
+            assert!(victim.slowest < ms(250), "{} writes were saved", victim.saved);
+        }
+    }
+    world.settle();
+}
+
+#[test]
+fn attack_42_readers_hold_a_key_while_they_wait_for_accomplices_in_another_shard() {
+    const FAR: &str = "rec/r1/g/far";
+    let mut world = with_a_crowd(2);
+    assert_promise_4(&mut world, 8, |world, tick| {
+        let member = |turn| MemberId(CROWD.start + (turn % CROWD.len() as u32) as u16);
+        let in_the_way = world.put(member(tick), FAR, "in the way");
+        world.misbehave(&in_the_way, Misbehaviour::InsideGrace);
+        let reader = world.build(member(tick + 7), &draft([(X, Absent)], [(FAR, put("waiting"))]));
+        world.start_commit(&reader);
+    });
+    world.settle();
+}
+
+/// A part of `count` empty items, which breaks rule 1. Each is 6 bytes on the wire.
+fn junk(world: &mut World, author: MemberId, count: usize, ts: Timestamp) -> Request {
+    let Submission { header, parts } = world.put(author, X, "");
+    let items = vec![Item { key: "".into(), read: None, write: None }; count];
+    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let (name, digests) = (world.charter().name_at(ts), vec![(ShardId(0), part.digest())]);
+    Request::Prepare { header: Header::new(name, author, ts, digests, header.nets()), part }
+}
+
+#[test]
+fn attack_43_junk_fills_the_room_for_parts() {
+    // Junk that is dated ahead lies in memory until its time comes.
+    for lead in [ms(0), ms(450)] {
+        let mut world = World::new(Setup { members: 340, ..Setup::default() });
+        let tiers = [
+            (18, 100_000),
+            (1, 46_000),
+            (1, 32_000),
+            (2, 16_000),
+            (2, 7_000),
+            (1, 3_900),
+            (9, 2_700),
+        ];
+        let sizes = tiers.into_iter().flat_map(|(count, items)| std::iter::repeat_n(items, count));
+        for (member, count) in (306..340).map(MemberId).zip(sizes) {
+            let ts = world.now() + lead;
+            let request = junk(&mut world, member, count, ts);
+            seats(0)[..3].iter().for_each(|to| world.send(raw(member), *to, request.clone()));
+            world.run_for(ms(5));
+        }
+        // Once the junk has been voted on, there is room for the largest part of all.
+        let values = if lead.is_zero() { 7 } else { 1 };
+        let largest = Write::Put(vec![0; limits::VALUE_BYTES].into());
+        let writes = (0..values).map(|it| (format!("rec/r0/g/{it}").into(), largest.clone()));
+        world.run(HONEST, Draft { writes: writes.collect(), ..Draft::default() });
+        world.settle();
+    }
+}
+
+/// Every 10 ms one of the crowd writes the hot key, and one time in three it stalls.
+#[test]
+fn attack_44_a_crowd_stalls_on_one_transaction_in_three() {
+    for how in [Misbehaviour::StallEarly, Misbehaviour::Partial, Misbehaviour::InsideGrace] {
+        let mut world = with_a_crowd(1);
+        let mut victim = Victim::of(X, &world);
+        let mut held_up = Duration::ZERO;
+        for tick in 0..2_000 {
+            let member = MemberId(CROWD.start + tick % (CROWD.len() as u16 - 1));
+            let write = world.put(member, X, "now and then");
+            match tick % 3 {
+                0 => world.misbehave(&write, how),
+                _ => drop(world.start_commit(&write)),
+            }
+            for _ in 0..2 {
+                world.run_for(ms(5));
+                victim.step(&mut world);
+                if tick >= 1_000 && world.now().since(victim.began) > ms(20) {
+                    held_up += ms(5);
+                }
+            }
+            assert!(victim.slowest < WRITE_WITHIN, "{how}");
+        }
+        println!("{how}: held up for {held_up:?} of the last 10 s, at most {:?}", victim.slowest);
+        assert!(held_up < ms(2_000), "{how}");
+        world.settle();
+    }
+}
+
+#[test]
+fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    // More than its author's window holds, and no one can finish them.
+    let mut stranded = Vec::new();
+    let keys = Vec::from_iter((0..20).map(|number| format!("rec/r0/g/{number}")));
+    stranded.extend(keys.iter().map(|key| world.put(HONEST, key, "stranded")));
+    let headers = Vec::from_iter(stranded.iter().map(|it| it.header.clone()));
+    let unheard = world.drop_if(move |packet| {
+        let header = packet.request().and_then(Request::header);
+        header.is_some_and(|header| headers.contains(header))
+    });
+    stranded.iter().for_each(|submission| world.prepare(submission, seats(0)));
+    world.run_for(ms(2_500));
+
+    for far in (0..20).map(|number| format!("rec/r1/g/{number}")) {
+        let began = world.now();
+        let doomed =
+            world.build(RIVAL, &draft([], [(&keys[0], put("")), (Y, put("")), (&far, put(""))]));
+        let ticket = world.start_commit(&doomed);
+        world.run_for(ms(2));
+        world.run(HONEST, draft([], [(Y, put("apart")), (&far, put("apart"))]));
+        assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
+        assert!(world.now().since(began) < ms(50), "{:?}", world.now().since(began));
+    }
+    world.lift(unheard);
+    world.settle();
+}

@@ -1,0 +1,128 @@
+//! What becomes of a member that leaves transactions to the replicas, or only seems to.
+
+use ledgerline_adversary::Misbehaviour;
+use ledgerline_commit::Done;
+use ledgerline_protocol::{Address, MemberId, Refusal, Reply, Request, Subject, Submission};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, World, ms, raw};
+
+use crate::script::*;
+
+fn total(world: &World, event: Event) -> u64 {
+    seats(0).into_iter().map(|replica| world.count(replica, event)).sum()
+}
+
+fn fresh(world: &mut World, member: MemberId, number: u32) -> Submission {
+    world.put(member, &format!("rec/r0/g/{number}"), "in no one's way")
+}
+
+#[test]
+fn a_member_that_keeps_deserting_has_only_the_floor_and_comes_back() {
+    for how in [Misbehaviour::StallEarly, Misbehaviour::StallLate, Misbehaviour::Equivocate] {
+        let (mut world, all) = one_shard();
+        for number in 0..1_000 {
+            let stall = fresh(&mut world, ATTACKER, number);
+            world.misbehave(&stall, how);
+            world.run_for(ms(4));
+            // A commit whose part is being fetched counts too.
+            assert!(all.iter().all(|replica| world.health(*replica).undecided <= 8 + 8), "{how}");
+        }
+        world.run(HONEST, draft([], [(X, put("unaffected"))]));
+        world.run_for(ms(2_000));
+        world.run(ATTACKER, draft([], [(X, put("reformed"))]));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
+    let (mut world, [only, ..]) = one_shard();
+    for number in 0..1_500 {
+        let abandoned = fresh(&mut world, ATTACKER, number);
+        world.ask(raw(ATTACKER), only, prepare(&abandoned));
+    }
+    let admitted = world.count(only, Event::VotedCommit);
+    assert!(admitted < 150, "{admitted} of 1,500");
+    assert!(world.count(only, Event::PartRefused) > 300);
+    world.run_for(ms(2_000));
+    world.run(ATTACKER, draft([], [(X, put("reformed"))]));
+    world.settle();
+}
+
+#[test]
+fn a_burst_from_a_member_with_no_past_is_held_back_and_saved() {
+    let (mut world, _) = one_shard();
+    let burst = Vec::from_iter((0..500).map(|number| fresh(&mut world, HONEST, number)));
+    for ticket in Vec::from_iter(burst.iter().map(|it| world.start_commit(it))) {
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    }
+    assert!(total(&world, Event::HeldBack) > 0 && total(&world, Event::FinisherStarted) == 0);
+    world.settle();
+}
+
+#[test]
+fn an_author_can_end_all_that_was_refused_it() {
+    let (mut world, [only, ..]) = one_shard();
+    let burst = Vec::from_iter((0..3_000).map(|number| fresh(&mut world, HONEST, number)));
+    for some in burst.chunks(1_000) {
+        some.iter().for_each(|it| world.send(raw(HONEST), only, prepare(it)));
+        world.run_for(ms(2));
+    }
+    world.run_for(ms(600));
+    assert!(world.count(only, Event::PartRefused) > 2_000);
+    for some in burst.chunks(1_000) {
+        some.iter().for_each(|it| world.send(raw(HONEST), only, inquire(&it.header)));
+        world.run_for(ms(2));
+    }
+    world.run_for(ms(20));
+    assert_eq!(world.count(only, Event::VotedCommit) + world.count(only, Event::VotedAbort), 3_000);
+    world.settle();
+}
+
+#[test]
+fn a_crash_with_much_in_flight_is_forgiven() {
+    let (mut world, _) = one_shard();
+    for number in 0..200 {
+        let orphan = fresh(&mut world, HONEST, number);
+        world.misbehave(&orphan, Misbehaviour::StallEarly);
+        world.run_for(ms(5));
+    }
+    for _ in 0..10 {
+        world.run_for(ms(400));
+        world.run(HONEST, draft([], [(X, put("restarted"))]));
+    }
+    world.settle();
+}
+
+#[test]
+fn attack_27_a_liar_says_that_a_slow_members_parts_never_come() {
+    let (mut world, [honest @ .., liar]) = one_shard();
+    world.take_over(liar);
+    // Replicas finish every one of its transactions before it has heard their votes.
+    let author = |address: Address| address.party() == raw(HONEST).party();
+    world.rule(move |packet| if author(packet.to) { Fate::Delay(ms(700)) } else { Fate::Pass });
+    let mut tickets = Vec::new();
+    for number in 0..60 {
+        let slow = fresh(&mut world, HONEST, number);
+        tickets.push(world.start_commit(&slow));
+        let waiter = fresh(&mut world, MemberId(2 + number as u16 % 6), number);
+        world.run_for(ms(1));
+        world.start_commit(&waiter);
+        let subject = Subject::Transaction(slow.header.id());
+        for _ in 0..20 {
+            for replica in honest {
+                world.send(liar, replica, Reply::Refused { subject, refusal: Refusal::NotKept });
+                world.send(liar, replica, Request::Inquire { header: slow.header.clone() });
+            }
+            world.run_for(ms(5));
+        }
+    }
+    for ticket in tickets {
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+    }
+    assert!(total(&world, Event::FinisherStarted) >= 60);
+    assert_eq!(total(&world, Event::Stalled) + total(&world, Event::Throttled), 0);
+    world.settle();
+}
