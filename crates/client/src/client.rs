@@ -12,9 +12,9 @@ use ledgerline_protocol::{
     SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
 };
 
-use crate::admission::Admission;
 use crate::chain::SharedChain;
 use crate::clock::Clock;
+use crate::concurrency::ConcurrencyLimit;
 use crate::driver::{Handle, Lane, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
@@ -38,8 +38,7 @@ struct Shared {
     driver: Handle,
     /// Started when it is first needed. `None` if that failed.
     express: OnceLock<Option<Handle>>,
-    admission: Admission,
-    admission_by_shard: Vec<Admission>,
+    concurrency: ConcurrencyLimit,
     queues: Queues,
     read_cache: ReadCache,
 }
@@ -57,7 +56,7 @@ impl Client {
         let Some(Party::Member(member)) = charter.holder(&key.public()) else {
             return Err(Error::Stranger);
         };
-        let admission_by_shard = charter.shards().map(|_| Admission::default()).collect();
+        let concurrency = ConcurrencyLimit::new(charter.shards().len());
         let chain = Arc::new(SharedChain::new(charter));
         let clock = Arc::default();
         let driver = Handle::spawn(&chain, &clock, key, Lane::Ordinary)?;
@@ -69,8 +68,7 @@ impl Client {
             key,
             driver,
             express,
-            admission: Admission::default(),
-            admission_by_shard,
+            concurrency,
             queues: Queues::default(),
             read_cache: ReadCache::default(),
         })))
@@ -123,12 +121,8 @@ impl Client {
         driver
     }
 
-    pub(crate) fn admission(&self) -> &Admission {
-        &self.0.admission
-    }
-
-    pub(crate) fn admission_to(&self, shard: ShardId) -> &Admission {
-        &self.0.admission_by_shard[usize::from(shard.0)]
+    pub(crate) fn concurrency(&self) -> &ConcurrencyLimit {
+        &self.0.concurrency
     }
 
     pub(crate) fn queues(&self) -> &Queues {

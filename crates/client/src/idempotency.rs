@@ -59,7 +59,11 @@ impl Client {
     /// An [`Options::request`] that stands for these writes. It is for a transaction that reads
     /// only to decide whether to make them, and it matches one that makes them without reading.
     pub fn request_to(&self, write: impl FnOnce(&Transaction)) -> Vec<u8> {
-        let transaction = Transaction::new(self.clone(), Reading::within(TIMEOUT, Breadth::Narrow));
+        let transaction = Transaction::new(
+            self.clone(),
+            Reading::within(TIMEOUT, Breadth::Narrow),
+            Default::default(),
+        );
         write(&transaction);
         encode(&transaction.rw_set().writes)
     }

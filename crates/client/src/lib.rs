@@ -26,12 +26,12 @@
 //!
 //! Only [`Error::Unknown`] leaves any doubt. After every other error, the call has had no effect.
 
-mod admission;
 mod audit;
 mod batch;
 mod chain;
 mod client;
 mod clock;
+mod concurrency;
 mod cursor;
 mod driver;
 mod error;
@@ -49,7 +49,6 @@ mod snapshot;
 mod status;
 mod transact;
 mod transaction;
-mod window;
 
 pub use audit::{ShardAudit, Verdict};
 pub use client::{Client, Outcome};

@@ -1,10 +1,12 @@
 //! Giving one attempt its timestamp, and taking it to its outcome.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, ShardId, Submission, Timestamp, Version};
+use ledgerline_protocol::{Draft, Reason, ShardId, Submission, Timestamp, Version};
 
+use crate::concurrency::Slots;
 use crate::driver::{Lane, in_time};
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Outage};
@@ -30,35 +32,44 @@ impl Client {
     }
 
     /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
-    /// Says also how long it took, unless something other than the load held it up.
+    /// The driver keeps the `slots` until the end, even if this future is dropped.
     pub(crate) async fn send(
         &self,
         lane: Lane,
+        slots: Arc<Slots>,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
-    ) -> Result<(Commit, Option<Duration>), Setback> {
+    ) -> Result<Commit, Setback> {
         in_time(deadline)?;
-        let sent_at = Instant::now();
         let start = move |session: &mut Session, now| {
             let submission = build(session, now)?;
             let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
             match lost {
                 Some(shard) => Err(Outage::NoQuorum(shard).into()),
-                None => Ok((session.commit(submission.clone(), deadline), submission)),
+                None => Ok((session.commit(submission.clone(), deadline), (submission, slots))),
             }
         };
-        let (done, submission) = self.driver_for(lane).await.run(start).await?;
+        let (done, (submission, _slots)) = self.driver_for(lane).await.run(start).await?;
+        self.adjust_limits(&submission, &done);
         match done {
-            Ok(Done::Committed { proof: Some(proof), fast, held_up, waits }) => {
-                // The express lane skips the queues.
-                for (shard, took) in waits.into_iter().filter(|_| matches!(lane, Lane::Ordinary)) {
-                    self.admission_to(shard).observe([shard].into_iter(), took);
-                }
-                let saved = Commit { proof, submission, calls: 1, fast };
-                Ok((saved, (!held_up).then(|| sent_at.elapsed())))
+            Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
+                Ok(Commit { proof, submission, calls: 1, fast })
             }
             Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
             _ => Err(Error::unknown(submission).into()),
+        }
+    }
+
+    /// A conflict says nothing of the load. An abort for lateness says that some shard is behind.
+    fn adjust_limits(&self, submission: &Submission, done: &Result<Done, Error>) {
+        use Reason::{Abandoned, Closed, Throttled};
+        let observe = |(shard, took)| self.concurrency().observe(shard, took);
+        match done {
+            Ok(Done::Committed { waits, .. }) => waits.iter().copied().for_each(observe),
+            Ok(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => {
+                submission.header.shards().for_each(|shard| observe((shard, Duration::MAX)));
+            }
+            _ => {}
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Running a closure as a transaction, again and again until it is saved or certainly cannot be.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Session};
 use ledgerline_protocol::{Key, Proof, Submission, Timestamp, Verified};
 
 use crate::client::TIMEOUT;
+use crate::concurrency::Rank;
 use crate::driver::{Lane, now};
 use crate::reading::Reading;
 use crate::run::{Effect, Run};
@@ -23,8 +25,8 @@ pub struct Options {
     /// What the idempotency key stands for, in any form: the closure's arguments, say. It may be
     /// left out if the closure reads nothing, and is then what the closure writes.
     pub request: Option<Vec<u8>>,
-    /// By when it ends. So that the outcome is seldom unknown, nothing is sent in the last 20%,
-    /// or after a conflict in the last 40%.
+    /// By when it ends. Nothing is sent in the last 40%, so that what was sent is decided in time.
+    /// Only a shard without its quorum is waited for longer, until the last 20%.
     pub timeout: Duration,
     /// Lets it commit as one transaction with the other calls that this client has queued for this
     /// key, so that the key is no longer limited to one update for each commit.
@@ -151,7 +153,6 @@ impl Client {
     {
         let mut run = Run::new(self, &options);
         loop {
-            run.enter().await?;
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
             let rw_set = run.end(&transaction, result.is_ok());
@@ -187,7 +188,9 @@ impl Client {
         Work: Future<Output = Result<T, E>>,
         E: From<Error>,
     {
-        let transaction = Transaction::new(self.clone(), Reading::within(TIMEOUT, Breadth::Narrow));
+        let (reading, slots) =
+            (Reading::within(TIMEOUT, Breadth::Narrow), self.concurrency().slots(Rank::New));
+        let transaction = Transaction::new(self.clone(), reading, Arc::downgrade(&slots));
         let value = work(transaction.clone()).await?;
         let rw_set = transaction.end();
         if let Some(error) = rw_set.failed_write {
@@ -206,8 +209,11 @@ impl Client {
         let (deadline, sent_by) = (now() + TIMEOUT, now() + QUORUM_AWAITED_FOR);
         loop {
             let submission = submission.clone();
-            let sent = self.send(Lane::Ordinary, deadline, |_, _| Ok(submission)).await;
-            match sent.map(|(saved, _)| saved).map_err(|setback| setback.error) {
+            let shards = submission.header.shards().filter(|it| self.charter().has_shard(*it));
+            let slots = self.concurrency().slots(Rank::Begun);
+            slots.cover(&Vec::from_iter(shards), sent_by.since(now())).await?;
+            let sent = self.send(Lane::Ordinary, slots, deadline, |_, _| Ok(submission)).await;
+            match sent.map_err(|setback| setback.error) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))
                     if self.await_quorum(shard, sent_by).await => {}

@@ -1,10 +1,12 @@
 //! What a closure can do in one attempt at a transaction.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use futures::future::try_join_all;
-use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Value, Write, scan_version};
+use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Value, Write, scan_version};
 
+use crate::concurrency::Slots;
+use crate::driver::now;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall, record_of, total_of};
 use crate::{Client, Error, Stretch};
@@ -24,12 +26,14 @@ pub struct Transaction(Arc<Shared>);
 struct Shared {
     client: Client,
     reading: Reading,
+    /// Gone once the attempt is over, however long the caller keeps this.
+    slots: Weak<Slots>,
     rw_set: Mutex<ReadWriteSet>,
 }
 
 impl Transaction {
-    pub(crate) fn new(client: Client, reading: Reading) -> Transaction {
-        Transaction(Arc::new(Shared { client, reading, rw_set: Mutex::default() }))
+    pub(crate) fn new(client: Client, reading: Reading, slots: Weak<Slots>) -> Transaction {
+        Transaction(Arc::new(Shared { client, reading, slots, rw_set: Mutex::default() }))
     }
 
     pub(crate) fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
@@ -102,6 +106,7 @@ impl Transaction {
     /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
     /// they were before this transaction.
     pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
+        self.enter(Target::Range { range: range.clone(), limit: 1 }).await?;
         let stretch = self.note(self.0.client.read_stretch(range, limit, self.0.reading).await)?;
         let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
         let mut rw_set = self.rw_set();
@@ -167,6 +172,7 @@ impl Transaction {
                 entry
             }
             None => {
+                self.enter(Target::Key(key.clone())).await?;
                 let known = cache.stamp(&key);
                 let entry =
                     self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
@@ -178,6 +184,15 @@ impl Transaction {
             }
         };
         Ok(self.rw_set().see(key, entry))
+    }
+
+    /// Takes a slot in the shard that it is about to read from.
+    async fn enter(&self, target: Target) -> Result<(), Error> {
+        let Some(slots) = self.0.slots.upgrade() else { return Ok(()) };
+        // A target that has no shard is denied by the read itself.
+        let shard = Vec::from_iter(target.shard(self.0.client.charter()));
+        let entered = slots.cover(&shard, self.0.reading.deadline.since(now())).await;
+        self.note(entered.map_err(Error::from))
     }
 
     fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {

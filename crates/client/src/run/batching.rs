@@ -80,7 +80,7 @@ impl Run<'_> {
                 return None;
             }
             ticket.gather(gathering);
-            let sent = send_ahead(self.client, self.tickets.pop()?, self.deadline).await;
+            let sent = send_ahead(self.client, self.tickets.pop()?, self.deadlines.sending).await;
             let setback = sent.map(|ticket| self.tickets.push(ticket));
             return Some(Err(setback.map_or_else(Setback::from, |()| Setback::sibling())));
         };
@@ -92,7 +92,7 @@ impl Run<'_> {
         ticket.gather(gathering);
         self.tickets.clear();
         // If its time runs out from here on, the replicas are to blame, and not the queue.
-        (self.pass, self.conflicts) = (None, 0);
+        (self.slots, self.conflicts) = (None, 0);
         let outcome = seat.outcome(self.deadlines.outcome.since(now())).await;
         Some(outcome.map_err(|setback| self.own_share_of(setback, call)))
     }
@@ -134,8 +134,7 @@ impl Run<'_> {
         (self.conflicts, self.reads_widely, self.met_outage) = (self.conflicts + 1, true, false);
         self.overtaken += u32::from(reason == Some(Reason::Overtaken));
         self.room = self.room.min(room);
-        self.deadline = self.deadlines.contested;
-        if now() < self.deadline { Ok(()) } else { Err(Error::Conflict) }
+        if now() < self.deadlines.sending { Ok(()) } else { Err(Error::Conflict) }
     }
 }
 
@@ -178,7 +177,6 @@ async fn send(client: Client, mut ticket: Ticket) -> Ticket {
     let Some(Gathering { batch, deadlines, overtaken }) = open else { return ticket };
     let mut run = Run {
         deadlines,
-        deadline: deadlines.sending,
         overtaken,
         tickets: vec![ticket],
         sends: Some(batch.progress.clone()),

@@ -5,6 +5,7 @@
 //! time that the replicas named, and the adds after that time do not matter.
 
 use std::collections::BTreeSet;
+use std::time::Instant;
 
 use ledgerline_commit::{Done, Doubt, PINNED_AFTER};
 use ledgerline_protocol::{Check, Draft, Key, Timestamp};
@@ -76,18 +77,21 @@ impl Run<'_> {
     }
 
     async fn check(&self, draft: &Draft) -> Result<Result<Timestamp, Doubt>, Error> {
-        let (deadline, pinned) = (self.deadline, &self.checks.pinned);
-        if let Some(shard) = draft.shards(self.client.charter())?.pop_first() {
-            self.client.check_clock_before(shard, deadline).await;
-        }
+        let (deadline, pinned) = (self.deadlines.sending, &self.checks.pinned);
+        let _slots = self.slots_for(draft).await?;
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
         let oldest = self.client.now() - self.client.charter().timing().close_after() / 2;
         let at = if pinned.is_empty() { self.time().max(oldest) } else { self.time() };
         let check = Check::new(at, draft.reads.clone(), draft.scans.clone(), pinned);
-        let at = check.at;
+        let (at, sent_at) = (check.at, Instant::now());
         match self.client.driver().ask(move |session| session.check(check, deadline)).await? {
-            Done::Checked(result) => Ok(result.map(|()| at)),
+            Done::Checked(Ok(())) => {
+                let (limit, took) = (self.client.concurrency(), sent_at.elapsed());
+                draft.shards(self.client.charter())?.iter().for_each(|it| limit.observe(*it, took));
+                Ok(Ok(at))
+            }
+            Done::Checked(Err(doubt)) => Ok(Err(doubt)),
             _ => unreachable!("a check ends with its result"),
         }
     }
@@ -99,7 +103,7 @@ impl Run<'_> {
         // Without the replicas' word, only our own clock would say that the time is late enough.
         let pinned = if newest.is_some() { counters } else { BTreeSet::new() };
         if !pinned.is_empty() {
-            self.pass = None;
+            self.slots = None;
             tokio::time::sleep(PINNED_AFTER).await;
         }
         self.checks = Checks { stale, not_before, pinned, has_voted: false };

@@ -5,6 +5,7 @@ mod checking;
 mod retry;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ledgerline_commit::{Breadth, Session};
 use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Violation, Write, limits};
@@ -13,8 +14,8 @@ pub(crate) use self::batching::Gathering;
 use self::checking::Checks;
 pub(crate) use self::checking::Effect;
 use self::retry::Deadlines;
-use crate::admission::{Admission, Pass};
 use crate::batch::{MOST_CALLS, Progress};
+use crate::concurrency::{Rank, Slots};
 use crate::driver::{Lane, now};
 use crate::idempotency::Idempotency;
 use crate::queues::Ticket;
@@ -30,8 +31,6 @@ const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
 pub(crate) struct Run<'a> {
     client: &'a Client,
     deadlines: Deadlines,
-    /// Until when it may read and send: one of the `deadlines`.
-    deadline: Timestamp,
     checks_rules: bool,
     proves: bool,
     checks: Checks,
@@ -54,8 +53,8 @@ pub(crate) struct Run<'a> {
     delayed_by: Outage,
     /// Since a conflict, it is first among this client's transactions that update these keys.
     tickets: Vec<Ticket>,
-    /// The latest attempt's admission.
-    pass: Option<Pass<'a>>,
+    /// The latest attempt's, unless it is waiting for something other than the replicas.
+    slots: Option<Arc<Slots>>,
     batch_on: Option<Key>,
     /// The most calls that it will be one of in a transaction.
     room: usize,
@@ -67,11 +66,9 @@ pub(crate) struct Run<'a> {
 
 impl<'a> Run<'a> {
     pub fn new(client: &'a Client, options: &Options) -> Run<'a> {
-        let deadlines = Deadlines::within(options.timeout);
         Run {
             client,
-            deadlines,
-            deadline: deadlines.sending,
+            deadlines: Deadlines::within(options.timeout),
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
             checks: Checks::default(),
@@ -86,7 +83,7 @@ impl<'a> Run<'a> {
             taken: BTreeMap::new(),
             delayed_by: Outage::TimedOut,
             tickets: Vec::new(),
-            pass: None,
+            slots: None,
             batch_on: options.batch_on.clone(),
             room: if options.batch_on.is_some() { MOST_CALLS } else { 1 },
             found_absent: None,
@@ -112,29 +109,18 @@ impl<'a> Run<'a> {
             breadth,
             at: None,
             counters_as_of: self.counters_as_of(),
-            deadline: self.deadline,
+            deadline: self.deadlines.sending,
             recall,
         }
     }
 
-    /// Waits to be admitted, unless it only joins a batch, which asks nothing more of the replicas.
-    pub async fn enter(&mut self) -> Result<(), Error> {
-        if self.open_batch().is_none() {
-            self.pass = Some(self.wait_for(self.client.admission()).await?);
-        }
-        Ok(())
-    }
-
-    async fn wait_for(&self, admission: &'a Admission) -> Result<Pass<'a>, Error> {
-        let entered = admission.enter(self.deadline.since(now())).await;
-        // It was not shed, if conflicts had left it too little time to wait its turn.
-        let conflicted = self.conflicts > 0 && now() >= self.deadline;
-        entered.map_err(|outage| if conflicted { Error::Conflict } else { outage.into() })
-    }
-
     pub fn begin(&mut self) -> Transaction {
         (self.attempts, self.began) = (self.attempts + 1, now());
-        let transaction = Transaction::new(self.client.clone(), self.reading());
+        let rank = if self.attempts == 1 { Rank::New } else { Rank::Begun };
+        let slots = self.client.concurrency().slots(rank);
+        let transaction =
+            Transaction::new(self.client.clone(), self.reading(), Arc::downgrade(&slots));
+        self.slots = Some(slots);
         *transaction.rw_set() = ReadWriteSet {
             taken: std::mem::take(&mut self.taken),
             known: self.known(),
@@ -176,7 +162,7 @@ impl<'a> Run<'a> {
 
     /// Makes sure that it is first among this client's transactions at the keys that it updates.
     fn take_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
-        if now() >= self.deadline {
+        if now() >= self.deadlines.sending {
             return Err(Error::from(self.delayed_by).into());
         }
         if self.tickets.is_empty() {
@@ -252,12 +238,20 @@ impl<'a> Run<'a> {
             && only_read.any(|key| self.client.read_cache().is_shared(key))
     }
 
-    async fn vote(&self, draft: Draft) -> Result<Commit, Setback> {
-        let mut passes = Vec::new();
-        for shard in draft.shards(self.client.charter()).map_err(Error::from)? {
-            self.client.check_clock_before(shard, self.deadline).await;
-            passes.push(self.wait_for(self.client.admission_to(shard)).await?);
+    /// The latest attempt's slots, with one in each shard that `draft` is for.
+    async fn slots_for(&self, draft: &Draft) -> Result<Arc<Slots>, Error> {
+        let shards = Vec::from_iter(draft.shards(self.client.charter())?);
+        for shard in &shards {
+            self.client.check_clock_before(*shard, self.deadlines.sending).await;
         }
+        let slots = self.slots.clone();
+        let slots = slots.unwrap_or_else(|| self.client.concurrency().slots(Rank::Begun));
+        slots.cover(&shards, self.deadlines.sending.since(now())).await?;
+        Ok(slots)
+    }
+
+    async fn vote(&self, draft: Draft) -> Result<Commit, Setback> {
+        let slots = self.slots_for(&draft).await?;
         let (client, checks, overtaken) = (self.client.clone(), self.checks_rules, self.overtaken);
         let writes_nothing = draft.writes.is_empty();
         let read_at = self.should_precede_writers(&draft).then_some(self.began);
@@ -278,16 +272,11 @@ impl<'a> Run<'a> {
         };
         let is_awaited = self.tickets.iter().any(Ticket::is_awaited);
         let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
-        let result = self.client.send(lane, self.deadlines.outcome, build).await;
-        // One that was overtaken is slow on purpose, and the express lane skips the queues.
-        if let (Ok((saved, Some(took))), 0, Lane::Ordinary) = (&result, overtaken, lane) {
-            self.client.admission().observe(saved.proof.header.shards(), *took);
-        }
-        match result {
+        match self.client.send(lane, slots, self.deadlines.outcome, build).await {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }
-            result => result.map(|(saved, _)| saved),
+            result => result,
         }
     }
 }

@@ -24,10 +24,10 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 /// How a transaction's timeout is spent.
 #[derive(Clone, Copy)]
 pub(super) struct Deadlines {
-    /// For a retry after the replicas have aborted it. A contested attempt can wait long.
-    pub contested: Timestamp,
-    /// For the first attempt, and for a retry after an outage.
+    /// For reading and sending. Whatever is sent by then has time to be decided.
     pub sending: Timestamp,
+    /// What that is put off to while a shard lacks its quorum, so that a short outage is waited out.
+    sending_after_outage: Timestamp,
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
     /// if its thread is busy with the backlog of an outage.
     pub outcome: Timestamp,
@@ -37,7 +37,7 @@ impl Deadlines {
     pub fn within(timeout: Duration) -> Deadlines {
         let began = now();
         let after = |share| began + timeout.mul_f64(share);
-        Deadlines { contested: after(0.6), sending: after(0.8), outcome: after(0.9) }
+        Deadlines { sending: after(0.6), sending_after_outage: after(0.8), outcome: after(0.9) }
     }
 
     /// Whichever ends later.
@@ -50,7 +50,7 @@ impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { error, reason, source } = setback;
-        self.pass = None;
+        self.slots = None;
         self.stale = match (source, reason) {
             (Source::Votes, Some(Reason::StaleRead)) => self.stale + 1,
             (Source::Sibling, _) => self.stale,
@@ -73,8 +73,8 @@ impl Run<'_> {
                 Duration::ZERO
             }
             // The time ran out in the middle of an attempt, because conflicts had used it up.
-            Error::Unavailable(Outage::TimedOut)
-                if self.conflicts > 0 && !self.met_outage && now() >= self.deadline =>
+            Error::Unavailable(Outage::TimedOut | Outage::Overloaded)
+                if self.conflicts > 0 && !self.met_outage && now() >= self.deadlines.sending =>
             {
                 return Err(Error::Conflict);
             }
@@ -82,14 +82,15 @@ impl Run<'_> {
                 return Err(error);
             }
             Error::Unavailable(outage) => {
-                // Or a passing outage could end it with much of its time unused.
-                self.deadline = self.deadlines.sending;
+                if let Outage::NoQuorum(_) = outage {
+                    self.deadlines.sending = self.deadlines.sending_after_outage;
+                }
                 self.met_outage = true;
                 self.make_way(outage, rw_set);
                 // Having read afresh, it would only read the same again, and thousands that do so
                 // slow down the dials and the restarts that they are waiting for.
                 if let (Outage::NoQuorum(shard), []) = (outage, &rw_set.recalled[..]) {
-                    let until = self.deadline.min(now() + QUORUM_AWAITED_FOR);
+                    let until = self.deadlines.sending.min(now() + QUORUM_AWAITED_FOR);
                     self.client.await_quorum(shard, until).await;
                 }
                 OUTAGE_PAUSE
@@ -118,10 +119,6 @@ impl Run<'_> {
         if source == Source::Check || aborted && reason != Some(Reason::Overtaken) {
             self.check_assumptions(rw_set).await?;
         }
-        // With a key found taken, the next attempt is no race.
-        if self.taken.is_empty() {
-            self.deadline = self.deadlines.contested;
-        }
         // The fault may lie with a key of its own, so it reads afresh outside its turn.
         if self.batch_on.is_some() {
             self.tickets.retain(|ticket| !ticket.has_followers());
@@ -136,7 +133,7 @@ impl Run<'_> {
     async fn back_off(&self, least: Duration, error: Error) -> Result<(), Error> {
         let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
         let pause = least + most.mul_f64(rand::random());
-        if now() + pause >= self.deadline {
+        if now() + pause >= self.deadlines.sending {
             return Err(error);
         }
         // With a key found taken, the next attempt is no race, and only settles the answer.
@@ -167,12 +164,13 @@ impl Run<'_> {
     async fn queue_up(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
         if self.tickets.is_empty() {
             for key in self.queues_at(rw_set) {
-                let ticket = self.client.queues().wait(&key, self.deadline).await?;
-                self.tickets.push(make_room(self.client, ticket, self.room, self.deadline).await?);
+                let ticket = self.client.queues().wait(&key, self.deadlines.sending).await?;
+                self.tickets
+                    .push(make_room(self.client, ticket, self.room, self.deadlines.sending).await?);
             }
         }
         let rests_until = self.tickets.iter().map(Ticket::rests_until).max().unwrap_or_default();
-        if rests_until >= self.deadline {
+        if rests_until >= self.deadlines.sending {
             return Err(Error::Conflict);
         }
         if rests_until > now() {

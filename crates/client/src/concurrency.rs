@@ -1,0 +1,368 @@
+//! The concurrency limit: how many of a client's attempts may be at work in each shard.
+//!
+//! It is the client's whole answer to overload. An attempt takes a slot in a shard before it first
+//! reads from it or sends to it, and keeps its slots until it is decided. One that finds a shard full
+//! waits in line, and is shed if it waits too long. So only what was never sent is shed, and what is
+//! sent meets queues that are short enough for it to finish.
+//!
+//! A shard's limit follows its round trips. Each that is quicker than the target adds up to one slot,
+//! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use ledgerline_protocol::ShardId;
+use tokio::sync::oneshot;
+
+use crate::Outage;
+
+/// How long a round trip may spend in queues. It is more than nearly all do at the peak rate, where
+/// holding back would only add to the tail.
+const QUEUEING: Duration = Duration::from_millis(100);
+
+/// A shard's distance is its quickest round trip. It is forgotten by one part in so many of the time
+/// that passes, since routes change, but only up to a bound, since an overload may last.
+const DISTANCE_DRIFT: u32 = 200;
+const FARTHEST: Duration = Duration::from_millis(300);
+
+/// A limit starts here, and grows to this much more than twice what is in use.
+const HEADROOM: f64 = 8.0;
+
+/// A burst or a hiccup is waited out. But once something has had to be shed, a long line would only
+/// make everything late and outlast the overload. So until the shedding stops, the wait is short.
+const LONG_WAIT: Duration = Duration::from_secs(2);
+const SHORT_WAIT: Duration = Duration::from_millis(200);
+
+/// An attempt that is this old gives up its slots. It may be stuck in one shard, or in its closure,
+/// and must not close the others.
+const SLOT_LASTS: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct ConcurrencyLimit(Arc<Mutex<State>>);
+
+/// One attempt's slots, which are given up by dropping this.
+pub(crate) struct Slots {
+    limit: ConcurrencyLimit,
+    /// Locked while the attempt waits, so that its concurrent reads take one place in one line.
+    standing: tokio::sync::Mutex<Standing>,
+}
+
+#[derive(Clone, Copy)]
+struct Standing {
+    rank: Rank,
+    ticket: Option<Ticket>,
+}
+
+/// Work that has begun goes before new work, so that little of it is wasted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Rank {
+    Begun,
+    New,
+}
+
+/// Given out in order of admission.
+type Ticket = u64;
+
+struct State {
+    shards: Vec<Shard>,
+    admitted: BTreeMap<Ticket, (Instant, BTreeSet<ShardId>)>,
+    last_ticket: Ticket,
+}
+
+struct Shard {
+    limit: f64,
+    in_use: usize,
+    /// One for each rank.
+    lines: [VecDeque<Waiter>; 2],
+    shed_at: Option<Instant>,
+    distance: Option<(Duration, Instant)>,
+}
+
+struct Waiter {
+    since: Instant,
+    shards: BTreeSet<ShardId>,
+    /// Dropped unused if it is shed.
+    admit: oneshot::Sender<Ticket>,
+}
+
+impl ConcurrencyLimit {
+    pub fn new(shards: usize) -> ConcurrencyLimit {
+        ConcurrencyLimit(Arc::new(Mutex::new(State::new(shards))))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// For a new attempt, which holds none yet.
+    pub fn slots(&self, rank: Rank) -> Arc<Slots> {
+        Arc::new(Slots { limit: self.clone(), standing: Standing { rank, ticket: None }.into() })
+    }
+
+    /// Notes a round trip to `shard` that no other transaction held up.
+    pub fn observe(&self, shard: ShardId, took: Duration) {
+        self.lock().shard(shard).observe(took, Instant::now());
+    }
+}
+
+impl Slots {
+    /// Adds a slot in each of `shards` where it has none, waiting for no longer than `patience`.
+    pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
+        let give_up = tokio::time::Instant::now() + patience;
+        let mut standing = self.standing.lock().await;
+        let joined = self.limit.lock().join(*standing, shards, Instant::now());
+        let ticket = match joined {
+            Ok(ticket) => ticket,
+            Err(mut turn) => loop {
+                // If all that holds a slot is stuck, no one else will move the line.
+                let look_again = give_up.min(tokio::time::Instant::now() + SLOT_LASTS);
+                match tokio::time::timeout_at(look_again, &mut turn).await {
+                    Ok(Ok(ticket)) => break ticket,
+                    Err(_) if look_again < give_up => self.limit.lock().lapse(Instant::now()),
+                    _ => return Err(Outage::Overloaded),
+                }
+            },
+        };
+        *standing = Standing { rank: Rank::Begun, ticket: Some(ticket) };
+        Ok(())
+    }
+}
+
+impl Drop for Slots {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.standing.get_mut().ticket {
+            self.limit.lock().release(ticket, Instant::now());
+        }
+    }
+}
+
+impl State {
+    fn new(shards: usize) -> State {
+        let shard = |_| Shard {
+            limit: HEADROOM,
+            in_use: 0,
+            lines: Default::default(),
+            shed_at: None,
+            distance: None,
+        };
+        State { shards: (0..shards).map(shard).collect(), admitted: [].into(), last_ticket: 0 }
+    }
+
+    fn shard(&mut self, shard: ShardId) -> &mut Shard {
+        &mut self.shards[usize::from(shard.0)]
+    }
+
+    /// Admits an attempt to more shards, or puts it in line at the fullest of them.
+    ///
+    /// It holds no slot while it waits, or one slow shard would fill the others. Its turn then admits
+    /// it to all of its shards, full or not.
+    fn join(
+        &mut self,
+        Standing { rank, ticket }: Standing,
+        wanted: &[ShardId],
+        now: Instant,
+    ) -> Result<Ticket, oneshot::Receiver<Ticket>> {
+        self.lapse(now);
+        let ticket = ticket.filter(|ticket| self.admitted.contains_key(ticket));
+        let lacks =
+            |shard: &&ShardId| ticket.is_none_or(|it| !self.admitted[&it].1.contains(shard));
+        let load = |shard: &ShardId| (self.shards[usize::from(shard.0)].load(rank), *shard);
+        let fullest = wanted.iter().filter(lacks).map(load).max_by(|a, b| a.0.total_cmp(&b.0));
+        let Some((1.0.., full)) = fullest else {
+            return Ok(self.admit(ticket, wanted.iter().copied(), now));
+        };
+        let mut shards = ticket.map(|ticket| self.release(ticket, now)).unwrap_or_default();
+        shards.extend(wanted);
+        let (admit, turn) = oneshot::channel();
+        self.shard(full).lines[rank as usize].push_back(Waiter { since: now, shards, admit });
+        self.move_lines(full, now);
+        Err(turn)
+    }
+
+    fn admit(
+        &mut self,
+        ticket: Option<Ticket>,
+        shards: impl IntoIterator<Item = ShardId>,
+        now: Instant,
+    ) -> Ticket {
+        self.last_ticket += 1;
+        let ticket = ticket.unwrap_or(self.last_ticket);
+        let (_, held) = self.admitted.entry(ticket).or_insert((now, BTreeSet::new()));
+        for shard in shards.into_iter().filter(|shard| held.insert(*shard)) {
+            self.shards[usize::from(shard.0)].in_use += 1;
+        }
+        ticket
+    }
+
+    /// Gives a ticket's slots to those in line, and says where they were.
+    fn release(&mut self, ticket: Ticket, now: Instant) -> BTreeSet<ShardId> {
+        let shards = self.revoke(ticket);
+        shards.iter().for_each(|shard| self.move_lines(*shard, now));
+        shards
+    }
+
+    fn revoke(&mut self, ticket: Ticket) -> BTreeSet<ShardId> {
+        let shards = self.admitted.remove(&ticket).map(|(_, shards)| shards).unwrap_or_default();
+        shards.iter().for_each(|shard| self.shard(*shard).in_use -= 1);
+        shards
+    }
+
+    fn lapse(&mut self, now: Instant) {
+        while let Some((ticket, (admitted_at, _))) = self.admitted.first_key_value()
+            && now - *admitted_at >= SLOT_LASTS
+        {
+            self.release(*ticket, now);
+        }
+    }
+
+    fn move_lines(&mut self, shard: ShardId, now: Instant) {
+        while let Some(Waiter { shards, admit, .. }) = self.shard(shard).next_in_line(now) {
+            if let Err(unwanted) = admit.send(self.admit(None, shards, now)) {
+                self.revoke(unwanted);
+            }
+        }
+    }
+}
+
+impl Shard {
+    /// Work that has begun may go over the limit, by as much again.
+    fn room(&self, rank: Rank) -> f64 {
+        if rank == Rank::Begun { 2.0 * self.limit } else { self.limit }
+    }
+
+    /// From 1 on, an attempt of this rank must wait.
+    fn load(&self, rank: Rank) -> f64 {
+        (self.in_use + self.lines[rank as usize].len()) as f64 / self.room(rank)
+    }
+
+    /// Sheds the new work that has waited too long, and takes the next attempt that there is room for.
+    fn next_in_line(&mut self, now: Instant) -> Option<Waiter> {
+        let is_shedding = |at: Option<Instant>| at.is_some_and(|at| now - at < LONG_WAIT);
+        while let Some(first) = self.lines[Rank::New as usize].front()
+            && now - first.since >= if is_shedding(self.shed_at) { SHORT_WAIT } else { LONG_WAIT }
+        {
+            self.lines[Rank::New as usize].pop_front();
+            self.shed_at = Some(now);
+        }
+        [Rank::Begun, Rank::New].into_iter().find_map(|rank| {
+            let has_room = (self.in_use as f64) < self.room(rank);
+            self.lines[rank as usize].pop_front_if(|_| has_room)
+        })
+    }
+
+    fn observe(&mut self, took: Duration, now: Instant) {
+        let (distance, as_of) = self.distance.unwrap_or((took, now));
+        let distance = (distance + (now - as_of) / DISTANCE_DRIFT).min(took).min(FARTHEST);
+        self.distance = Some((distance, now));
+        let slack = (1.0 - (took - distance).div_duration_f64(QUEUEING)).max(-1.0);
+        // Only the part of a limit that is in use has been put to the test.
+        let in_use = self.in_use as f64;
+        self.limit = if slack < 0.0 {
+            (self.limit.min(in_use) + slack / 2.0).max(1.0)
+        } else {
+            (self.limit + slack).min(self.limit.max(2.0 * in_use + HEADROOM))
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use oneshot::error::TryRecvError::{Closed, Empty};
+
+    use super::*;
+
+    const A: ShardId = ShardId(0);
+    const B: ShardId = ShardId(1);
+    const NEW: Standing = Standing { rank: Rank::New, ticket: None };
+
+    fn ms(milliseconds: u64) -> Duration {
+        Duration::from_millis(milliseconds)
+    }
+
+    fn begun(ticket: Ticket) -> Standing {
+        Standing { rank: Rank::Begun, ticket: Some(ticket) }
+    }
+
+    /// Both shards have a limit of 1, and the ticket fills `A`.
+    fn overloaded(now: Instant) -> (State, Ticket) {
+        let mut state = State::new(2);
+        for took in [ms(1), ms(1_000)] {
+            state.shards.iter_mut().for_each(|shard| shard.observe(took, now));
+        }
+        let ticket = state.join(NEW, &[A], now).unwrap();
+        (state, ticket)
+    }
+
+    fn line(state: &mut State, length: usize, now: Instant) -> Vec<oneshot::Receiver<Ticket>> {
+        (0..length).map(|_| state.join(NEW, &[A], now).unwrap_err()).collect()
+    }
+
+    #[test]
+    fn a_slot_goes_to_the_first_in_line_who_is_still_there() {
+        let now = Instant::now();
+        let (mut state, first) = overloaded(now);
+        let mut turns = line(&mut state, 3, now);
+        turns.remove(0);
+        state.release(first, now);
+        assert!(turns[0].try_recv().is_ok());
+        assert_eq!(turns[1].try_recv(), Err(Empty));
+    }
+
+    #[test]
+    fn work_that_waits_for_one_shard_leaves_the_others_free_and_goes_before_new_work() {
+        let now = Instant::now();
+        let (mut state, first) = overloaded(now);
+        let second = state.join(NEW, &[B], now).unwrap();
+        assert_eq!(state.join(begun(second), &[A], now).unwrap(), second);
+        state.shard(B).limit = 2.0;
+        let third = state.join(NEW, &[B], now).unwrap();
+
+        let mut new = line(&mut state, 1, now);
+        let mut third = state.join(begun(third), &[A], now).unwrap_err();
+        assert_eq!(state.shard(B).in_use, 1);
+        state.release(first, now);
+        assert!(third.try_recv().is_ok());
+        assert_eq!((new[0].try_recv(), state.shard(B).in_use), (Err(Empty), 2));
+    }
+
+    #[test]
+    fn stuck_attempts_make_way_and_a_standing_line_is_cut_short() {
+        let start = Instant::now();
+        let (mut state, _) = overloaded(start);
+        let mut first = line(&mut state, 2, start);
+        let mut later = line(&mut state, 1, start + SLOT_LASTS);
+        assert!(first[0].try_recv().is_ok());
+        assert_eq!(first[1].try_recv(), Err(Empty));
+
+        state.lapse(start + LONG_WAIT);
+        assert_eq!((first[1].try_recv(), later[0].try_recv()), (Err(Closed), Err(Closed)));
+    }
+
+    /// The limit after many round trips, with a caller that would use every slot.
+    fn settles_at(shard: &mut Shard, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
+        for _ in 0..10_000 {
+            shard.in_use = (shard.limit as usize).min(2_000);
+            shard.observe(ms(round_trip_ms(shard.in_use as u64)), Instant::now());
+        }
+        shard.limit as u64
+    }
+
+    #[test]
+    fn it_settles_where_the_queue_is_short_however_far_the_shard_is() {
+        for distance_ms in [1, 250] {
+            let shard = &mut State::new(1).shards.remove(0);
+            // The shard serves one a millisecond, and then as many as are sent.
+            let limit = settles_at(shard, |in_use| distance_ms + in_use);
+            assert!((90..120).contains(&limit), "{limit}");
+            assert!(settles_at(shard, |_| distance_ms) > 2_000);
+        }
+    }
+
+    #[test]
+    fn a_limit_that_is_not_used_does_not_grow() {
+        let shard = &mut State::new(1).shards.remove(0);
+        (0..1_000).for_each(|_| shard.observe(ms(1), Instant::now()));
+        assert_eq!(shard.limit, HEADROOM);
+    }
+}
