@@ -22,7 +22,7 @@ HOSPITAL, INSURER = "m40", "m1"
 async def set_up(transaction: aio.Transaction) -> None:
     """What an insurer has done long before any claim."""
     fees = {100: 150_00, 200: 1200_00}
-    await transaction.run(harbor.agree(payer=INSURER, provider=HOSPITAL, fees=fees))
+    await transaction.run(harbor.offer(payer=INSURER, provider=HOSPITAL, fees=fees))
     for region, patient in [("r0", "p1001"), ("r1", "p1002")]:
         plan = harbor.enrol(
             region=region, patient=patient, payer=INSURER, deductible=100_00, coinsurance_percent=20
@@ -90,6 +90,7 @@ async def main(cluster: Path) -> None:
     hospital = aio.Client(cluster / "charter.toml", cluster / f"keys/{HOSPITAL}.key")
     insurer = aio.Client(cluster / "charter.toml", cluster / f"keys/{INSURER}.key")
     await set_up(insurer)
+    await hospital.save(harbor.accept(payer=INSURER, provider=HOSPITAL))
     async with asyncio.TaskGroup() as tasks:
         insuring = tasks.create_task(run_insurer(insurer))
         await run_hospital(hospital)

@@ -18,13 +18,15 @@ __all__ = [
     "Ruling",
     "Snapshot",
     "Transaction",
+    "accept",
     "account_key",
     "adjudicate",
-    "agree",
     "coordinate",
     "enrol",
+    "offer",
     "pay",
     "read_bills",
+    "refund",
     "settle",
     "submit",
     "verify",
@@ -140,6 +142,9 @@ class Ruling:
     def insurer_owes(self) -> int: ...
     @property
     def patient_owes(self) -> int: ...
+    @property
+    def adjustment(self) -> int:
+        """What the insurer has taken off the amount that the contract allows."""
 
 @final
 class Bill:
@@ -165,8 +170,14 @@ def enrol(
 ) -> Operation[None]:
     """The insurer starts, renews or ends a patient's plan."""
 
-def agree(*, payer: str, provider: str, fees: dict[int, int]) -> Operation[None]:
-    """The insurer sets the most that it allows a hospital for each procedure."""
+def offer(*, payer: str, provider: str, fees: dict[int, int]) -> Operation[int]:
+    """The insurer proposes the most that it allows for each procedure. Gives the offer's number."""
+
+def accept(*, payer: str, provider: str, offer: int | None = None) -> Operation[dict[int, int]]:
+    """The hospital agrees to the latest offer, if it is the one named. Gives its fees."""
+
+def refund(claim: ClaimId, *, amount: int) -> Operation[int]:
+    """The hospital gives back some of a payment. Gives all that it has refunded of it."""
 
 def submit(
     claim: ClaimId, *, procedure: int, billed: int, document: bytes | None = None

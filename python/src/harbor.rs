@@ -142,13 +142,14 @@ pub struct Ruling {
     approved: bool,
     insurer_owes: Cents,
     patient_owes: Cents,
+    adjustment: Cents,
 }
 
 impl From<rust::Ruling> for Ruling {
     fn from(ruling: rust::Ruling) -> Ruling {
         match ruling {
-            rust::Ruling::Approved { insurer_owes, patient_owes } => {
-                Ruling { approved: true, insurer_owes, patient_owes }
+            rust::Ruling::Approved { insurer_owes, patient_owes, adjustment } => {
+                Ruling { approved: true, insurer_owes, patient_owes, adjustment }
             }
             rust::Ruling::Denied => Ruling::default(),
         }
@@ -179,9 +180,22 @@ pub fn enrol(
 
 #[pyfunction]
 #[pyo3(signature = (*, payer, provider, fees))]
-pub fn agree(payer: String, provider: String, fees: BTreeMap<Procedure, Cents>) -> Operation {
-    let (id, schedule) = (rust::ContractId { payer, provider }, rust::FeeSchedule { fees });
-    Operation::writing(move |transaction| rust::agree(transaction, &id, &schedule))
+pub fn offer(payer: String, provider: String, fees: BTreeMap<Procedure, Cents>) -> Operation {
+    let (contract, schedule) = (rust::ContractId { payer, provider }, rust::FeeSchedule { fees });
+    Operation::new(rust::Offer { contract, schedule }, Reply::of)
+}
+
+#[pyfunction]
+#[pyo3(signature = (*, payer, provider, offer = None))]
+pub fn accept(payer: String, provider: String, offer: Option<rust::OfferNumber>) -> Operation {
+    let accept = rust::Accept { contract: rust::ContractId { payer, provider }, offer };
+    Operation::new(accept, |contract| Reply::of(contract.schedule.fees))
+}
+
+#[pyfunction]
+#[pyo3(signature = (claim, *, amount))]
+pub fn refund(claim: &ClaimId, amount: Cents) -> Operation {
+    Operation::new(rust::Refund { claim: claim.0.clone(), amount, note: Vec::new() }, Reply::of)
 }
 
 #[pyfunction]

@@ -20,8 +20,8 @@ mod _native {
         client::{Client, Snapshot},
         feed::{Change, Feed},
         harbor::{
-            Arrival, Bill, ClaimId, Operation, Ruling, account_key, adjudicate, agree, coordinate,
-            enrol, pay, read_bills, settle, submit,
+            Arrival, Bill, ClaimId, Operation, Ruling, accept, account_key, adjudicate, coordinate,
+            enrol, offer, pay, read_bills, refund, settle, submit,
         },
         proof::{Charter, Proof, verify},
         transaction::Transaction,

@@ -8,7 +8,7 @@ from clusters import PATIENCE, REPOSITORY, Cluster
 from fhir.resources.R4B.claim import Claim
 from fhir.resources.R4B.claimresponse import ClaimResponse
 
-from ledgerline import AlreadyExists, AlreadySaved, Client, Denied, KeyReused, harbor
+from ledgerline import AlreadyExists, AlreadySaved, Client, Denied, KeyReused, Transaction, harbor
 from ledgerline.harbor import ClaimId, HarborError, fhir
 
 EXAMPLES = REPOSITORY / "python/examples"
@@ -25,6 +25,11 @@ class Parties:
         [bill] = fhir.read(json.dumps(resource), self.directory)
         return bill
 
+    def agree(self, fees: dict[int, int]) -> None:
+        offer = self.insurer.save(harbor.offer(payer="m5", provider="m60", fees=fees)).value
+        accept = harbor.accept(payer="m5", provider="m60", offer=offer)
+        assert self.hospital.save(accept).value == fees
+
     def balance(self) -> int:
         return self.hospital.counter(harbor.account_key("m60"))
 
@@ -35,13 +40,14 @@ def parties(cluster: Cluster, name: str) -> Parties:
     directory["members"] = dict(zip(directory["members"], ["m60", "m5"], strict=True))
     directory["patients"]["Patient/ada"]["id"] = name
     insurer = cluster.client("m5")
-    insurer.save(harbor.agree(payer="m5", provider="m60", fees={100: 150_00, 200: 1200_00}))
     insurer.save(
         harbor.enrol(
             region="r0", patient=name, payer="m5", deductible=200_00, coinsurance_percent=20
         )
     )
-    return Parties(cluster.client("m60"), insurer, directory)
+    parties = Parties(cluster.client("m60"), insurer, directory)
+    parties.agree({100: 150_00, 200: 1200_00})
+    return parties
 
 
 @pytest.fixture
@@ -116,11 +122,28 @@ def test_a_fhir_claim_is_billed_once_and_paid_once(
     assert (paid.payment.amount.value, paid.request.reference) == (Decimal("908.46"), "Claim/c1")
     assert parties.balance() == before + 908_46
 
+    scan = ClaimId.from_key(f"{bill.claim.key.rsplit('/', 1)[0]}/{bill.claim.id + 1}")
+    assert parties.hospital.save(harbor.refund(scan, amount=8_46)).value == 8_46
+    refunded = valid(parties.insurer.save(fhir.inquire(bill.claim)).value)
+    assert refunded.payment.adjustment.value == Decimal("8.46")
+    assert parties.balance() == before + 900_00
+
 
 def test_a_denied_item_does_not_stop_the_others(parties: Parties, resource: Any) -> None:
     bill = parties.bill(resource)
     parties.hospital.save(bill.submit())
-    parties.insurer.save(harbor.agree(payer="m5", provider="m60", fees={200: 1200_00}))
+    # A new contract does not price old bills.
+    parties.agree({200: 1_00})
+    visit = bill.claim.key.removeprefix("claim")
+
+    def deny(transaction: Transaction) -> None:
+        nothing = b"ruling=denied insurer_owes=0 patient_owes=0 adjustment=0"
+        transaction.create(f"response{visit}", nothing)
+        transaction.put(f"status{visit}", b"stage=denied")
+
+    with pytest.raises(Denied, match="approved or denied means ruled so"):
+        parties.insurer.transact(lambda it: it.put(f"status{visit}", b"stage=denied"))
+    parties.insurer.transact(deny)
     parties.insurer.save(fhir.adjudicate(bill.claim))
     paid = valid(parties.insurer.save(fhir.pay(bill.claim)).value)
     assert paid.disposition == "Items approved: 1, denied: 1, waiting: 0."
@@ -128,7 +151,7 @@ def test_a_denied_item_does_not_stop_the_others(parties: Parties, resource: Any)
 
 
 def test_one_item_without_a_fee_stops_the_whole_submission(parties: Parties, resource: Any) -> None:
-    parties.insurer.save(harbor.agree(payer="m5", provider="m60", fees={100: 150_00}))
+    parties.agree({100: 150_00})
     bill = parties.bill(resource)
     with pytest.raises(HarborError, match="no fee for procedure 200"):
         parties.hospital.save(bill.submit())

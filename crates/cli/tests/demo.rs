@@ -27,7 +27,8 @@ fn the_demo_runs_to_its_end_and_the_command_that_it_prints_works() {
 
     assert!(story.contains("The console is at http://127.0.0.1:"), "{story}");
     assert_eq!(story.matches("  rejected: ").count(), 2, "{story}");
-    assert_eq!(story.matches("  refused: ").count(), 5, "{story}");
+    assert_eq!(story.matches("  refused: ").count(), 6, "{story}");
+    assert_eq!(story.matches("  refused by the rule ").count(), 3, "{story}");
     // $800 for each of three claims.
     assert!(story.contains(" $2400.00"), "{story}");
     assert_eq!(processes_using(temporary.path()), 0);

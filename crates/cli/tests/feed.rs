@@ -7,9 +7,11 @@ use std::time::{Duration, Instant};
 
 use common::exchange::{Exchange, save, submit, write};
 use common::{PATIENCE, TestCluster, replica};
-use ledgerline_client::{Change, Client, Cursor, Error, Feed, Start, Timestamp, Violation};
+use ledgerline_client::{
+    Change, Client, Cursor, Error, Feed, Start, Timestamp, Transaction, Violation,
+};
 use ledgerline_cluster::Plan;
-use ledgerline_harbor::{Arrival, ClaimId, Inbox};
+use ledgerline_harbor::{Accept, Arrival, ClaimId, FeeSchedule, Inbox, Offer};
 use ledgerline_protocol::{Timing, limits};
 
 fn start_with_liars() -> TestCluster {
@@ -72,7 +74,16 @@ async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
     let malformed = exchange.claim("r1", "bo", 6);
     let rivals = ClaimId { payer: exchange.other_insurer.name().into(), ..malformed.clone() };
     let keys = [malformed.claim_key(), rivals.claim_key(), "claim/r0/bo/m2/m0/07".into()];
-    write(&exchange.hospital, |it| keys.iter().for_each(|key| it.create(key, "?"))).await.unwrap();
+    let (contract, schedule) = (rivals.contract(), FeeSchedule::default());
+    save(&exchange.other_insurer, Offer { contract: contract.clone(), schedule }).await.unwrap();
+    save(&exchange.hospital, Accept { contract, offer: None }).await.unwrap();
+    let file = |transaction: &Transaction| {
+        for key in &keys {
+            transaction.create(key, "procedure=? billed=1 offer=1");
+            transaction.create(key.as_str().replacen("claim", "status", 1), "stage=submitted");
+        }
+    };
+    write(&exchange.hospital, file).await.unwrap();
 
     let mut arrivals = Vec::new();
     for _ in 0..7 {
@@ -105,7 +116,7 @@ async fn a_cursor_resumes_within_a_page_after_every_replica_has_restarted() {
     let mut cluster = start_with_liars();
     let (hospital, mut expected) = (cluster.client(2).await, BTreeSet::new());
     for batch in 0..4 {
-        let key = |id| format!("claim/r{}/p{batch}/m2/m0/{id}", batch % 2);
+        let key = |id| format!("once/r{}/p{batch}/{id}", batch % 2);
         let keys: Vec<String> = (0..limits::SCAN_ROWS * 2 / 3).map(key).collect();
         write(&hospital, |it| keys.iter().for_each(|key| it.create(key.as_str(), key.as_str())))
             .await
@@ -114,13 +125,13 @@ async fn a_cursor_resumes_within_a_page_after_every_replica_has_restarted() {
     }
     wait_until_sealed(&cluster);
 
-    let mut feed = cluster.client(0).await.feed("claim", Start::Oldest).await.unwrap();
+    let mut feed = cluster.client(0).await.feed("once", Start::Oldest).await.unwrap();
     let mut seen = Vec::new();
     for count in [1, 700, 299, 1] {
         for _ in 0..count {
             seen.push(try_next(&mut feed).await.unwrap().unwrap());
         }
-        feed = resume(&cluster.client(0).await, "claim", &feed.cursor()).await.unwrap();
+        feed = resume(&cluster.client(0).await, "once", &feed.cursor()).await.unwrap();
     }
     cluster.kill_all().unwrap();
     // One honest replica of each shard then goes down, and others must vouch in its place.

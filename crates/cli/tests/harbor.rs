@@ -45,6 +45,7 @@ fn status(stage: Stage) -> Value {
 }
 
 /// Checks the tables of the records that it read, and of all that it wrote, in alphabetical order.
+/// The rows of indexes and the like are left out.
 #[track_caller]
 fn assert_touches<T>(saved: &Saved<T>, reads: &str, writes: &str) {
     let items = || saved.expect_commit().submission.parts.iter().flat_map(|(_, part)| &part.items);
@@ -55,7 +56,8 @@ fn assert_touches<T>(saved: &Saved<T>, reads: &str, writes: &str) {
     };
     let read = items().filter(|item| matches!(item.read, Some(Version::Written(_))));
     assert_eq!(tables(read.map(|item| &item.key).collect()), reads);
-    let written = items().filter(|item| item.write.is_some());
+    let is_derived = |key: &Key| key.prefixes().next().is_some_and(|table| table.contains('.'));
+    let written = items().filter(|item| item.write.is_some() && !is_derived(&item.key));
     assert_eq!(tables(written.map(|item| &item.key).collect()), writes);
 }
 
@@ -77,7 +79,7 @@ async fn one_patients_adjudications_share_transactions_and_use_up_the_deductible
     let count = |insurer_owes, patient_owes| {
         saved
             .iter()
-            .filter(|it| it.value == Ruling::Approved { insurer_owes, patient_owes })
+            .filter(|it| it.value == Ruling::Approved { insurer_owes, patient_owes, adjustment: 0 })
             .count()
     };
     assert_eq!((count(4_000, 6_000), count(8_000, 2_000)), (1, 29));
@@ -94,8 +96,11 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     assert_eq!(stage(&exchange, &claim).await, Some(Stage::Submitted));
 
     let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
-    assert_touches(&adjudicated, "claim contract deductible status", "deductible response status");
-    assert_eq!(adjudicated.value, Ruling::Approved { insurer_owes: 4_000, patient_owes: 6_000 });
+    assert_touches(&adjudicated, "claim deductible offer status", "deductible response status");
+    assert_eq!(
+        adjudicated.value,
+        Ruling::Approved { insurer_owes: 4_000, patient_owes: 6_000, adjustment: 0 }
+    );
     assert_eq!(stage(&exchange, &claim).await, Some(Stage::Approved));
 
     let paid = save(insurer, pay(&claim)).await.unwrap();
@@ -119,7 +124,10 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     let next = ClaimId { id: 2, ..claim };
     submit(&next).save(hospital).await.unwrap();
     let ruling = adjudicate(&next).save(insurer).await.unwrap().value;
-    assert_eq!(ruling, Ruling::Approved { insurer_owes: 8_000, patient_owes: 2_000 });
+    assert_eq!(
+        ruling,
+        Ruling::Approved { insurer_owes: 8_000, patient_owes: 2_000, adjustment: 0 }
+    );
 }
 
 #[tokio::test]
@@ -141,7 +149,7 @@ async fn claims_that_earn_nothing_move_no_money() {
 
     // A hospital that skips the eligibility check, for someone who was never enrolled.
     let invented = exchange.claim("r1", "nobody", 1);
-    let bill = Claim { procedure: PROCEDURE, billed: 9_000, document: Vec::new() };
+    let bill = Claim { procedure: PROCEDURE, billed: 9_000, offer: 1, document: Vec::new() };
     let file = |transaction: &Transaction| {
         transaction.create(invented.claim_key(), bill.to_value());
         transaction.create(invented.status_key(), status(Stage::Submitted));
@@ -168,11 +176,15 @@ async fn a_hospital_cannot_adjudicate_or_pay_itself() {
     let unfiled = ClaimId { id: 2, ..approved.clone() };
     let as_its_own_payer = ClaimId { payer: hospital.name().into(), ..unfiled.clone() };
     for claim in [&unfiled, &as_its_own_payer] {
-        denied(&|cheat| cheat.create(claim.status_key(), status(Stage::Approved))).await;
+        let begun_approved =
+            |cheat: &Transaction| cheat.create(claim.status_key(), status(Stage::Approved));
+        let rule = "stage changes only as listed".into();
+        let broken = LedgerError::BrokenRule { table: "status".into(), rule };
+        assert_eq!(write(hospital, begun_approved).await, Err(broken));
         denied(&|cheat| cheat.create(claim.response_key(), "approved")).await;
         denied(&|cheat| cheat.create(claim.payment_key(), "paid")).await;
         denied(&|cheat| cheat.create(claim.link_key("m1"), "passed on")).await;
-        denied(&|cheat| cheat.put(claim.contract().key(), "higher fees")).await;
+        denied(&|cheat| cheat.create(claim.contract().offer_key(2), "fees=7:99999")).await;
         denied(&|cheat| cheat.put(claim.coverage().coverage_key(), "covered")).await;
         denied(&|cheat| cheat.put(claim.coverage().deductible_key(), "met")).await;
         assert_eq!(stage(&exchange, claim).await, None);
@@ -239,11 +251,13 @@ async fn no_claim_is_paid_twice() {
     let loser = if first.is_ok() { second } else { first };
     assert!(matches!(loser, Err(Error::WrongStage { found: Stage::Paid, .. })), "{loser:?}");
 
-    // The status is the insurer's to set back, but the payment is there for good.
-    let set_back = |cheat: &Transaction| cheat.put(claim.status_key(), status(Stage::Approved));
-    write(insurer, set_back).await.unwrap();
-    let again = save(insurer, pay(&claim)).await;
-    assert!(matches!(again, Err(Error::Ledger(LedgerError::AlreadyExists { .. }))), "{again:?}");
+    let again = |cheat: &Transaction| {
+        cheat.create(claim.payment_key(), "amount=4000");
+        cheat.add(account_key(insurer.name()), -4_000);
+        cheat.add(account_key(exchange.hospital.name()), 4_000);
+    };
+    let again = write(insurer, again).await;
+    assert!(matches!(again, Err(LedgerError::AlreadyExists { .. })), "{again:?}");
     let key = claim.payment_key();
     assert_denied(insurer, Violation::WriteOnce, |cheat| cheat.put(&key, "again")).await;
     assert_denied(insurer, Violation::WriteOnce, |cheat| cheat.delete(&key)).await;

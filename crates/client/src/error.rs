@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_commit::ReadError;
-use ledgerline_protocol::{Header, Key, Proof, Refusal, ShardId, Submission, Verified, Violation};
+use ledgerline_protocol::{
+    Charter, Header, Key, Proof, Refusal, ShardId, Submission, Verified, Violation,
+};
 use ledgerline_transport::Rejection;
 
 /// Why a call failed. Unless it is [`Unknown`](Error::Unknown), the call has had no effect.
@@ -16,6 +18,10 @@ pub enum Error {
     /// It breaks a limit or a table's rules. Trying again will not help.
     #[error("denied: {0}")]
     Denied(Violation),
+
+    /// It breaks one of the rules that a table declares. Trying again will not help.
+    #[error("denied by a rule of the table {table}: {rule}")]
+    BrokenRule { table: String, rule: String },
 
     /// A key given to [`create`](crate::Transaction::create) is taken. If the member may not read
     /// the keys that it created, this is only the first of those that may be the taken one.
@@ -101,6 +107,16 @@ pub enum Outage {
 impl Error {
     pub(crate) fn unknown(submission: Submission) -> Error {
         Error::Unknown { header: submission.header.clone(), submission: Some(submission) }
+    }
+
+    /// Gives a broken rule the name that it has in the charter.
+    pub(crate) fn named(self, charter: &Charter) -> Error {
+        let Error::Denied(Violation::Rule(id)) = self else { return self };
+        let named = |(table, rule): (&str, &str)| Error::BrokenRule {
+            table: table.into(),
+            rule: rule.into(),
+        };
+        charter.rule(id).map_or(self, named)
     }
 }
 

@@ -32,11 +32,13 @@ mod chain;
 mod client;
 mod clock;
 mod concurrency;
+mod credit;
 mod cursor;
 mod driver;
 mod error;
 mod feed;
 mod idempotency;
+mod listing;
 mod queues;
 mod read_cache;
 mod read_write_set;
@@ -56,11 +58,13 @@ pub use cursor::Cursor;
 pub use error::{Error, Expiry, Outage};
 pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
-    Change, Charter, ClockOffset, Entry, Epoch, Header, Health, IDEMPOTENCY_TABLE, Key, KeyRange,
-    Kind, MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId, Stamp,
-    Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write, limits,
+    Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
+    KeyRange, Kind, MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId,
+    Stamp, Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write,
+    limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
+pub use listing::{Listed, Listing};
 pub use reading::Stretch;
 pub use snapshot::Snapshot;
 pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};

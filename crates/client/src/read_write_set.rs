@@ -52,8 +52,11 @@ impl ReadWriteSet {
     }
 
     pub fn draft(&self) -> Draft {
-        let reads = self.versions().map(|(key, version)| (key.clone(), version)).collect();
-        Draft { reads, writes: self.writes.clone(), scans: self.scans.clone() }
+        let mut draft =
+            Draft { writes: self.writes.clone(), scans: self.scans.clone(), ..Draft::default() };
+        self.seen.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        draft.reads.extend(self.assumed_absent.iter().map(|key| (key.clone(), Version::Absent)));
+        draft
     }
 
     /// The keys that it both read and writes, in order.

@@ -42,7 +42,9 @@ impl Setback {
             // The replicas that said so are also telling us of the new charter.
             (Some(Reason::Denied(Violation::Outdated)), _) => Error::Conflict,
             (Some(Reason::Denied(violation)), _) => violation.into(),
-            (Some(Reason::StaleRead | Reason::Overtaken), _) | (None, None) => Error::Conflict,
+            (Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered), _) | (None, None) => {
+                Error::Conflict
+            }
             (_, Some(refusal)) => refusal.into(),
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),

@@ -23,6 +23,10 @@ impl Snapshot {
         Snapshot { client, epoch }
     }
 
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -155,7 +155,10 @@ impl Client {
         loop {
             let transaction = run.begin();
             let result = work(transaction.clone()).await;
-            let rw_set = run.end(&transaction, result.is_ok());
+            let mut rw_set = run.end(&transaction, result.is_ok());
+            if result.is_ok() {
+                transaction.consult(&mut rw_set).await;
+            }
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(effect) => return Ok(Saved::new(value, run.attempts(), effect)),
@@ -192,11 +195,13 @@ impl Client {
             (Reading::within(TIMEOUT, Breadth::Narrow), self.concurrency().slots(Rank::New));
         let transaction = Transaction::new(self.clone(), reading, Arc::downgrade(&slots));
         let value = work(transaction.clone()).await?;
-        let rw_set = transaction.end();
+        let mut rw_set = transaction.end();
+        transaction.consult(&mut rw_set).await;
         if let Some(error) = rw_set.failed_write {
             return Err(error.into());
         }
-        let (client, draft) = (self.clone(), rw_set.draft());
+        let (client, mut draft) = (self.clone(), rw_set.draft());
+        self.cover(&mut draft, reading, 0).await?;
         for shard in draft.shards(self.charter()).map_err(Error::from)? {
             self.check_clock(shard).await;
         }
@@ -217,7 +222,7 @@ impl Client {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))
                     if self.await_quorum(shard, sent_by).await => {}
-                result => return result,
+                result => return result.map_err(|error| error.named(self.charter())),
             }
         }
     }

@@ -1,5 +1,6 @@
 //! What a closure can do in one attempt at a transaction.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use futures::future::try_join_all;
@@ -193,6 +194,29 @@ impl Transaction {
         let shard = Vec::from_iter(target.shard(self.0.client.charter()));
         let entered = slots.cover(&shard, self.0.reading.deadline.since(now())).await;
         self.note(entered.map_err(Error::from))
+    }
+
+    /// Adds to an attempt that has ended whatever else the tables' rules need it to have read.
+    pub(crate) async fn consult(&self, rw_set: &mut ReadWriteSet) {
+        let (client, mut asked) = (&self.0.client, BTreeSet::new());
+        while rw_set.failed_write.is_none() {
+            let mut unread = rw_set.draft().unread(client.charter(), client.member(), now());
+            // An account's round is chosen last, in `credit.rs`.
+            let is_listed =
+                |key: &Key| client.charter().locate(key).is_ok_and(|it| !it.is_derived());
+            unread.retain(|key| is_listed(key) && asked.insert(key.clone()));
+            if unread.is_empty() {
+                return;
+            }
+            std::mem::swap(rw_set, &mut self.rw_set());
+            let read = try_join_all(unread.into_iter().map(|key| self.entry(key))).await;
+            std::mem::swap(rw_set, &mut self.rw_set());
+            match read {
+                // If it may not read that, it most likely may not write this: the better error.
+                Ok(_) | Err(Error::Denied(_)) => {}
+                Err(error) => _ = rw_set.failed_write.get_or_insert(error),
+            }
+        }
     }
 
     fn note<T>(&self, read: Result<T, Error>) -> Result<T, Error> {

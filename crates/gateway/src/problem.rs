@@ -103,9 +103,10 @@ impl From<Error> for Problem {
                 let header = proof.as_ref().map(|proof| Base64::of(&proof.header));
                 Problem { header, ..of_type(ProblemType::KeyReused) }
             }
-            Error::Denied(_) | Error::Stranger | Error::RequestUnstated => {
-                of_type(ProblemType::Denied)
-            }
+            Error::Denied(_)
+            | Error::BrokenRule { .. }
+            | Error::Stranger
+            | Error::RequestUnstated => of_type(ProblemType::Denied),
             Error::Unavailable(Outage::Refused(Refusal::NotKept)) => {
                 Problem::new(ProblemType::NotKept, Refusal::NotKept.to_string())
             }

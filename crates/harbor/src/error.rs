@@ -1,6 +1,6 @@
 //! Why an operation was not saved.
 
-use crate::{Procedure, Stage};
+use crate::{Cents, OfferNumber, Procedure, Stage};
 
 /// These name no patient, so they are safe to log. Only [`Error::Ledger`] can leave the outcome
 /// open; after any other, nothing was written.
@@ -18,6 +18,10 @@ pub enum Error {
     NoFee(Procedure),
     #[error("the claim is {found:?}, and this needs it {needed:?}")]
     WrongStage { found: Stage, needed: Stage },
+    #[error("the latest offer is number {0}")]
+    OtherOffer(OfferNumber),
+    #[error("a refund must be above 0, and at most the {0} cents that are left of the payment")]
+    Refundable(Cents),
     #[error("the claim was denied")]
     ClaimDenied,
     #[error("a claim's secondary insurer must differ from its primary one")]

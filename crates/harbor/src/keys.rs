@@ -3,6 +3,8 @@
 use borsh::BorshSerialize;
 use ledgerline_client::Key;
 
+use crate::OfferNumber;
+
 /// A patient's plan with one insurer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct CoverageId {
@@ -27,7 +29,7 @@ impl CoverageId {
 }
 
 /// The agreement between one insurer and one hospital.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct ContractId {
     pub payer: String,
     pub provider: String,
@@ -36,6 +38,10 @@ pub struct ContractId {
 impl ContractId {
     pub fn key(&self) -> Key {
         format!("contract/{}/{}", self.payer, self.provider).into()
+    }
+
+    pub fn offer_key(&self, number: OfferNumber) -> Key {
+        format!("offer/{}/{}/{number}", self.payer, self.provider).into()
     }
 }
 
@@ -76,6 +82,10 @@ impl ClaimId {
 
     pub fn payment_key(&self) -> Key {
         self.key("payment")
+    }
+
+    pub fn refund_key(&self) -> Key {
+        self.key("refund")
     }
 
     /// The secondary insurer comes early in the key, so that it can scan a patient's links to it.

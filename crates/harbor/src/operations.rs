@@ -1,13 +1,14 @@
-//! The four things that happen to a claim. Each makes all its reads at once, so it takes one round
-//! trip to read and then the commit.
+//! What happens to a claim. Each operation makes its reads at once, so it takes one round trip to read
+//! and then the commit. Only an offer is read later, and it never changes, so it is nearly always cached.
 
 use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::{
-    CROSSOVER_FEE, Cents, Claim, ClaimId, Coverage, CoverageId, Deductible, Error, FeeSchedule,
-    Link, Payment, Procedure, Record, Response, Ruling, Stage, Status, account_key,
+    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Deductible, Error,
+    FeeSchedule, Link, Payment, Procedure, Record, Refunded, Response, Ruling, Stage, Status,
+    account_key,
 };
 
 pub trait Operation: Sync + BorshSerialize {
@@ -59,17 +60,24 @@ impl Operation for Submit {
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let Submit { claim: id, procedure, billed, .. } = self;
-        let (coverage, schedule) = try_join!(
+        let (coverage, Contract { agreed: offer, schedule, .. }) = try_join!(
             require::<Coverage>(transaction, id.coverage().coverage_key()),
-            require::<FeeSchedule>(transaction, id.contract().key()),
+            require::<Contract>(transaction, id.contract().key()),
         )?;
         if !coverage.active {
             return Err(Error::NotCovered);
         }
+        if offer == 0 {
+            return Err(Error::Missing(Contract::NAME));
+        }
         let allowed = schedule.allowed(*procedure, *billed).ok_or(Error::NoFee(*procedure))?;
 
-        let claim =
-            Claim { procedure: *procedure, billed: *billed, document: self.document.clone() };
+        let claim = Claim {
+            procedure: *procedure,
+            billed: *billed,
+            offer,
+            document: self.document.clone(),
+        };
         let status = Status { stage: Stage::Submitted, note: self.note.clone() };
         transaction.create(id.claim_key(), claim.to_value());
         transaction.create(id.status_key(), status.to_value());
@@ -98,9 +106,8 @@ impl Operation for Adjudicate {
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
         let id = &self.claim;
         let deductible_key = id.coverage().deductible_key();
-        let (claim, schedule, status, deductible) = try_join!(
-            require::<Claim>(transaction, id.claim_key()),
-            find::<FeeSchedule>(transaction, id.contract().key()),
+        let (allowed, status, deductible) = try_join!(
+            price(transaction, id),
             require::<Status>(transaction, id.status_key()),
             find::<Deductible>(transaction, deductible_key.clone()),
         )?;
@@ -108,7 +115,6 @@ impl Operation for Adjudicate {
 
         // The hospital may have skipped its checks, so only the insurer's own records count: a
         // patient who was never enrolled has no deductible.
-        let allowed = schedule.and_then(|fees| fees.allowed(claim.procedure, claim.billed));
         let (ruling, stage) = match allowed.zip(deductible) {
             Some((allowed, mut deductible)) => {
                 let ruling = deductible.share(allowed);
@@ -122,6 +128,13 @@ impl Operation for Adjudicate {
         transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
         Ok(ruling)
     }
+}
+
+/// What a claim's contract allowed for it when it was submitted. `None` if that had no such fee.
+pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<Option<Cents>, Error> {
+    let claim: Claim = require(transaction, id.claim_key()).await?;
+    let schedule: FeeSchedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
+    Ok(schedule.allowed(claim.procedure, claim.billed))
 }
 
 /// The insurer pays the hospital what its response says.
@@ -152,6 +165,36 @@ impl Operation for Pay {
         transaction.put(id.status_key(), paid.to_value());
         transfer(transaction, &id.payer, &id.provider, amount);
         Ok(amount)
+    }
+}
+
+/// The hospital gives back some or all of a payment, and learns how much it has given back in all.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Refund {
+    pub claim: ClaimId,
+    pub amount: Cents,
+    pub note: Vec<u8>,
+}
+
+impl Operation for Refund {
+    const NAME: &str = "refund";
+
+    type Output = Cents;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+        let Refund { claim: id, amount, note } = self;
+        let (payment, before) = try_join!(
+            require::<Payment>(transaction, id.payment_key()),
+            find::<Refunded>(transaction, id.refund_key()),
+        )?;
+        let before = before.map_or(0, |before| before.total);
+        if !(1..=payment.amount.saturating_sub(before)).contains(amount) {
+            return Err(Error::Refundable(payment.amount.saturating_sub(before)));
+        }
+        let refunded = Refunded { total: before + amount, note: note.clone() };
+        transaction.put(id.refund_key(), refunded.to_value());
+        transfer(transaction, &id.provider, &id.payer, *amount);
+        Ok(refunded.total)
     }
 }
 

@@ -21,7 +21,7 @@ impl Deductible {
         let percent = u64::from(self.coinsurance_percent.min(100));
         let coinsurance = u64::from(allowed - deducted) * percent / 100;
         let patient_owes = deducted + coinsurance as Cents;
-        Ruling::Approved { insurer_owes: allowed - patient_owes, patient_owes }
+        Ruling::Approved { insurer_owes: allowed - patient_owes, patient_owes, adjustment: 0 }
     }
 }
 
@@ -34,7 +34,10 @@ mod tests {
         let mut deductible =
             Deductible { remaining: before, coinsurance_percent: percent, details: Vec::new() };
         let insurer_owes = allowed - patient_owes;
-        assert_eq!(deductible.share(allowed), Ruling::Approved { insurer_owes, patient_owes });
+        assert_eq!(
+            deductible.share(allowed),
+            Ruling::Approved { insurer_owes, patient_owes, adjustment: 0 }
+        );
         assert_eq!(deductible.remaining, after);
     }
 

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, CharterError, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Nets, Part, Party,
-    Proof, PublicKey, Scheme, SecretKey, ShardId, SignedMessage, Submission, Terms, Timestamp,
-    Value, Version, Violation, Write, decode, encode, limits,
+    Charter, CharterError, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Part, Party,
+    Proof, PublicKey, Scheme, SecretKey, ShardId, Shared, SignedMessage, Submission, Terms,
+    Timestamp, Value, Version, Violation, Write, decode, encode, limits,
 };
 
 /// Every shard keeps its own record of each change under this prefix, which no table can have.
@@ -101,15 +101,15 @@ impl Proposal {
     /// so each shard can see that all the others were sent the same.
     pub fn submission(&self, author: MemberId, ts: Timestamp) -> Submission {
         let write = Some(Write::Put(encode(&(author, self)).into()));
-        let item =
-            Item { key: Proposal::key(self.terms.version), read: Some(Version::Absent), write };
-        let nets = Nets { salt: [0; 16], entries: Vec::new() };
-        let part = Arc::new(Part { salt: [0; 16], items: vec![item], scans: Vec::new(), nets });
+        let items =
+            vec![Item::new(Proposal::key(self.terms.version), Some(Version::Absent), write)];
+        let part =
+            Arc::new(Part { salt: [0; 16], items, scans: Vec::new(), shared: Shared::default() });
         let shards = (0..=u16::MAX).take(self.terms.shards.len()).map(ShardId);
         let digest = part.digest();
         let digests = shards.clone().map(|shard| (shard, digest)).collect();
         let predecessor = (self.terms.consortium, self.terms.version.saturating_sub(1));
-        let header = Header::new(predecessor, author, ts, digests, part.nets.digest());
+        let header = Header::new(predecessor, author, ts, digests, part.shared.digest());
         Submission { header, parts: shards.map(|shard| (shard, part.clone())).collect() }
     }
 

@@ -94,6 +94,10 @@ impl Charter {
         self.parties.get(key).copied()
     }
 
+    pub(crate) fn tables(&self) -> &[Table] {
+        &self.tables
+    }
+
     pub fn epoch_of(&self, ts: Timestamp) -> Epoch {
         match ts.0.checked_sub(self.terms.founded.0) {
             Some(age_us) => Epoch(age_us / self.epoch_us() + 1),

@@ -27,6 +27,7 @@ mod read;
 mod relay;
 mod rules;
 mod seal;
+mod shared;
 mod signing;
 mod statement;
 mod table;
@@ -58,12 +59,16 @@ pub use read::{Answer, Entry, Query, Row, Target, scan_version};
 pub use relay::{Garbled, Mac, MacKeys, Relayed};
 pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
+pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, Signer};
 pub use statement::{Decision, Position, Signed, Statement, View};
-pub use table::{IDEMPOTENCY_TABLE, Kind, Location, TableId, TableTerms};
+pub use table::{
+    Cover, CreditLine, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake, Round, RuleId,
+    TableId, TableTerms, TransferTerms,
+};
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};
 pub use transaction::{
-    Access, Header, Item, Net, Nets, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
+    Access, Header, Item, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
 };
 pub use verifier::{Invalid, Scheme, SignedMessage, Verified, Verifier};

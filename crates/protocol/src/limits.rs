@@ -12,6 +12,22 @@ pub const VALUE_BYTES: usize = 1 << 20;
 /// The most keys that a transaction touches in one shard.
 pub const PART_KEYS: usize = 1_000;
 
+/// The most items in a part: those keys, and the rows of indexes that follow from them.
+pub const PART_ITEMS: usize = 3 * PART_KEYS;
+
+/// The longest line of fields at the start of a record.
+pub const FIELD_BYTES: usize = 16 << 10;
+
+/// The most that one table may declare of each kind. With the size of a rule, they bound what it
+/// costs to check a write.
+pub const TABLE_FIELDS: usize = 32;
+pub const TABLE_CONSULTS: usize = 8;
+pub const TABLE_RULES: usize = 32;
+pub const TABLE_INDEXES: usize = 4;
+
+/// The most words and signs in one rule.
+pub const RULE_TOKENS: usize = 128;
+
 /// The most ranges that a transaction scans in one shard.
 pub const PART_SCANS: usize = 16;
 

@@ -247,6 +247,8 @@ pub enum Reason {
     Abandoned,
     #[error("its author has lately kept others waiting, or given the replica too much to check")]
     Throttled,
+    #[error("it might take an account past its credit limit")]
+    Uncovered,
 }
 
 /// Why a replica did not take a request.

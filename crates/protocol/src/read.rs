@@ -56,7 +56,11 @@ impl Target {
                 return holds.then_some((query.shard, true)).ok_or(Violation::WrongShard);
             }
         };
-        Ok((location.shard, asker.is_some_and(|asker| location.may_read(asker))))
+        let may = |asker| match self {
+            Target::Key(_) => location.may_look_up(asker),
+            _ => location.may_read(asker),
+        };
+        Ok((location.shard, asker.is_some_and(may)))
     }
 }
 

@@ -1,15 +1,19 @@
 //! Voting rule 1: what a part may do, whatever the state of the data.
 //!
 //! It depends only on the transaction and the charter, so honest replicas always agree on it.
+//! That holds for the rules that tables declare too: a part quotes the fields of each record that
+//! they consult, beside the version that it read, and rule 3 checks both.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::amendment::check_change;
-use crate::table::Location;
+use crate::shared::View;
+use crate::table::{Consequences, Location, Origin, Records, Writer};
 use crate::{
-    Charter, Header, Item, Kind, MemberTerms, Nets, Part, ShardId, TableId, Version, Write, limits,
+    Charter, Fields, Header, Item, Key, Kind, MemberTerms, Part, RuleId, ShardId, TableId,
+    Timestamp, Version, Write, limits,
 };
 
 /// A broken rule. It names no key, because it travels between regions.
@@ -55,9 +59,27 @@ pub enum Violation {
     BadCharter,
     #[error("the transaction was made under another charter than the one in force")]
     Outdated,
+    #[error("it breaks a rule of one of the tables")]
+    Rule(RuleId),
+    #[error("a record must begin with a line that has each of its table's fields, of its type")]
+    Fields,
+    #[error("a rule consults a record that the transaction has not read and quoted")]
+    Unquoted,
+    #[error(
+        "a record must come with its transfer: that amount, between those accounts, for it alone"
+    )]
+    Transfer,
+    #[error(
+        "the rows of an index, and the like, must be exactly those that follow from the writes"
+    )]
+    Derived,
+    #[error("a table that is kept everywhere must be written in every shard alike")]
+    Copies,
+    #[error("it would take an account past its credit limit")]
+    CreditLimit,
 }
 
-fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {
+pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation> {
     holds.then_some(()).ok_or(otherwise)
 }
 
@@ -69,9 +91,9 @@ impl Part {
         header: &Header,
         shard: ShardId,
     ) -> Result<(), Violation> {
-        let small = self.items.len() <= limits::PART_KEYS
+        let small = self.items.len() <= limits::PART_ITEMS
             && self.scans.len() <= limits::PART_SCANS
-            && self.nets.entries.len() <= limits::PART_NETS
+            && self.shared.is_small()
             && self.bytes() <= limits::PART_BYTES;
         require(small, Violation::TooLarge)?;
         require(!self.items.is_empty() || !self.scans.is_empty(), Violation::Malformed)?;
@@ -83,21 +105,92 @@ impl Part {
             return check_change(charter, header, record);
         }
         require(header.charter() == charter.version(), Violation::Outdated)?;
-        let mut sums = BTreeMap::<TableId, i128>::new();
-        for item in &self.items {
-            let location = charter.locate(&item.key)?;
-            require(location.shard == shard, Violation::WrongShard)?;
-            item.check(&location, author)?;
-            if let (Some(Write::Add(amount)), Kind::ZeroSum) = (&item.write, location.kind()) {
-                *sums.entry(location.table_id).or_default() += i128::from(*amount);
-            }
-        }
+        require(self.shared.digest() == header.shared(), Violation::Unbalanced)?;
+        require(self.shared.is_sorted(), Violation::Malformed)?;
         for scan in &self.scans {
             let location = charter.locate_range(&scan.range)?;
             require(location.shard == shard, Violation::WrongShard)?;
             require(location.may_read(author), Violation::MayNotRead)?;
         }
-        require(self.nets.balance(header, shard, sums), Violation::Unbalanced)
+        View { writer: Writer { charter, author, ts: header.ts() }, header, shard, part: self }
+            .check()
+    }
+}
+
+impl View<'_> {
+    fn check(&self) -> Result<(), Violation> {
+        let Writer { charter, author, .. } = self.writer;
+        let (mut listed, mut derived) = (Vec::with_capacity(self.part.items.len()), Vec::new());
+        for item in &self.part.items {
+            let location = charter.locate(&item.key)?;
+            require(location.is_in(self.shard), Violation::WrongShard)?;
+            let may_quote = location.has_fields() && matches!(item.read, Some(Version::Written(_)));
+            require(item.quote.is_none() || may_quote, Violation::Malformed)?;
+            if location.is_derived() && item.write.is_some() {
+                item.read.map_or(Ok(()), |_| item.check_read(&location, author))?;
+                if location.table.origin == Origin::Index || !self.part.begins_round(item, charter)
+                {
+                    derived.extend(item.write.as_ref().map(|write| (&item.key, write)));
+                }
+            } else {
+                item.check(&location, author)?;
+                listed.push((item, location));
+            }
+        }
+        require(listed.len() <= limits::PART_KEYS, Violation::TooLarge)?;
+
+        let (mut sums, mut copies) = (BTreeMap::<TableId, i128>::new(), Vec::new());
+        let mut consequences = Consequences::default();
+        for (Item { key, write, .. }, location) in &listed {
+            let Some(write) = write else { continue };
+            if location.has_rules() {
+                self.writer.apply((key, write), location, self, &mut consequences)?;
+            }
+            if let (Write::Add(amount), Kind::ZeroSum) = (write, location.kind()) {
+                *sums.entry(location.table_id).or_default() += i128::from(*amount);
+            }
+            if location.table.everywhere {
+                copies.push((key.clone(), write.as_copy()));
+            }
+        }
+        require(consequences.writes.iter().eq(derived), Violation::Derived)?;
+        require(self.part.shared.balances(self.header, self.shard, sums), Violation::Unbalanced)?;
+        self.check_transfers(consequences.transfers)?;
+        self.check_quotes()?;
+        self.check_copies(&copies)
+    }
+}
+
+impl Records for View<'_> {
+    fn before(&self, key: &Key) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+        match self.part.item(key).map(|item| (item.read, item.quote.as_deref())) {
+            Some((Some(Version::Absent), _)) => Ok(None),
+            Some((Some(Version::Written(stamp)), Some(quote))) => {
+                Ok(Some((stamp.ts, Fields(quote))))
+            }
+            Some((Some(Version::Written(stamp)), None))
+                if !self.writer.charter.locate(key)?.has_fields() =>
+            {
+                Ok(Some((stamp.ts, Fields(""))))
+            }
+            _ => Err(Violation::Unquoted),
+        }
+    }
+
+    fn after(&self, key: &Key) -> Result<Option<Fields<'_>>, Violation> {
+        match self.part.item(key).map(|item| &item.write) {
+            Some(Some(Write::Put(value))) => {
+                self.writer.charter.locate(key)?.fields_of(value).map(Some).ok_or(Violation::Fields)
+            }
+            Some(Some(Write::Delete)) => Ok(None),
+            Some(_) => Ok(self.before(key)?.map(|(_, fields)| fields)),
+            None => match self.writer.charter.locate(key) {
+                Ok(location) if location.is_in(self.shard) => Err(Violation::Unquoted),
+                Ok(_) => self.part.shared.quote(key),
+                // No record can have such a key.
+                Err(_) => Ok(None),
+            },
+        }
     }
 }
 
@@ -118,10 +211,7 @@ impl Item {
                 require(creates || kind != Kind::WriteOnce, Violation::WriteOnce)?;
                 let large = matches!(write, Write::Put(value) if value.len() > limits::VALUE_BYTES);
                 require(!large, Violation::TooLarge)?;
-                match write {
-                    Write::Put(value) if creates => location.may_create(author, value),
-                    _ => location.may_write(author),
-                }
+                if creates { location.may_create(author) } else { location.may_write(author) }
             }
         };
         require(may_write, Violation::MayNotWrite)?;
@@ -131,20 +221,6 @@ impl Item {
     /// A vote says whether a version is current, so naming one takes the right to read.
     fn check_read(&self, location: &Location, author: &MemberTerms) -> Result<(), Violation> {
         require(self.read.is_some(), Violation::Malformed)?;
-        require(location.may_read(author), Violation::MayNotRead)
-    }
-}
-
-impl Nets {
-    /// Whether these are the header's nets, sum to 0 in each table, and give `shard` its `sums`.
-    fn balance(&self, header: &Header, shard: ShardId, mut sums: BTreeMap<TableId, i128>) -> bool {
-        sums.retain(|_, sum| *sum != 0);
-        let ours = self.entries.iter().filter(|net| net.shard == shard);
-        let mut tables = self.entries.chunk_by(|a, b| a.table == b.table);
-        self.digest() == header.nets()
-            && self.entries.is_sorted_by(|a, b| (a.table, a.shard) < (b.table, b.shard))
-            && self.entries.iter().all(|net| header.touches(net.shard))
-            && tables.all(|nets| nets.iter().map(|net| i128::from(net.amount)).sum::<i128>() == 0)
-            && ours.map(|net| (net.table, i128::from(net.amount))).eq(sums)
+        require(location.may_look_up(author), Violation::MayNotRead)
     }
 }

@@ -1,9 +1,27 @@
-//! Tables: what their keys look like, where they live, and who may use them.
+//! Tables: what their keys look like, where they live, who may use them, and on what conditions.
+
+mod credit;
+mod declared;
+mod expression;
+mod fields;
+mod index;
+mod mistake;
+mod parse;
+mod terms;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{MemberTerms, ShardId, limits};
+pub use self::credit::{Cover, CreditLine, Round};
+pub use self::declared::RuleId;
+pub(crate) use self::declared::{Consequences, Writer};
+pub(crate) use self::expression::Records;
+pub use self::fields::Fields;
+pub use self::index::Index;
+pub use self::mistake::Mistake;
+pub use self::terms::{TableTerms, TransferTerms};
+use self::{declared::Declared, fields::FieldType, mistake::at};
+use crate::{CharterError, MemberTerms, ShardId, limits};
 
 /// The table that every charter has, where members record their idempotency keys.
 pub const IDEMPOTENCY_TABLE: &str = "request";
@@ -32,89 +50,34 @@ impl Kind {
     }
 }
 
-/// A table as the charter states it.
-///
-/// A grant is `anyone`, a role (`insurer`), the member that a segment names (`{payer}`), or that
-/// member provided it has a role (`insurer {payer}`).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TableTerms {
-    /// The name, then named segments: `claim/{region}/{patient}/{id}`.
-    pub pattern: String,
-    pub kind: Kind,
-    /// The segment that names the region. Without one, the table is spread over all shards.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub region: Option<String>,
-    /// The segments that pick the shard. Keys of any tables that agree on them sit together.
-    pub group: Vec<String>,
-    pub read: Vec<String>,
-    pub write: Vec<String>,
-    /// Who else may write a record that does not exist yet.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub create: Vec<String>,
-    /// How a record must begin when one of those creates it, so that they cannot choose its state.
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    pub create_prefix: String,
-}
-
-fn strings(texts: &[&str]) -> Vec<String> {
-    texts.iter().map(|text| text.to_string()).collect()
-}
-
-impl TableTerms {
-    /// A table spread over all shards by the `group` segments, that no one may use yet.
-    pub fn new(pattern: &str, kind: Kind, group: &[&str]) -> TableTerms {
-        let (region, read, write, create, create_prefix) = Default::default();
-        let (pattern, group) = (pattern.to_owned(), strings(group));
-        TableTerms { pattern, kind, region, group, read, write, create, create_prefix }
-    }
-
-    pub fn in_region(self, segment: &str) -> TableTerms {
-        TableTerms { region: Some(segment.to_owned()), ..self }
-    }
-
-    pub fn read_by(self, grants: &[&str]) -> TableTerms {
-        TableTerms { read: strings(grants), ..self }
-    }
-
-    pub fn written_by(self, grants: &[&str]) -> TableTerms {
-        TableTerms { write: strings(grants), ..self }
-    }
-
-    pub fn created_by(self, grants: &[&str]) -> TableTerms {
-        TableTerms { create: strings(grants), ..self }
-    }
-
-    pub fn created_as(self, prefix: &str) -> TableTerms {
-        TableTerms { create_prefix: prefix.to_owned(), ..self }
-    }
-
-    /// The table without its grants: what no later charter may change.
-    pub(crate) fn layout(&self) -> TableTerms {
-        self.clone().read_by(&[]).written_by(&[]).created_by(&[]).created_as("")
-    }
-
-    pub(crate) fn idempotency() -> TableTerms {
-        let pattern = format!("{IDEMPOTENCY_TABLE}/{{member}}/{{key}}");
-        TableTerms::new(&pattern, Kind::WriteOnce, &["member", "key"])
-            .read_by(&["{member}"])
-            .written_by(&["{member}"])
-    }
-}
-
 /// A table with its segments' names resolved to their places in a key.
 #[derive(Debug)]
 pub(crate) struct Table {
     pub name: String,
     pub kind: Kind,
-    /// In a whole key, counting the name.
-    pub segments: usize,
+    /// Of the segments after the table's own name.
+    names: Vec<String>,
     pub region: Option<usize>,
     pub group: Vec<usize>,
+    pub everywhere: bool,
+    pub origin: Origin,
     read: Vec<Grant>,
+    look_up: Vec<Grant>,
     write: Vec<Grant>,
     create: Vec<Grant>,
-    create_prefix: String,
+    fields: Vec<(String, FieldType)>,
+    declared: Declared,
+}
+
+/// A table that the charter does not list serves one that it does, and no grant lets anyone write
+/// it. A transaction writes exactly what that table's rules derive, or is denied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Listed,
+    /// An index. The first segment of a row is the number of its shard, which is its record's.
+    Index,
+    /// What keeps a counter within its credit limit.
+    Credit,
 }
 
 #[derive(Debug, Default)]
@@ -137,53 +100,142 @@ fn braced(text: &str) -> Option<&str> {
     text.strip_prefix('{')?.strip_suffix('}')
 }
 
+/// The tables of a charter, each followed by those that serve it. No later charter changes which
+/// those are, so all keep their numbers.
+pub(crate) fn compile(listed: &[TableTerms], roles: &[&str]) -> Result<Vec<Table>, CharterError> {
+    let blame = |terms: &TableTerms, mistake| CharterError::Table(terms.pattern.clone(), mistake);
+    let (mut tables, mut places) = (Vec::new(), Vec::new());
+    for terms in [TableTerms::idempotency()].iter().chain(listed) {
+        places.push(tables.len());
+        tables.extend(Table::with_servants(terms).map_err(|mistake| blame(terms, mistake))?);
+    }
+    if tables.len() > u16::MAX.into() {
+        return Err(CharterError::Count("tables"));
+    }
+    let mut names: Vec<_> = tables.iter().map(|table| &table.name).collect();
+    names.sort();
+    if let Some(pair) = names.windows(2).find(|pair| pair[0] == pair[1]) {
+        return Err(CharterError::RepeatedName(pair[0].clone()));
+    }
+    // Rules come second, since they may name any table.
+    for (terms, place) in listed.iter().zip(places.into_iter().skip(1)) {
+        let declared = Declared::compile(terms, &tables[place], &tables, roles);
+        tables[place].declared = declared.map_err(|mistake| blame(terms, mistake))?;
+    }
+    Ok(tables)
+}
+
 impl Table {
     pub fn may_read(&self, segments: &Segments, member: &MemberTerms) -> bool {
         is_granted(&self.read, segments, member)
     }
 
-    pub fn compile(terms: &TableTerms) -> Result<Table, String> {
-        let (name, rest) = terms.pattern.split_once('/').ok_or("it has no segments")?;
-        let names: Option<Vec<&str>> = rest.split('/').map(braced).collect();
-        let names = names.ok_or("each segment must be a name in braces")?;
-        if !crate::charter::is_name(name) || names.len() >= limits::KEY_SEGMENTS {
-            return Err("its name is not a plain word, or it has too many segments".into());
+    /// In a whole key, counting the name.
+    pub fn segments(&self) -> usize {
+        self.names.len() + 1
+    }
+
+    fn with_servants(terms: &TableTerms) -> Result<Vec<Table>, Mistake> {
+        let mut tables = vec![Table::new(terms, Origin::Listed)?];
+        for (name, order) in &terms.indexes {
+            let rows = index::table_terms(terms, &tables[0], name, order);
+            let table = rows.and_then(|rows| Table::new(&rows, Origin::Index).map_err(|it| it.why));
+            tables.push(table.map_err(at(&["indexes", name]))?);
         }
-        if terms.group.is_empty() {
-            return Err("its group names no segment".into());
+        for servant in credit::table_terms(terms) {
+            tables.push(Table::new(&servant, Origin::Credit)?);
         }
-        let place = |wanted: &str| match names.iter().filter(|name| **name == wanted).count() {
-            1 => Ok(1 + names.iter().take_while(|name| **name != wanted).count()),
-            _ => Err(format!("it must have exactly one segment {{{wanted}}}")),
+        Ok(tables)
+    }
+
+    fn new(terms: &TableTerms, origin: Origin) -> Result<Table, Mistake> {
+        let (region, group, read, look_up, write, create, fields, declared) = Default::default();
+        let mut table = Table {
+            name: terms.name().to_owned(),
+            kind: terms.kind,
+            names: segment_names(terms).map_err(at(&["pattern"]))?,
+            region,
+            group,
+            everywhere: terms.everywhere,
+            origin,
+            read,
+            look_up,
+            write,
+            create,
+            fields,
+            declared,
         };
-        let grant = |text: &String| -> Result<Grant, String> {
+        let region = terms.region.as_ref().map(|name| table.place(name));
+        table.region = region.transpose().map_err(at(&["region"]))?;
+        let group: Result<_, _> = terms.group.iter().map(|name| table.place(name)).collect();
+        table.group = group.map_err(at(&["group"]))?;
+        if table.group.is_empty() {
+            return Err(at(&["group"])("its group names no segment"));
+        }
+        if terms.everywhere && (terms.region.is_some() || terms.kind.is_counter()) {
+            return Err(at(&["everywhere"])("only records with no region can be kept everywhere"));
+        }
+        table.read = table.grants(&terms.read).map_err(at(&["read"]))?;
+        table.look_up = table.grants(&terms.look_up).map_err(at(&["look_up"]))?;
+        table.write = table.grants(&terms.write).map_err(at(&["write"]))?;
+        table.create = table.grants(&terms.create).map_err(at(&["create"]))?;
+        for (name, of) in &terms.fields {
+            let of = table.require_new_name(name).and_then(|()| FieldType::parse(of));
+            table.fields.push((name.clone(), of.map_err(at(&["fields", name]))?));
+        }
+        Ok(table)
+    }
+
+    fn place(&self, wanted: &str) -> Result<usize, String> {
+        let mut places = (1..).zip(&self.names).filter(|(_, name)| *name == wanted);
+        match (places.next(), places.next()) {
+            (Some((place, _)), None) => Ok(place),
+            _ => Err(format!("it must have exactly one segment {{{wanted}}}")),
+        }
+    }
+
+    /// Checks the name of a field, or of a record that is consulted.
+    fn require_new_name(&self, name: &str) -> Result<(), String> {
+        let is_plain = name.starts_with(|first: char| first.is_ascii_alphabetic())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
+        if !is_plain || parse::RESERVED.contains(&name) || self.names.iter().any(|it| it == name) {
+            return Err(format!("`{name}` is not a plain name, or is a segment's or a keyword"));
+        }
+        Ok(())
+    }
+
+    fn grants(&self, texts: &[String]) -> Result<Vec<Grant>, String> {
+        let grant = |text: &String| {
             let mut grant = Grant::default();
             for word in text.split(' ').filter(|_| text != "anyone") {
                 match (braced(word), &grant) {
-                    (Some(name), Grant { segment: None, .. }) => grant.segment = Some(place(name)?),
+                    (Some(name), Grant { segment: None, .. }) => {
+                        grant.segment = Some(self.place(name)?);
+                    }
                     (None, Grant { role: None, segment: None }) => grant.role = Some(word.into()),
                     _ => return Err(format!("\"{text}\" is not a grant")),
                 }
             }
             Ok(grant)
         };
-        Ok(Table {
-            name: name.to_owned(),
-            kind: terms.kind,
-            segments: names.len() + 1,
-            region: terms.region.as_deref().map(place).transpose()?,
-            group: terms.group.iter().map(|name| place(name)).collect::<Result<_, _>>()?,
-            read: terms.read.iter().map(grant).collect::<Result<_, _>>()?,
-            write: terms.write.iter().map(grant).collect::<Result<_, _>>()?,
-            create: terms.create.iter().map(grant).collect::<Result<_, _>>()?,
-            create_prefix: terms.create_prefix.clone(),
-        })
+        texts.iter().map(grant).collect()
     }
+}
+
+fn segment_names(terms: &TableTerms) -> Result<Vec<String>, &'static str> {
+    let (name, rest) = terms.pattern.split_once('/').ok_or("it has no segments")?;
+    let names: Option<Vec<_>> = rest.split('/').map(|it| braced(it).map(String::from)).collect();
+    let names = names.ok_or("each segment must be a name in braces")?;
+    if !crate::charter::is_name(name) || names.len() >= limits::KEY_SEGMENTS {
+        return Err("its name is not a plain word, or it has too many segments");
+    }
+    Ok(names)
 }
 
 /// Where a key, or a range's prefix, lives, and what its table allows there.
 #[derive(Debug)]
 pub struct Location<'a> {
+    /// If its table is kept everywhere, the shard that is asked for it.
     pub shard: ShardId,
     pub table_id: TableId,
     pub(crate) table: &'a Table,
@@ -196,17 +248,31 @@ impl Location<'_> {
         self.table.kind
     }
 
+    pub fn is_in(&self, shard: ShardId) -> bool {
+        self.shard == shard || self.table.everywhere
+    }
+
+    /// Whether it is a row of an index or the like, which follows from the writes to another table.
+    pub fn is_derived(&self) -> bool {
+        self.table.origin != Origin::Listed
+    }
+
+    /// Whether `member` may read it in any way: by its key, in a scan or from a feed.
     pub fn may_read(&self, member: &MemberTerms) -> bool {
         self.table.may_read(&self.segments, member)
+    }
+
+    /// Whether `member` may read it by its key.
+    pub fn may_look_up(&self, member: &MemberTerms) -> bool {
+        self.may_read(member) || self.grants(&self.table.look_up, member)
     }
 
     pub fn may_write(&self, member: &MemberTerms) -> bool {
         self.grants(&self.table.write, member)
     }
 
-    pub fn may_create(&self, member: &MemberTerms, value: &[u8]) -> bool {
-        let as_required = value.starts_with(self.table.create_prefix.as_bytes());
-        self.may_write(member) || (as_required && self.grants(&self.table.create, member))
+    pub fn may_create(&self, member: &MemberTerms) -> bool {
+        self.may_write(member) || self.grants(&self.table.create, member)
     }
 
     fn grants(&self, grants: &[Grant], member: &MemberTerms) -> bool {

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Charter, ConsortiumId, Digest, Hasher, Invalid, Key, KeyRange, MemberId, ReplicaId, Seat,
-    ShardId, TableId, Timestamp, View,
+    Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, ReplicaId,
+    Seat, ShardId, Shared, Timestamp, View,
 };
 
 /// The hash of a header.
@@ -90,7 +90,7 @@ struct HeaderFields {
     author: MemberId,
     ts: Timestamp,
     parts: PartDigests,
-    nets: Digest,
+    shared: Digest,
 }
 
 /// Encoded as a list. Most are short enough to lie within the header, and need no allocation.
@@ -127,10 +127,10 @@ impl Header {
         author: MemberId,
         ts: Timestamp,
         parts: Vec<(ShardId, Digest)>,
-        nets: Digest,
+        shared: Digest,
     ) -> Header {
         let parts = PartDigests(parts.into());
-        Header::hashed(HeaderFields { consortium, charter, author, ts, parts, nets })
+        Header::hashed(HeaderFields { consortium, charter, author, ts, parts, shared })
     }
 
     fn hashed(fields: HeaderFields) -> Header {
@@ -159,8 +159,8 @@ impl Header {
         Stamp { ts: self.ts(), id: self.id() }
     }
 
-    pub fn nets(&self) -> Digest {
-        self.0.0.nets
+    pub fn shared(&self) -> Digest {
+        self.0.0.shared
     }
 
     pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone {
@@ -303,10 +303,22 @@ impl Access {
 pub struct Item {
     pub key: Key,
     pub read: Option<Version>,
+    /// The [`Fields`] of the version that was read, if a rule consults them.
+    pub quote: Option<Box<str>>,
     pub write: Option<Write>,
 }
 
 impl Item {
+    pub fn new(key: impl Into<Key>, read: Option<Version>, write: Option<Write>) -> Item {
+        Item { key: key.into(), read, quote: None, write }
+    }
+
+    /// Whether it quotes something other than the fields of `value`, the version that it read.
+    pub fn misquotes(&self, value: &[u8]) -> bool {
+        let quote = self.quote.as_deref().map(Fields);
+        quote.is_some() && quote != Fields::of(value)
+    }
+
     pub fn access(&self) -> Access {
         match (&self.read, &self.write) {
             (_, None) => Access::Read,
@@ -326,28 +338,6 @@ pub struct Scan {
 /// Keeps a hash from confirming a guess at what it covers.
 pub type Salt = [u8; 16];
 
-/// One shard's net amount in one zero-sum table.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Net {
-    pub table: TableId,
-    pub shard: ShardId,
-    pub amount: i64,
-}
-
-/// What lets each shard see that the amounts it cannot see balance its own.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Nets {
-    pub salt: Salt,
-    /// Strictly sorted by table and shard, with no zeros.
-    pub entries: Vec<Net>,
-}
-
-impl Nets {
-    pub fn digest(&self) -> Digest {
-        Hasher::new("nets").with(self).finish()
-    }
-}
-
 /// What one shard sees of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Part {
@@ -355,7 +345,7 @@ pub struct Part {
     /// Strictly sorted by key.
     pub items: Vec<Item>,
     pub scans: Vec<Scan>,
-    pub nets: Nets,
+    pub shared: Shared,
 }
 
 impl Part {
@@ -363,7 +353,7 @@ impl Part {
     pub fn digest(&self) -> Digest {
         let mut hasher = Hasher::new("part").with(&self.salt).with(&(self.items.len() as u64));
         for item in &self.items {
-            hasher.add(&(&item.key, &item.read));
+            hasher.add(&(&item.key, &item.read, &item.quote));
             match &item.write {
                 None => hasher.add(&0u8),
                 Some(Write::Put(value)) => hasher.add(&(1u8, value.digest())),
@@ -371,7 +361,12 @@ impl Part {
                 Some(Write::Add(amount)) => hasher.add(&(3u8, amount)),
             }
         }
-        hasher.with(&self.scans).with(&self.nets).finish()
+        hasher.with(&self.scans).with(&self.shared).finish()
+    }
+
+    /// Only for a part whose items are in order.
+    pub fn item(&self, key: &Key) -> Option<&Item> {
+        self.items.binary_search_by(|item| item.key.cmp(key)).ok().map(|place| &self.items[place])
     }
 
     pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> {

@@ -13,12 +13,14 @@ from ledgerline._native import (
     ClaimId,
     Operation,
     Ruling,
+    accept,
     account_key,
     adjudicate,
-    agree,
     coordinate,
     enrol,
+    offer,
     pay,
+    refund,
     submit,
 )
 from ledgerline.errors import HarborError
@@ -30,14 +32,16 @@ __all__ = [
     "HarborError",
     "Operation",
     "Ruling",
+    "accept",
     "account_key",
     "adjudicate",
-    "agree",
     "coordinate",
     "enrol",
     "fhir",
     "inbox",
+    "offer",
     "pay",
+    "refund",
     "submit",
 ]
 

@@ -1,7 +1,8 @@
 //! What a generator saw. Generators only record; the audit and the report do all the judging.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Entry, Header, Key, Stamp, Submission, Value, Write};
+use ledgerline_harbor::{Cents, Link, Payment, Record, Status};
+use ledgerline_protocol::{Charter, Entry, Header, Key, Stamp, Submission, Value, Write};
 
 use crate::filler;
 use crate::job::Member;
@@ -21,9 +22,39 @@ pub(crate) struct Facts {
     pub stray_reads: Vec<Reading>,
     /// What keys held once everything was decided.
     pub finals: Vec<Reading>,
+    pub books: Books,
     /// Signatures that the clients verified while the clock ran.
     pub verifications: u64,
     pub attacks: Attacks,
+}
+
+/// What Harbor's records said once everything was decided.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Books {
+    /// Each status, with its stage.
+    pub statuses: Vec<(Key, String)>,
+    /// Each row of each member's index: the member, the status, and the stage that it was under.
+    pub listed: Vec<(String, Key, String)>,
+    /// Each payment and each link, with the amount that it says has moved.
+    pub paid: Vec<(Key, Cents)>,
+}
+
+impl Books {
+    pub fn note(&mut self, key: &Key, entry: &Entry) {
+        let Entry::Record { value, .. } = entry else { return };
+        let paid = |amount| (key.clone(), amount);
+        match key.as_str().split('/').next() {
+            Some("status") => {
+                let stage = Status::from_value(value).map_or("malformed", |it| it.stage.word());
+                self.statuses.push((key.clone(), stage.into()));
+            }
+            Some("payment") => {
+                self.paid.extend(Payment::from_value(value).map(|it| paid(it.amount)))
+            }
+            Some("link") => self.paid.extend(Link::from_value(value).map(|it| paid(it.fee))),
+            _ => {}
+        }
+    }
 }
 
 /// Hostile members' transactions, less those that they finish promptly to keep their good name.
@@ -99,8 +130,13 @@ impl Change {
 }
 
 impl Commit {
-    pub fn new(submission: &Submission, reads: Vec<Reading>) -> Commit {
-        let writes = submission.parts.iter().flat_map(|(_, part)| part.writes());
+    /// The rows of indexes are audited by listing them, and a record that is kept everywhere counts once.
+    pub fn new(charter: &Charter, submission: &Submission, reads: Vec<Reading>) -> Commit {
+        let writes = submission.parts.iter().flat_map(|(shard, part)| {
+            let counts =
+                |key| charter.locate(key).map_or(true, |it| it.shard == *shard && !it.is_derived());
+            part.writes().filter(move |(key, _)| counts(key))
+        });
         let writes = writes.map(|(key, write)| (key.clone(), Change::new(write))).collect();
         let header = &submission.header;
         Commit { author: header.author().0, stamp: header.stamp(), reads, writes }

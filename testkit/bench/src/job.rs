@@ -79,6 +79,10 @@ pub(crate) enum Load {
 }
 
 impl Load {
+    pub fn round(&self) -> u8 {
+        if let Load::Harbor(record) = self { record.round() } else { 0 }
+    }
+
     pub fn bytes(&self) -> usize {
         match self {
             Load::Harbor(record) => record.bytes(),

@@ -12,6 +12,13 @@ use crate::pulse::Pulse;
 use crate::slice::Slice;
 use crate::traffic::Traffic;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Contracts {
+    #[default]
+    Spread,
+    Everywhere,
+}
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// Shards of 6 replicas.
@@ -56,6 +63,16 @@ pub struct Options {
     #[arg(long, default_value_t = 0, value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(..=50_000_000))]
     pub backlog: u32,
+
+    /// Where contracts are kept. With `everywhere`, each shard has a copy and fewer transactions
+    /// cross shards, so its figure is not the benchmark's number.
+    #[arg(long, value_enum, default_value_t, conflicts_with_all = ["cluster", "trace"])]
+    pub contracts: Contracts,
+
+    /// How far below 0 each insurer's account may go, in place of Harbor's billion dollars. Payments
+    /// past it are denied.
+    #[arg(long, value_name = "DOLLARS", conflicts_with_all = ["cluster", "trace"])]
+    pub credit_limit: Option<u32>,
 
     /// Give every call a transaction of its own, even if others are queued for the same key.
     #[arg(long)]

@@ -18,7 +18,9 @@ use crate::job::Job;
 pub(crate) enum Order {
     /// Connect each member to every replica, and read what the run inherits.
     Connect,
-    Load,
+    Load {
+        round: u8,
+    },
     /// Offer the arrivals, and wait until each has ended.
     Run(Clock),
     /// Try to pay some paid claims again.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use ledgerline_cluster::{Cluster, Plan};
+use ledgerline_harbor::{INSURER, keep_contracts_everywhere};
 use ledgerline_history::Trace;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Charter, ReplicaId, Seat};
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::Options;
 use crate::faults::FaultKind;
+use crate::options::Contracts;
 use crate::slice::Slice;
 
 pub(crate) const MEMBERS: u16 = 340;
@@ -50,7 +52,15 @@ fn take_turn(dir: &Path, slice: Slice) -> Result<File> {
 
 fn plan(options: &Options, trace: Option<&Trace>) -> Result<Plan> {
     let Some(trace) = trace else {
-        return Ok(Plan::new(options.shards, options.members.unwrap_or(MEMBERS)));
+        let mut plan = Plan::new(options.shards, options.members.unwrap_or(MEMBERS));
+        if options.contracts == Contracts::Everywhere {
+            keep_contracts_everywhere(&mut plan.tables);
+        }
+        if let Some(dollars) = options.credit_limit {
+            let limits = plan.tables.iter_mut().filter_map(|table| table.credit.get_mut(INSURER));
+            limits.for_each(|limit| *limit = 100 * u64::from(dollars));
+        }
+        return Ok(plan);
     };
     ensure!(trace.members <= u16::MAX.into(), "the trace has too many members");
     let members = options.members.unwrap_or((trace.members as u16).max(REPLICAS as u16));

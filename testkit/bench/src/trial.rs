@@ -12,6 +12,7 @@ use crate::Options;
 use crate::clock::{Clock, wall_clock};
 use crate::faults::{self, Injected, Injector};
 use crate::findings::{Findings, Setting};
+use crate::harbor::Record;
 use crate::job::Job;
 use crate::monitor::{Monitor, SURVEY_EVERY, Totals};
 use crate::orders::Order;
@@ -147,7 +148,9 @@ impl Trial<'_> {
         }
         if loads > 0 {
             self.progress.counting("loading", loads);
-            pool.order(Order::Load, self.progress).await?;
+            for round in 0..Record::ROUNDS {
+                pool.order(Order::Load { round }, self.progress).await?;
+            }
             // Or the timed run would pay for moving it into the stores.
             self.progress.doing("sealing what was loaded");
             let loaded = self.rig.charter.epoch_of(wall_clock());

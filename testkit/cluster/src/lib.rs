@@ -23,6 +23,6 @@ mod topology;
 
 pub use cluster::Cluster;
 pub use error::ClusterError;
-pub use plan::{LiarSeat, Plan, trace_tables};
+pub use plan::{LiarSeat, Plan, development_tables, trace_tables};
 pub use process::{Usage, die_with};
 pub use topology::{Placement, Topology};

@@ -25,6 +25,8 @@ pub struct Plan {
     pub regions: u16,
     pub timing: Timing,
     pub liars: Vec<LiarSeat>,
+    /// At first, [`development_tables`].
+    pub tables: Vec<TableTerms>,
 }
 
 /// A replica that is run as `ledgerline liar --kind KIND`.
@@ -43,7 +45,14 @@ impl Default for Plan {
 
 impl Plan {
     pub fn new(shards: u16, members: u16) -> Plan {
-        Plan { shards, members, regions: 4, timing: Timing::default(), liars: Vec::new() }
+        Plan {
+            shards,
+            members,
+            regions: 4,
+            timing: Timing::default(),
+            liars: Vec::new(),
+            tables: development_tables(),
+        }
     }
 
     /// Puts a liar in every shard, each in the seat after the last one's.
@@ -92,10 +101,15 @@ impl Topology {
         Terms {
             founded: SystemTime::now().into(),
             timing: self.timing,
-            tables: [ledgerline_harbor::tables(), trace_tables()].concat(),
+            tables: self.tables.clone(),
             ..Terms::founding(ConsortiumId(rand::random()), shards, members)
         }
     }
+}
+
+/// Harbor's tables, and those of traces.
+pub fn development_tables() -> Vec<TableTerms> {
+    [ledgerline_harbor::tables(), trace_tables()].concat()
 }
 
 /// The tables that replayed traces use, which every development cluster has beside Harbor's.

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use ledgerline_protocol::Timing;
 use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{TableTerms, Timing};
 use serde::Deserialize;
 
 use crate::Plan;
@@ -19,6 +19,8 @@ pub struct Topology {
     #[serde(default)]
     pub timing: Timing,
     pub shards: Vec<Placement>,
+    #[serde(default = "crate::development_tables")]
+    pub tables: Vec<TableTerms>,
 }
 
 /// One shard.
@@ -44,6 +46,6 @@ impl Topology {
             replicas: ports.iter().map(|port| format!("127.0.0.1:{port}")).collect(),
         };
         let shards = (0..).zip(ports.chunks(REPLICAS)).map(place).collect();
-        Topology { members: plan.members, timing: plan.timing, shards }
+        Topology { members: plan.members, timing: plan.timing, shards, tables: plan.tables.clone() }
     }
 }

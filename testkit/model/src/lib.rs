@@ -8,10 +8,12 @@
 //! | [`voting`] | A shard's votes, appeals, seals and hand-overs keep commits final and in order, and decide everything |
 //! | [`deciding`] | The log shard decides a transaction once, and any four honest replicas can |
 //! | [`ordering`] | Readers that take no lock fit into one order with the writers, the snapshots and real time |
+//! | [`credit`] | Debits that run side by side never take an account past its limit, and all are decided |
 //!
 //! Each has a `Rules`, whose `BUILT` is the protocol as built. The tests weaken one rule at a time,
 //! and expect the search to find the run that breaks.
 
+pub mod credit;
 pub mod deciding;
 pub mod ordering;
 mod search;

@@ -68,7 +68,7 @@ impl Made {
         self.call.answer = match error {
             Error::Unknown { header, submission: Some(_) } => return self.sent(header),
             Error::Conflict => Answer::Conflict,
-            Error::Denied(_) => Answer::Denied,
+            Error::Denied(_) | Error::BrokenRule { .. } => Answer::Denied,
             Error::AlreadyExists { key } => Answer::Taken(key.to_string()),
             Error::AlreadySaved { proof } | Error::KeyReused { proof } => {
                 self.call.repeats = proof.map(|proof| stamp(&proof.header));

@@ -78,8 +78,7 @@ fn tables() -> Vec<TableTerms> {
             .in_region("region")
             .read_by(&["{payer}", "{provider}"])
             .written_by(&["insurer {payer}"])
-            .created_by(&["hospital {provider}"])
-            .created_as("open:"),
+            .created_by(&["hospital {provider}"]),
         TableTerms::new("rate/{code}", Kind::Record, &["code"])
             .read_by(&["anyone"])
             .written_by(&["insurer"]),
@@ -122,7 +121,7 @@ pub fn payment() -> Submission {
     let draft = Draft {
         reads: [("deed/r0/m0/7".into(), Version::Absent)].into(),
         writes: writes.map(|(key, write)| (key.into(), write)).into(),
-        scans: Vec::new(),
+        ..Draft::default()
     };
     build(INSURER, &draft)
 }

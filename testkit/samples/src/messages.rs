@@ -36,7 +36,7 @@ fn header() -> Header {
 /// The payment's first part, with every other kind of read added.
 fn part() -> Arc<Part> {
     let mut part = Part::clone(&payment().parts[0].1);
-    let read = |key: &str, version| Item { key: key.into(), read: Some(version), write: None };
+    let read = |key: &str, version| Item::new(key, Some(version), None);
     part.items.push(read("note/r0/m0/1", Version::Written(header().stamp())));
     part.items.push(read("visits/r0/m0", Version::Adds(Digest([4; 32]))));
     part.scans.push(Scan { range: range(), version: Digest([5; 32]) });

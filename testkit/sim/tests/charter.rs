@@ -225,7 +225,7 @@ fn a_change_that_leaves_out_a_shard_does_not_commit() {
     parts.truncate(1);
     let (consortium, named) = (world.charter().consortium(), vec![(SHARD, parts[0].1.digest())]);
     let header =
-        Header::new((consortium, header.charter()), AUTHOR, header.ts(), named, header.nets());
+        Header::new((consortium, header.charter()), AUTHOR, header.ts(), named, header.shared());
     assert_eq!(world.commit(&Submission { header, parts }), denied(Violation::Malformed));
     world.settle();
 }

@@ -113,10 +113,10 @@ fn with_empty_items(
     ts: Timestamp,
 ) -> Submission {
     let Submission { header, parts } = world.put(author, "rec/r0/g/x", "");
-    let items = vec![Item { key: "".into(), read: None, write: None }; count];
+    let items = vec![Item::new("", None, None); count];
     let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
-    let header = Header::new((consortium, 1), author, ts, digests, header.nets());
+    let header = Header::new((consortium, 1), author, ts, digests, header.shared());
     Submission { header, parts: vec![(ShardId(0), part)] }
 }
 
@@ -129,7 +129,7 @@ fn a_part_is_charged_for_the_memory_that_it_takes() {
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
     let requests = (0..20).map(|number| {
         let ts = header.ts() + ms(number);
-        let header = Header::new((consortium, 1), HOSTILE, ts, digests.clone(), header.nets());
+        let header = Header::new((consortium, 1), HOSTILE, ts, digests.clone(), header.shared());
         Request::Prepare { header, part: part.clone() }
     });
     assert!(turned_away(&mut world, requests.collect()) >= 17);

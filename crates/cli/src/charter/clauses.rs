@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use ledgerline_protocol::{
     MemberTerms, ReplicaTerms, ShardId, ShardTerms, TableTerms, Terms, Timestamp, Timing,
+    TransferTerms,
 };
 
 /// What `new` drops from `old`, and then what it adds.
@@ -64,16 +65,48 @@ fn clauses(terms: &Terms) -> Vec<String> {
 }
 
 fn table_clauses(table: &TableTerms) -> Vec<String> {
-    let TableTerms { pattern, kind, region, group, read, write, create, create_prefix } = table;
-    let place =
-        region.as_ref().map_or("any region".into(), |segment| format!("region {{{segment}}}"));
-    let mut clauses =
-        vec![format!("table {pattern}: {kind:?}, in {place}, grouped by {}", group.join(", "))];
-    for (verb, grants) in [("read", read), ("written", write), ("created", create)] {
-        clauses.extend(grants.iter().map(|grant| format!("table {pattern}: {verb} by {grant}")));
+    let TableTerms {
+        pattern,
+        kind,
+        region,
+        group,
+        everywhere,
+        read,
+        look_up,
+        write,
+        create,
+        delete,
+        fields,
+        consults,
+        changes,
+        rules,
+        transfer,
+        indexes,
+        credit,
+    } = table;
+    let place = match region {
+        Some(segment) => format!("region {{{segment}}}"),
+        None if *everywhere => "every shard".into(),
+        None => "any region".into(),
+    };
+    let mut clauses = vec![format!("{kind:?}, in {place}, grouped by {}", group.join(", "))];
+    let grants = [("read", read), ("looked up", look_up), ("written", write), ("created", create)];
+    for (verb, grants) in grants {
+        clauses.extend(grants.iter().map(|grant| format!("{verb} by {grant}")));
     }
-    if !create_prefix.is_empty() {
-        clauses.push(format!("table {pattern}: created beginning with {create_prefix}"));
+    clauses.extend(delete.iter().map(|condition| format!("deleted only if {condition}")));
+    let named = [("field", fields), ("consults", consults), ("rule", rules), ("index", indexes)];
+    for (what, entries) in named {
+        let on_one_line = |text: &String| text.replace('\n', " ");
+        clauses
+            .extend(entries.iter().map(|(name, it)| format!("{what} {name}: {}", on_one_line(it))));
     }
-    clauses
+    for (field, changes) in changes {
+        clauses.extend(changes.iter().map(|change| format!("{field} may go {change}")));
+    }
+    if let Some(TransferTerms { amount, from, to }) = transfer {
+        clauses.push(format!("comes with a transfer of {amount} from {from} to {to}"));
+    }
+    clauses.extend(credit.iter().map(|(who, limit)| format!("{who} may go {limit} below 0")));
+    clauses.iter().map(|clause| format!("table {pattern}: {clause}")).collect()
 }

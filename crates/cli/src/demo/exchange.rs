@@ -7,14 +7,14 @@ use ledgerline_client::{Client, MemberId, Options, Saved, ShardId, Transaction};
 use ledgerline_cluster::Cluster;
 use ledgerline_gateway::Meter;
 use ledgerline_harbor::{
-    Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
-    FeeSchedule, Operation, Pay, Procedure, Record, Ruling, Stage, Status, Submit, account_key,
-    agree, enrol,
+    Accept, Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
+    FeeSchedule, Offer, Operation, Pay, Procedure, Record, Ruling, Stage, Status, Submit,
+    account_key, enrol,
 };
 
 use crate::money::dollars;
 
-const KNEE_SCAN: Procedure = 73_721;
+pub const KNEE_SCAN: Procedure = 73_721;
 const BILLED: Cents = 185_000;
 const FEE: Cents = 120_000;
 const DEDUCTIBLE: Cents = 20_000;
@@ -58,8 +58,9 @@ impl Exchange {
     pub async fn sign_contract(&self) -> anyhow::Result<()> {
         let (payer, provider) = (self.insurer.name().into(), self.hospital.name().into());
         let contract = ContractId { payer, provider };
-        let fees = FeeSchedule { fees: [(KNEE_SCAN, FEE)].into() };
-        write(&self.insurer, |transaction| agree(transaction, &contract, &fees)).await
+        let schedule = FeeSchedule { fees: [(KNEE_SCAN, FEE)].into() };
+        save(&self.insurer, Offer { contract: contract.clone(), schedule }).await?;
+        save(&self.hospital, Accept { contract, offer: None }).await.map(drop)
     }
 
     fn claim(&self, region: &str, patient: &str) -> ClaimId {
@@ -84,7 +85,7 @@ impl Exchange {
         let allowed = narrate(&self.hospital, submit(&claim)).await?.value;
         println!("Insurer {insurer} adjudicates. Its contract allows {}.", dollars(allowed));
         let ruling = narrate(&self.insurer, adjudicate(&claim)).await?.value;
-        let Ruling::Approved { insurer_owes, patient_owes } = ruling else {
+        let Ruling::Approved { insurer_owes, patient_owes, .. } = ruling else {
             bail!("it was denied")
         };
         let (owed, share) = (dollars(insurer_owes), dollars(patient_owes));
@@ -94,6 +95,17 @@ impl Exchange {
         let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
         narrate(&self.insurer, coordinate).await?;
         Ok((claim, payment))
+    }
+
+    /// Takes a new patient's claim as far as its ruling, and returns what the insurer owes.
+    pub async fn approve(&self, region: &str, patient: &str) -> anyhow::Result<(ClaimId, Cents)> {
+        let claim = self.claim(region, patient);
+        cover(&self.insurer, &claim.coverage()).await?;
+        save(&self.hospital, submit(&claim)).await?;
+        match save(&self.insurer, adjudicate(&claim)).await?.value {
+            Ruling::Approved { insurer_owes, .. } => Ok((claim, insurer_owes)),
+            Ruling::Denied => bail!("it was denied"),
+        }
     }
 
     /// Takes a new patient's claim all the way, and returns its payment.

@@ -30,7 +30,10 @@ pub fn show(charter: &Charter, payment: &Saved<Cents>, out: &Path) -> anyhow::Re
     println!("{} is {} bytes, and names no patient and no", proof_path.display(), proof.len());
     println!("amount. Its signatures check out against the charter. Beside the parts, which the");
     println!("insurer shows to whom it likes, it proves these writes:");
-    for (key, write) in parts.parts.iter().flat_map(|(_, part)| part.writes()) {
+    // The rows of indexes follow from these.
+    let is_listed = |key| verifier.charter().locate(key).is_ok_and(|it| !it.is_derived());
+    let writes = parts.parts.iter().flat_map(|(_, part)| part.writes());
+    for (key, write) in writes.filter(|(key, _)| is_listed(key)) {
         match write {
             Write::Add(amount) => println!("  {:<28}adds {}", key.as_str(), dollars(*amount)),
             Write::Put(value) => println!("  {:<28}holds {} bytes", key.as_str(), value.len()),

@@ -5,7 +5,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_client::{Client, Key, Value};
 use ledgerline_gateway::{Panel, Parameters, Problem, ProblemType};
-use ledgerline_harbor::{Claim, ClaimId, Payment, Record, Response};
+use ledgerline_harbor::{Claim, ClaimId, Payment, Record, Refunded, Response};
 use serde::{Deserialize, Serialize};
 
 use crate::money::dollars;
@@ -21,7 +21,7 @@ struct Asked {
     claim: String,
 }
 
-/// One of a claim's write-once records. The page asks the gateway who wrote it, and when.
+/// One of a claim's records. The page asks the gateway who wrote it, and when.
 #[derive(Serialize)]
 struct Step {
     title: &'static str,
@@ -37,7 +37,7 @@ async fn history(
     let id = ClaimId::from_key(&Key::from(asked.claim)).ok_or_else(|| {
         not_found("a claim's key is claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER")
     })?;
-    let (claim, response, payment) = tokio::try_join!(
+    let (claim, response, payment, refund) = tokio::try_join!(
         step(&client, "Submitted", id.claim_key(), |claim: Claim| {
             format!("{} billed for procedure {}", dollars(claim.billed), claim.procedure)
         }),
@@ -47,9 +47,12 @@ async fn history(
         step(&client, "Paid", id.payment_key(), |payment: Payment| {
             format!("{} from {} to {}", dollars(payment.amount), id.payer, id.provider)
         }),
+        step(&client, "Refunded", id.refund_key(), |refunded: Refunded| {
+            format!("{} in all from {} to {}", dollars(refunded.total), id.provider, id.payer)
+        }),
     )?;
     let claim = claim.ok_or_else(|| not_found("there is no such claim"))?;
-    Ok(Json([Some(claim), response, payment].into_iter().flatten().collect()))
+    Ok(Json([Some(claim), response, payment, refund].into_iter().flatten().collect()))
 }
 
 async fn step<R: Record>(

@@ -84,7 +84,9 @@ impl Failure {
             Error::KeyReused { .. } => {
                 advised(Exit::Conflict, "Nothing was written. Give each request a key of its own.")
             }
-            Error::Denied(_) | Error::RequestUnstated => advised(Exit::Denied, ""),
+            Error::Denied(_) | Error::BrokenRule { .. } | Error::RequestUnstated => {
+                advised(Exit::Denied, "")
+            }
             Error::Stranger => advised(Exit::Denied, "Check that --key and --charter go together."),
             Error::Unavailable(Outage::Rejected(_)) => {
                 advised(Exit::Unavailable, "Check that the charter is the one that they run with.")

@@ -121,7 +121,9 @@ impl Import<'_> {
                 let advice = "Run the same command again: it resumes, and saves nothing twice.";
                 return Err(Failure::of(&error).unadvised().advise(advice).into());
             }
-            Err(Error::Denied(_) | Error::AlreadyExists { .. }) if size > 1 => {
+            Err(Error::Denied(_) | Error::BrokenRule { .. } | Error::AlreadyExists { .. })
+                if size > 1 =>
+            {
                 self.batch_lines = size / 2;
                 return Ok(true);
             }

@@ -2,8 +2,8 @@
 
 use ledgerline_client::{Client, Error, Options, Saved, Transaction};
 use ledgerline_harbor::{
-    Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, FeeSchedule,
-    Operation, Pay, Procedure, Submit, account_key, agree, enrol,
+    Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, FeeSchedule,
+    Offer, Operation, Pay, Procedure, Submit, account_key, enrol,
 };
 
 use super::{PATIENCE, TestCluster, patiently};
@@ -24,8 +24,9 @@ impl Exchange {
         let (hospital, other_hospital) = (cluster.client(2).await, cluster.client(3).await);
         let contract =
             ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
-        let fees = FeeSchedule { fees: [(PROCEDURE, 10_000)].into() };
-        write(&insurer, |transaction| agree(transaction, &contract, &fees)).await.unwrap();
+        let schedule = FeeSchedule { fees: [(PROCEDURE, 10_000)].into() };
+        save(&insurer, Offer { contract: contract.clone(), schedule }).await.unwrap();
+        save(&hospital, Accept { contract, offer: None }).await.unwrap();
         Exchange { insurer, other_insurer, hospital, other_hospital }
     }
 

@@ -56,6 +56,9 @@ fn an_idempotency_key_stands_for_one_request() {
         ("bill --as m7", bill(5), bill(6)),
     ] {
         let [first, other] = [first, other].map(|it| format!("{it} --idempotency-key {key}"));
+        if key.starts_with("bill") {
+            desk.said("claim accept m0 --as m7");
+        }
         desk.said(&first);
         desk.fails(&other, 4, "for a different request");
         assert!(desk.said(&first).starts_with("Already saved"));
@@ -65,7 +68,12 @@ fn an_idempotency_key_stands_for_one_request() {
 #[test]
 fn a_known_claim_identifier_is_refused_with_other_content() {
     let desk = Desk::with_liars();
-    for words in ["claim contract m7 1=500", "claim enrol r0 ada", "claim enrol r1 bob"] {
+    for words in [
+        "claim contract m7 1=500",
+        "claim accept m0 --as m7",
+        "claim enrol r0 ada",
+        "claim enrol r1 bob",
+    ] {
         desk.said(words);
     }
     let directory = json!({

@@ -48,6 +48,8 @@ pub(crate) struct Run<'a> {
     overtaken: u32,
     /// Aborts in a row that were put down to a stale read.
     stale: u32,
+    /// Aborts for a debit that the replicas could not see to be within its credit limit.
+    uncovered: u32,
     taken: BTreeMap<Key, Entry>,
     /// Why it has run out of time, if it does so before its next attempt is sent.
     delayed_by: Outage,
@@ -80,6 +82,7 @@ impl<'a> Run<'a> {
             met_outage: false,
             overtaken: 0,
             stale: 0,
+            uncovered: 0,
             taken: BTreeMap::new(),
             delayed_by: Outage::TimedOut,
             tickets: Vec::new(),
@@ -250,7 +253,8 @@ impl<'a> Run<'a> {
         Ok(slots)
     }
 
-    async fn vote(&self, draft: Draft) -> Result<Commit, Setback> {
+    async fn vote(&self, mut draft: Draft) -> Result<Commit, Setback> {
+        self.client.cover(&mut draft, self.reading(), self.uncovered).await?;
         let slots = self.slots_for(&draft).await?;
         let (client, checks, overtaken) = (self.client.clone(), self.checks_rules, self.overtaken);
         let writes_nothing = draft.writes.is_empty();

@@ -51,6 +51,7 @@ impl Run<'_> {
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { error, reason, source } = setback;
         self.slots = None;
+        self.uncovered += u32::from(reason == Some(Reason::Uncovered));
         self.stale = match (source, reason) {
             (Source::Votes, Some(Reason::StaleRead)) => self.stale + 1,
             (Source::Sibling, _) => self.stale,
@@ -95,7 +96,7 @@ impl Run<'_> {
                 }
                 OUTAGE_PAUSE
             }
-            _ => return Err(error),
+            _ => return Err(error.named(self.client.charter())),
         };
         self.back_off(least, error).await
     }

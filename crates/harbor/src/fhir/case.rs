@@ -12,7 +12,9 @@ use super::bill::line_ids;
 use super::resource::Resource;
 use super::response::Line;
 use crate::operations::{find, require};
-use crate::{Adjudicate, Claim, ClaimId, Error, Operation, Pay, Payment, Response, Ruling};
+use crate::{
+    Adjudicate, Claim, ClaimId, Error, Operation, Pay, Payment, Refunded, Response, Ruling,
+};
 
 /// Does one thing to all the lines of a Claim resource, and says where it then stands.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -82,16 +84,20 @@ impl Action {
 }
 
 async fn read_line(transaction: &Transaction, id: &ClaimId) -> Result<Line, Error> {
-    // Reading the status now saves each line a round trip of its own later.
-    let (claim, response, payment, _status) = try_join!(
+    let (claim, response, payment) = try_join!(
         require::<Claim>(transaction, id.claim_key()),
         find::<Response>(transaction, id.response_key()),
         find::<Payment>(transaction, id.payment_key()),
-        async { Ok(transaction.get(id.status_key()).await?) },
     )?;
+    let refund = match payment {
+        Some(_) => find::<Refunded>(transaction, id.refund_key()).await?,
+        // Reading the status now saves each line a round trip of its own later.
+        None => transaction.get(id.status_key()).await.map(|_| None)?,
+    };
     Ok(Line {
         billed: claim.billed,
         ruling: response.map(|response| response.ruling),
         paid: payment.map(|payment| payment.amount),
+        refunded: refund.map_or(0, |refund| refund.total),
     })
 }

@@ -9,6 +9,7 @@ use super::resource::{Reference, Resource};
 use crate::{Cents, ClaimId, Ruling};
 
 const ADJUDICATION: &str = "http://terminology.hl7.org/CodeSystem/adjudication";
+const OUR_ADJUDICATION: &str = "urn:ledgerline:adjudication";
 const PAYMENT_TYPE: &str = "http://terminology.hl7.org/CodeSystem/ex-paymenttype";
 
 /// The system of identifiers that are keys in the ledger.
@@ -19,6 +20,7 @@ pub(super) struct Line {
     pub billed: Cents,
     pub ruling: Option<Ruling>,
     pub paid: Option<Cents>,
+    pub refunded: Cents,
 }
 
 /// It is made from the ledger's records each time and never stored, so it cannot disagree with
@@ -79,9 +81,10 @@ impl ClaimResponse {
 
 /// What was billed, and once there is a ruling, what is allowed and the insurer's share of that.
 fn amounts(lines: &[Line], currency: Option<&str>) -> Value {
-    let (mut eligible, mut benefit) = (0, 0);
+    let (mut eligible, mut benefit, mut adjusted) = (0, 0, 0);
     for line in lines {
-        if let Some(Ruling::Approved { insurer_owes, patient_owes }) = line.ruling {
+        if let Some(Ruling::Approved { insurer_owes, patient_owes, adjustment }) = line.ruling {
+            adjusted += u64::from(adjustment);
             eligible += u64::from(insurer_owes) + u64::from(patient_owes);
             benefit += u64::from(insurer_owes);
         }
@@ -91,7 +94,9 @@ fn amounts(lines: &[Line], currency: Option<&str>) -> Value {
         amounts.extend([("eligible", eligible), ("benefit", benefit)]);
     }
     let entry = |(category, cents)| json!({ "category": concept(ADJUDICATION, category), "amount": money(cents, currency) });
-    amounts.into_iter().map(entry).collect()
+    // FHIR's own categories have none for an amount that is taken off what the contract allows.
+    let adjustment = json!({ "category": concept(OUR_ADJUDICATION, "adjustment"), "amount": money(adjusted, currency) });
+    amounts.into_iter().map(entry).chain((adjusted > 0).then_some(adjustment)).collect()
 }
 
 fn payment(lines: &[Line], currency: Option<&str>) -> Value {
@@ -102,7 +107,14 @@ fn payment(lines: &[Line], currency: Option<&str>) -> Value {
     };
     let kind = if lines.iter().all(is_settled) { "complete" } else { "partial" };
     let paid = lines.iter().filter_map(|line| line.paid).map(u64::from).sum();
-    json!({ "type": concept(PAYMENT_TYPE, kind), "amount": money(paid, currency) })
+    let mut payment =
+        json!({ "type": concept(PAYMENT_TYPE, kind), "amount": money(paid, currency) });
+    let refunded: u64 = lines.iter().map(|line| u64::from(line.refunded)).sum();
+    if refunded > 0 {
+        payment["adjustment"] = money(refunded, currency);
+        payment["adjustmentReason"] = concept(OUR_ADJUDICATION, "refunded");
+    }
+    payment
 }
 
 fn concept(system: &str, code: &str) -> Value {

@@ -164,10 +164,10 @@ fn the_response_says_how_far_the_lines_have_got() {
     let resource = Resource::parse(claim().to_string().as_bytes()).unwrap();
     let bill = Bill::new(&claim().to_string(), &directory()).unwrap();
     let respond = |states: [(Option<Ruling>, Option<Cents>); 2]| {
-        let lines = states.map(|(ruling, paid)| Line { billed: 1_010, ruling, paid });
+        let lines = states.map(|(ruling, paid)| Line { billed: 1_010, ruling, paid, refunded: 0 });
         ClaimResponse::new(bill.id(), &resource, &lines, SystemTime::UNIX_EPOCH).0
     };
-    let approved = Some(Ruling::Approved { insurer_owes: 707, patient_owes: 101 });
+    let approved = Some(Ruling::Approved { insurer_owes: 707, patient_owes: 101, adjustment: 0 });
 
     let queued = respond([(None, None); 2]);
     assert_eq!((&queued["outcome"], &queued["payment"]), (&json!("queued"), &Value::Null));

@@ -184,10 +184,11 @@ impl Charter {
         )?;
         let names = |terms: &Terms| Vec::from_iter(terms.members.iter().map(|it| it.name.clone()));
         require(names(new).starts_with(&names(old)), "list every earlier member, in order")?;
-        let layouts = |terms: &Terms| Vec::from_iter(terms.tables.iter().map(TableTerms::layout));
+        let kept = new.tables.iter().take(old.tables.len());
         require(
-            layouts(new).starts_with(&layouts(old)),
-            "list every earlier table, in order, with its pattern, kind and placement",
+            kept.map(TableTerms::layout).eq(old.tables.iter().map(TableTerms::layout)),
+            "list every earlier table, in order, with its pattern, kind, placement, fields and \
+             indexes, and with credit limits if and only if it had them",
         )?;
         require(
             old.shards.iter().map(|it| &it.region).eq(new.shards.iter().map(|it| &it.region)),

@@ -3,8 +3,7 @@
 use std::collections::HashSet;
 
 use super::{Charter, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
-use crate::table::Table;
-use crate::{MemberId, Party, PublicKey, ReplicaId, ShardId, TableTerms, limits};
+use crate::{MemberId, Mistake, Party, PublicKey, ReplicaId, ShardId, limits, table};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CharterError {
@@ -27,7 +26,7 @@ pub enum CharterError {
     #[error("{1} has two seats in shard {0}, so one dishonest member would be two faults")]
     TwoSeats(u16, String),
     #[error("table {0}: {1}")]
-    Table(String, String),
+    Table(String, Mistake),
     #[error("the charter's timing needs every entry above 0, and the grace below close_after_ms")]
     Timing,
     #[error("the threshold must be at least 1, and no more than the members that are not expelled")]
@@ -68,7 +67,6 @@ impl Charter {
         for (what, count, most) in [
             ("members", terms.members.len(), u16::MAX.into()),
             ("shards", terms.shards.len(), limits::SHARDS),
-            ("tables", terms.tables.len() + 1, u16::MAX.into()),
         ] {
             if !(1..=most).contains(&count) {
                 return Err(CharterError::Count(what));
@@ -103,9 +101,8 @@ impl Charter {
             charter.add_shard(ShardId(number as u16), shard)?;
         }
         charter.check_exchange_keys()?;
-        for table in [TableTerms::idempotency()].iter().chain(&terms.tables) {
-            charter.add_table(table)?;
-        }
+        let roles: Vec<&str> = terms.members.iter().map(|member| member.role.as_str()).collect();
+        charter.tables = table::compile(&terms.tables, &roles)?;
         Ok(charter)
     }
 
@@ -173,16 +170,6 @@ impl Charter {
                 return Err(CharterError::RepeatedKey(replica.to_string()));
             }
         }
-        Ok(())
-    }
-
-    fn add_table(&mut self, terms: &TableTerms) -> Result<(), CharterError> {
-        let table =
-            Table::compile(terms).map_err(|why| CharterError::Table(terms.pattern.clone(), why))?;
-        if self.tables.iter().any(|other| other.name == table.name) {
-            return Err(CharterError::RepeatedName(table.name));
-        }
-        self.tables.push(table);
         Ok(())
     }
 }

@@ -1,13 +1,13 @@
 //! Which table and shard hold a key, a range, or what a feed follows.
 
 use super::Charter;
-use crate::table::{Location, Segments};
+use crate::table::{Location, Origin, Segments};
 use crate::{Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
 
 impl Charter {
     pub fn locate<'a>(&'a self, key: &'a Key) -> Result<Location<'a>, Violation> {
         let (location, segments) = self.locate_segments(key.as_str())?;
-        (segments == location.table.segments).then_some(location).ok_or(Violation::BadKey)
+        (segments == location.table.segments()).then_some(location).ok_or(Violation::BadKey)
     }
 
     pub fn locate_range<'a>(&'a self, range: &'a KeyRange) -> Result<Location<'a>, Violation> {
@@ -16,7 +16,7 @@ impl Charter {
             if violation == Violation::BadKey { Violation::BadRange } else { violation }
         })?;
         let mut bounds = range.after.iter().chain(&range.through);
-        let valid = segments < location.table.segments
+        let valid = segments < location.table.segments()
             && !location.kind().is_counter()
             && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES);
         valid.then_some(location).ok_or(Violation::BadRange)
@@ -28,12 +28,14 @@ impl Charter {
         let prefix = prefix.strip_suffix('/').unwrap_or(prefix);
         let (number, segments, count) = self.split(prefix)?;
         let table = &self.tables[number];
-        if count > table.segments {
+        if count > table.segments() {
             return Err(Violation::BadKey);
         }
         let shards = match (self.locate_segments(prefix), table.region) {
             (Ok((location, _)), _) => vec![location.shard],
             (_, Some(place)) if place < count => self.shards_in(segments[place])?.to_vec(),
+            // Each shard has all of it, and would tell the same changes again.
+            _ if table.everywhere => vec![ShardId(0)],
             _ => self.shards.clone(),
         };
         Ok(Scope { prefix, shards, table })
@@ -72,14 +74,19 @@ impl Charter {
             return Err(Violation::BadKey);
         }
 
-        let candidates = match table.region {
-            None => &self.shards[..],
-            Some(place) => self.shards_in(segments[place])?,
+        let shard = if table.origin == Origin::Index {
+            let named = segments[1].parse().ok().map(ShardId).filter(|it| self.has_shard(*it));
+            named.ok_or(Violation::BadKey)?
+        } else {
+            let candidates = match table.region {
+                None => &self.shards[..],
+                Some(place) => self.shards_in(segments[place])?,
+            };
+            let mut group = Hasher::new("group");
+            table.group.iter().for_each(|place| group.add(segments[*place]));
+            let draw = u64::from_le_bytes(group.finish().0.as_chunks().0[0]);
+            candidates[(draw % candidates.len() as u64) as usize]
         };
-        let mut group = Hasher::new("group");
-        table.group.iter().for_each(|place| group.add(segments[*place]));
-        let draw = u64::from_le_bytes(group.finish().0.as_chunks().0[0]);
-        let shard = candidates[(draw % candidates.len() as u64) as usize];
         Ok((Location { shard, table_id: TableId(number as u16), table, segments }, count))
     }
 }

@@ -4,6 +4,7 @@ mod audit;
 mod batches;
 mod chain;
 mod charter;
+mod declared;
 mod evidence;
 mod limits;
 mod merkle;

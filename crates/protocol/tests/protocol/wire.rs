@@ -51,7 +51,7 @@ fn prepare(items: Vec<Item>) -> Vec<u8> {
 
 #[test]
 fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
-    let bytes = prepare(vec![Item { key: "".into(), read: None, write: None }; 200_000]);
+    let bytes = prepare(vec![Item::new("", None, None); 200_000]);
     assert!(bytes.len() < limits::FRAME_BYTES);
     assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));
     assert!(decode_stored::<Message>(&bytes).is_ok(), "what is on disk is not rationed");
@@ -61,6 +61,7 @@ fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
 fn the_largest_part_fits_in_a_frame() {
     let value = vec![0; limits::PART_BYTES / limits::PART_KEYS];
     let item = Item {
+        quote: Some("".into()),
         key: "k".repeat(limits::KEY_BYTES).into(),
         read: Some(Version::Written(Stamp::default())),
         write: Some(Write::Put(value.into())),

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Entry, Epoch, Key, KeyRange, Row, Seal, Selection, Stamp, Timestamp, Version, Write,
-    decode_stored, limits,
+    Charter, Cover, Entry, Epoch, Item, Key, KeyRange, Row, Seal, Selection, Stamp, Timestamp,
+    Version, Write, decode_stored, limits,
 };
 
 use super::bloom::Bloom;
 use super::conflicts::Locks;
+use super::debits::Debits;
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Stored};
 use crate::io::{Change, Store, StoreError};
@@ -37,6 +38,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     not_yet_durable: Option<Epoch>,
     /// With them are the committed writes that are not in the store's data yet, nor spilled.
     locks: Locks,
+    debits: Debits,
     /// Exactly what the store's data holds now, for some keys.
     cache: RefCell<RowCache>,
     /// No transaction after this epoch is spilled. `None` if none is.
@@ -57,6 +59,7 @@ impl<S: Store> Ledger<S> {
             applying: None,
             not_yet_durable: None,
             locks: Locks::default(),
+            debits: Debits::default(),
             cache: RowCache::new(seed).into(),
             spilled_through: None,
             spilled_keys: Bloom::default(),
@@ -96,6 +99,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         &mut self.locks
     }
 
+    pub fn debits_mut(&mut self) -> &mut Debits {
+        &mut self.debits
+    }
+
     pub fn applied(&self) -> Epoch {
         self.metadata.applied()
     }
@@ -122,6 +129,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The store now holds exactly the state at `seal`.
     pub fn reach(&mut self, seal: Seal) {
+        self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);
         self.applying = None;
@@ -340,6 +348,41 @@ impl<S: Store + ?Sized> Ledger<S> {
         let (version, bytes) = outline.unwrap_or((Version::Absent, 0));
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes);
         version
+    }
+
+    /// The version of the key that `item` reads, and whether the item misquotes it.
+    pub fn version_for(&self, item: &Item) -> (Version, bool) {
+        match item.quote.as_ref().and_then(|_| self.look_at(None, &item.key)) {
+            Some(Stored::Record { stamp, value }) => {
+                (Version::Written(stamp), item.misquotes(&value))
+            }
+            _ => (self.version(&item.key), false),
+        }
+    }
+
+    /// Whether what is known here covers a debit of the transaction at `stamp`, whose reads are current.
+    pub fn covers(&self, charter: &Charter, stamp: Stamp, cover: &Cover) -> bool {
+        match cover {
+            Cover::Budget { debits, debited, since, amount, budget } => {
+                let sealed = Stored::total(self.stored(debits).as_ref()) - debited;
+                let unsealed = self.debits.since(debits, charter.epoch_of(*since));
+                sealed.max(0) + unsealed + amount <= *budget
+            }
+            // In the middle of a catch-up the two counters may be of different seals.
+            Cover::Balance { debits, debited, account, balance } => {
+                self.metadata.frontier == self.metadata.base
+                    && self.total_before(debits, stamp) >= *debited
+                    && self.total_before(account, stamp) >= *balance
+            }
+        }
+    }
+
+    fn total_before(&self, counter: &Key, before: Stamp) -> i128 {
+        let adds = self.unsealed_writes(counter);
+        self.work_bytes.update(|work| work + KEY_WORK_BYTES + adds.len() * WRITE_WORK_BYTES);
+        let earlier = adds.iter().take_while(|(stamp, _)| *stamp < before);
+        let add = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
+        Stored::total(earlier.fold(self.stored(counter), add).as_ref())
     }
 
     /// What entries, versions and scans have cost since the last call, so that someone pays for it.

@@ -2,6 +2,7 @@
 
 mod bloom;
 mod conflicts;
+mod debits;
 mod key_map;
 mod ledger;
 pub(crate) mod page_format;

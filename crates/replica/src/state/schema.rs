@@ -123,6 +123,10 @@ impl Stored {
         *stamp
     }
 
+    pub fn total(counter: Option<&Stored>) -> i128 {
+        if let Some(Stored::Counter { total, .. }) = counter { *total } else { 0 }
+    }
+
     pub fn value_bytes(&self) -> usize {
         if let Stored::Record { value, .. } = self { value.len() } else { 0 }
     }

@@ -228,6 +228,8 @@ impl Transactions {
         let before = std::mem::replace(&mut transaction.lock, lock);
         let Some(part) = transaction.part.as_ref().filter(|_| before != lock) else { return };
         cx.ledger.locks_mut().change(stamp, part, &mut transaction.handles, before, lock);
+        let epoch = cx.epoch_of(stamp);
+        cx.ledger.debits_mut().note_lock(epoch, part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);
         if matches!(lock, Lock::None | Lock::Committed) {
             self.wake_waiters(stamp);

@@ -24,14 +24,26 @@ const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
 fn freshness(cx: &Context, part: &Part) -> Freshness {
-    let keys = (part.items.iter())
-        .filter_map(|item| Some(vote_rules::freshness(item.read?, cx.ledger.version(&item.key))));
+    let keys = part.items.iter().filter_map(|item| {
+        let (read, (ours, is_misquoted)) = (item.read?, cx.ledger.version_for(item));
+        Some(if read == ours && is_misquoted {
+            Freshness::Stale
+        } else {
+            vote_rules::freshness(read, ours)
+        })
+    });
     let ranges = part.scans.iter().map(|scan| {
         let (rows, more) = cx.ledger.scan(None, &scan.range, limits::SCAN_ROWS);
         let is_same = !more && scan_version(&rows) == scan.version;
         if is_same { Freshness::Current } else { Freshness::Different }
     });
     keys.chain(ranges).max().unwrap_or(Freshness::Current)
+}
+
+/// Rule 6, for first votes only: each debit is within its account's credit limit.
+fn is_covered(cx: &Context, header: &Header, part: &Part) -> bool {
+    part.covers(&cx.charter, header)
+        .all(|cover| cx.ledger.covers(&cx.charter, header.stamp(), &cover))
 }
 
 impl Transactions {
@@ -259,6 +271,11 @@ impl Transactions {
         let rivals = Rivals::of(cx, stamp, part);
         match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
             Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
+            Ruling::Cast(ballot)
+                if ballot.vote() == Vote::Commit && !is_covered(cx, header, part) =>
+            {
+                abort(Reason::Uncovered)
+            }
             ruling => self.review(cx, header, &rivals, &ruling).map(|()| ruling),
         }
     }

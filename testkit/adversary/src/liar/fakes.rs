@@ -67,7 +67,7 @@ pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -
         }
     }
     let parts = header.shards().map(|shard| (shard, part.digest())).collect();
-    let header = Header::new(wire.charter.name_at(ts), header.author(), ts, parts, header.nets());
+    let header = Header::new(wire.charter.name_at(ts), header.author(), ts, parts, header.shared());
     Listed { header, part: Arc::new(part), committed: wire.one_in(2) }
 }
 

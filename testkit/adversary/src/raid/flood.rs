@@ -55,7 +55,7 @@ fn desert(kit: &mut Kit, replica: ReplicaId, also_named: Option<ShardId>) {
         } else {
             (kit.decoy(replica.shard), Version::Absent, backdated)
         };
-    let part = kit.part(vec![Item { key, read: Some(version), write: None }]);
+    let part = kit.part(vec![Item::new(key, Some(version), None)]);
     let header = kit.attack(&[replica], &part, also_named, ts);
     let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
     let evidence = Relayed { statement, macs: Vec::new() };

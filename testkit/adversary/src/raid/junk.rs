@@ -42,10 +42,10 @@ impl Tactic for Junk {
         // A finisher may hand the part on. Only a second shard makes sure that it cannot commit.
         let header = if other.is_some() && kit.dice.random_ratio(1, LEGAL) {
             let write = Some(Write::Put(vec![0; limits::VALUE_BYTES].into()));
-            let part = kit.part(vec![Item { key: kit.decoy(kit.besieged), read: None, write }]);
+            let part = kit.part(vec![Item::new(kit.decoy(kit.besieged), None, write)]);
             kit.attack(&gates, &part, other, ts)
         } else {
-            let empty = Item { key: "".into(), read: None, write: None };
+            let empty = Item::new("", None, None);
             let part = kit.part(vec![empty; MOST_ITEMS >> self.refusals]);
             kit.attack(&gates, &part, None, ts)
         };

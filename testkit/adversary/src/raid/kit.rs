@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Done, Session};
 use ledgerline_protocol::{
-    Answer, Charter, Digest, Draft, Header, Item, Key, MemberId, Nets, Part, Query, ReplicaId,
-    Reply, Request, ShardId, Tag, Target, Timestamp, TransactionId, Verifier, Version,
+    Answer, Charter, Digest, Draft, Header, Item, Key, MemberId, Part, Query, ReplicaId, Reply,
+    Request, ShardId, Shared, Tag, Target, Timestamp, TransactionId, Verifier, Version,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,8 +100,12 @@ impl Kit {
     }
 
     pub fn part(&mut self, items: Vec<Item>) -> Arc<Part> {
-        let nets = Nets { salt: [0; 16], entries: Vec::new() };
-        Arc::new(Part { salt: self.dice.random(), items, scans: Vec::new(), nets })
+        Arc::new(Part {
+            salt: self.dice.random(),
+            items,
+            scans: Vec::new(),
+            shared: Shared::default(),
+        })
     }
 
     /// Sends `part` to these replicas of one shard. The header may also name a part for another
@@ -117,7 +121,7 @@ impl Kit {
         parts.extend(also_named.map(|shard| (shard, Digest(self.dice.random()))));
         parts.sort_unstable();
         let name = self.charter.name_at(ts);
-        let header = Header::new(name, self.member, ts, parts, part.nets.digest());
+        let header = Header::new(name, self.member, ts, parts, part.shared.digest());
         let prepare = || Request::Prepare { header: header.clone(), part: part.clone() };
         self.volley.requests.extend(replicas.iter().map(|replica| (*replica, prepare())));
         self.volley.attacks.push(header.id());

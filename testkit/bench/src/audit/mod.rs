@@ -4,6 +4,7 @@
 //! writes in that order, and compare with every read of it and with what it holds in the end.
 
 mod batches;
+mod books;
 #[cfg(test)]
 mod tests;
 
@@ -38,6 +39,12 @@ pub(crate) enum Breach {
     OutOfTurn(Key),
     #[error("a batch did not commit what its calls had left in {0}")]
     LeftOut(Key),
+    #[error("{key} fell to {balance}, which is past its credit limit")]
+    Overdrawn { key: Key, balance: i128 },
+    #[error("an index does not list {0} exactly once, at its stage")]
+    Index(Key),
+    #[error("{key} moved by {moved}, but the records of payments come to {recorded}")]
+    Unrecorded { key: Key, moved: i128, recorded: i128 },
 }
 
 /// Something that happened to one key.
@@ -82,6 +89,13 @@ fn events(facts: &Facts) -> impl Iterator<Item = (&Key, Event<'_>)> {
 
 /// Every breach that the generators' facts show. It takes a thread for each generator.
 pub(crate) fn audit(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
+    let books = in_parallel([books::check_indexes, books::check_transfers].into_iter(), |check| {
+        check(facts)
+    });
+    check_history(charter, facts).into_iter().chain(books.into_iter().flatten()).collect()
+}
+
+fn check_history(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
     let piles = facts.len();
     let dealt = in_parallel(facts.iter(), |facts| {
         let mut dealt = vec![Vec::new(); piles];
@@ -121,6 +135,11 @@ pub(crate) fn in_parallel<I: Send, O: Send>(
 
 fn kind(charter: &Charter, key: &Key) -> Option<Kind> {
     charter.locate(key).ok().map(|location| location.kind())
+}
+
+fn is_overdrawn(charter: &Charter, key: &Key, balance: i128) -> bool {
+    let line = charter.locate(key).ok().and_then(|location| location.credit_line(charter));
+    line.is_some_and(|line| balance < -line.limit)
 }
 
 /// Adds up the final balances alone, so that it relies on no one's account of what was saved.
@@ -194,6 +213,9 @@ fn check_key<'a>(
                     replay.contents.is_some() && kind(charter, key) == Some(Kind::WriteOnce);
                 require(!again, Breach::CreatedTwice)?;
                 replay.apply(*change);
+                if matches!(change, Change::Add(..0)) && is_overdrawn(charter, key, replay.total) {
+                    return Err(Breach::Overdrawn { key: key.clone(), balance: replay.total });
+                }
                 unread = true;
             }
             Event::Read(_, held) => {

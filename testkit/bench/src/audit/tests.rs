@@ -72,7 +72,7 @@ impl Run {
 fn check(plant: impl FnOnce(&mut Run), expected: &[Breach]) {
     let mut run = Run::clean();
     plant(&mut run);
-    let found = audit(&charter_of(1, 8), &[run.hospital, run.insurer]);
+    let found = check_history(&charter_of(1, 8), &[run.hospital, run.insurer]);
     let same = found.len() == expected.len() && expected.iter().all(|one| found.contains(one));
     assert!(same, "found {found:?}");
 }
@@ -184,4 +184,15 @@ fn each_call_of_a_batch_is_checked() {
 #[test]
 fn a_write_that_was_never_read_back_does_not_pass() {
     check(|run| drop(run.insurer.finals.remove(0)), &[Breach::Unread(PAYMENT.into())]);
+}
+
+#[test]
+fn an_account_that_passes_its_limit_is_found_even_if_it_comes_back() {
+    let plant = |run: &mut Run| {
+        for (ts, amount) in [(11, 6), (12, -6)] {
+            let money = [(PAYER, Change::Add(amount)), (PROVIDER, Change::Add(-amount))];
+            run.hospital.commits.push(commit(ts, &[], &money));
+        }
+    };
+    check(plant, &[Breach::Overdrawn { key: PROVIDER.into(), balance: -1 }]);
 }

@@ -1,29 +1,35 @@
 //! Writing what must be there before the clock starts, through ordinary transactions.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use ledgerline_client::{Error, Key, Outcome, Transaction};
+use ledgerline_harbor as harbor;
 
 use super::{Generator, persist, tell};
 use crate::filler::labelled;
 use crate::job::{Load, Member};
 use crate::orders::Notice;
 
-/// A load has up to two keys, and a batch may fall all in one shard.
-const BATCH_LOADS: usize = ledgerline_protocol::limits::PART_KEYS / 2;
+/// A load has up to four keys, and a batch may fall all in one shard.
+const BATCH_LOADS: usize = ledgerline_protocol::limits::PART_KEYS / 4;
+
+/// How long a load waits for what it builds on, which a generator on another host may have to write.
+const OTHER_HOSTS_LOAD_WITHIN: Duration = Duration::from_secs(600);
 
 /// A batch ends with the load that takes it past this.
 const BATCH_BYTES: usize = 512 << 10;
 
 const BATCHES_IN_FLIGHT: usize = 4;
 
-/// Each member's loads in batches, with the members taking turns.
-fn batches(loads: &[(Member, Load)]) -> Vec<(Member, Vec<&Load>)> {
+/// Each member's loads of one round in batches, with the members taking turns.
+fn batches(loads: &[(Member, Load)], round: u8) -> Vec<(Member, Vec<&Load>)> {
     let mut open = BTreeMap::<Member, (Vec<&Load>, usize)>::new();
     let mut batches = Vec::new();
-    for (member, load) in loads {
+    for (member, load) in loads.iter().filter(|(_, load)| load.round() == round) {
         let (batch, bytes) = open.entry(*member).or_default();
         batch.push(load);
         *bytes += load.bytes();
@@ -47,42 +53,52 @@ pub(super) fn put(transaction: &Transaction, writer: u64, key: &str, size: usize
 }
 
 impl Generator {
-    pub(super) async fn load(&self) -> Result<()> {
+    pub(super) async fn load(&self, round: u8) -> Result<()> {
         let load = |(member, batch): (Member, Vec<_>)| async move {
-            persist(|| self.try_batch(member, &batch)).await?;
+            let began = Instant::now();
+            while let Err(unready) = persist(|| self.try_batch(member, &batch)).await? {
+                let may_come = matches!(unready, harbor::Error::Missing(_));
+                ensure!(may_come && began.elapsed() < OTHER_HOSTS_LOAD_WITHIN, unready);
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
             tell(&Notice::Progress(batch.len() as u64));
             anyhow::Ok(())
         };
-        let batches = stream::iter(batches(&self.job.loads)).map(Ok);
+        let batches = stream::iter(batches(&self.job.loads, round)).map(Ok);
         batches.try_for_each_concurrent(BATCHES_IN_FLIGHT, load).await.context("cannot load")
     }
 
     /// It never fails while the batch might yet commit, so it is safe to repeat.
-    async fn try_batch(&self, member: Member, batch: &[&Load]) -> Result<(), Error> {
-        let write = |transaction: Transaction| async move {
-            let mut random = self.fork_random();
-            for load in batch {
-                match load {
-                    Load::Harbor(record) => {
-                        record.write(&transaction, &self.job.names, &mut random)
-                    }
-                    Load::Trace { key, size } => put(&transaction, 0, key, *size),
-                }
+    async fn try_batch(
+        &self,
+        member: Member,
+        batch: &[&Load],
+    ) -> Result<Result<(), harbor::Error>, Error> {
+        let write_one = async |transaction: &Transaction, load: &Load| match load {
+            Load::Harbor(record) => {
+                record.write(transaction, &self.job.names, &mut self.fork_random()).await
             }
-            Ok(())
+            Load::Trace { key, size } => {
+                put(transaction, 0, key, *size);
+                Ok(())
+            }
+        };
+        let write = |transaction: Transaction| async move {
+            try_join_all(batch.iter().map(|load| write_one(&transaction, load))).await
         };
         let client = self.client(member);
         let submission = match client.transact(write).await {
             Ok(saved) => saved.expect_commit().submission.clone(),
-            Err(Error::Unknown { header, submission: Some(submission) }) => {
+            Err(harbor::Error::Ledger(Error::Unknown { header, submission: Some(submission) })) => {
                 match persist(|| client.outcome(&header)).await? {
                     Outcome::Committed(_) => submission,
                     Outcome::Aborted => return Err(Error::Conflict),
                 }
             }
-            Err(error) => return Err(error),
+            Err(harbor::Error::Ledger(error)) => return Err(error),
+            Err(unready) => return Ok(Err(unready)),
         };
         self.note_commit(&submission, Vec::new());
-        Ok(())
+        Ok(Ok(()))
     }
 }

@@ -118,9 +118,11 @@ impl Generator {
     async fn obey(self: &Rc<Self>, order: Order) -> Result<()> {
         match order {
             Order::Connect => self.connect().await,
-            Order::Load => {
-                ledgerline_server::warm_heap(self.job.arrivals.len() * BYTES_FOR_AN_ARRIVAL);
-                self.load().await
+            Order::Load { round } => {
+                if round == 0 {
+                    ledgerline_server::warm_heap(self.job.arrivals.len() * BYTES_FOR_AN_ARRIVAL);
+                }
+                self.load(round).await
             }
             Order::Run(clock) => self.offer(clock).await,
             Order::Cheat => self.cheat().await,
@@ -154,8 +156,12 @@ impl Generator {
         Xoshiro256PlusPlus::from_rng(&mut *self.random.borrow_mut())
     }
 
+    fn commit(&self, submission: &Submission, reads: Vec<Reading>) -> Commit {
+        Commit::new(self.client(submission.header.author().0).charter(), submission, reads)
+    }
+
     fn note_commit(&self, submission: &Submission, reads: Vec<Reading>) {
-        self.facts.borrow_mut().commits.push(Commit::new(submission, reads));
+        self.facts.borrow_mut().commits.push(self.commit(submission, reads));
     }
 
     /// Notes a call that may share its `submission`, and takes the writes out of that if another call
@@ -175,7 +181,7 @@ impl Generator {
     }
 
     fn note_doubt(&self, submission: &Submission, reads: Vec<Reading>) {
-        let (header, commit) = (submission.header.clone(), Commit::new(submission, reads));
+        let (header, commit) = (submission.header.clone(), self.commit(submission, reads));
         self.doubts.borrow_mut().push(Doubt { header, commit });
     }
 }

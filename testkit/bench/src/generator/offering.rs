@@ -228,6 +228,7 @@ impl Generator {
                 | Error::Stranger
                 | Error::Setup(_) => Outcome::Unavailable,
                 Error::Denied(_)
+                | Error::BrokenRule { .. }
                 | Error::AlreadyExists { .. }
                 | Error::AlreadySaved { .. }
                 | Error::KeyReused { .. }
@@ -257,8 +258,7 @@ impl Generator {
         let sample = paid.iter().step_by(paid.len().div_ceil(SECOND_PAYMENTS).max(1));
         join_all(sample.map(|claim| async move {
             let attempt = |transaction: Transaction| async move {
-                pay_again(&transaction, &self.job.names, *claim);
-                Ok(())
+                pay_again(&transaction, &self.job.names, *claim).await
             };
             let payer = claim.plan.payer;
             self.note_result(payer, self.client(payer).transact(attempt).await, Vec::new(), None);

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Entry, Epoch, Error, Key, Outage, Outcome};
+use ledgerline_client::{Entry, Epoch, Error, Key, Listed, Outage, Outcome, Snapshot};
+use ledgerline_harbor::{Stage, claims_at};
 
 use super::{Generator, persist};
 use crate::facts::{Change, Doubt, Reading};
@@ -15,6 +16,11 @@ const BYTES_IN_FLIGHT: usize = 4 << 20;
 
 /// A snapshot does not last, so a fresh one is taken after this many rounds of reads.
 const ROUNDS_PER_SNAPSHOT: usize = 64;
+
+const MEMBERS_LISTING: usize = 4;
+
+/// A page may read this many rows in every shard, so few large pages cost less than many small ones.
+const LISTED_AT_ONCE: usize = 200_000;
 
 const DOUBTS_IN_FLIGHT: usize = 64;
 
@@ -71,16 +77,46 @@ impl Generator {
     /// replica is. Nothing is written after `decided`, so any later one will do as well.
     pub(super) async fn read_back(&self, decided: Epoch) -> Result<()> {
         for keys in self.keys_to_read_back().chunks(ROUNDS_PER_SNAPSHOT * self.reads_in_flight()) {
-            let newest = || async {
-                let epoch = self.client(keys[0].0).snapshot().await?.epoch();
-                if epoch >= decided { Ok(epoch) } else { Err(Outage::TimedOut.into()) }
-            };
-            let epoch = persist(newest).await.context("cannot take a snapshot")?;
+            let epoch = self.snapshot(keys[0].0, decided).await?.epoch();
             let read = |member, key| async move {
-                self.client(member).snapshot_at(epoch).entry(key).await
+                let entry = self.client(member).snapshot_at(epoch).entry(&key).await?;
+                self.facts.borrow_mut().books.note(&key, &entry);
+                Ok(entry)
             };
             let readings = self.read_all(keys, read).await?;
             self.facts.borrow_mut().finals.extend(readings);
+        }
+        // A member's account is watched by just one generator, of all hosts'.
+        let accounts = self.job.watched.iter().filter(|(_, key)| key.starts_with("account/"));
+        let members = stream::iter(accounts.map(|(member, _)| Ok(*member)));
+        members
+            .try_for_each_concurrent(MEMBERS_LISTING, |member| self.list_claims(member, decided))
+            .await
+    }
+
+    async fn snapshot(&self, member: Member, decided: Epoch) -> Result<Snapshot> {
+        let newest = || async {
+            let snapshot = self.client(member).snapshot().await?;
+            if snapshot.epoch() >= decided { Ok(snapshot) } else { Err(Outage::TimedOut.into()) }
+        };
+        persist(newest).await.context("cannot take a snapshot")
+    }
+
+    async fn list_claims(&self, member: Member, decided: Epoch) -> Result<()> {
+        let client = self.client(member);
+        for stage in Stage::ALL {
+            let mut listing = claims_at(client, stage);
+            loop {
+                let snapshot = self.snapshot(member, decided).await?;
+                let page = persist(|| snapshot.list(&listing, LISTED_AT_ONCE)).await?;
+                let ours = page.iter().filter(|listed| self.job.names.is_of_this_run(&listed.key));
+                let row = |listed: &Listed| {
+                    (client.name().into(), listed.key.clone(), stage.word().into())
+                };
+                self.facts.borrow_mut().books.listed.extend(ours.map(row));
+                let Some(last) = page.get(LISTED_AT_ONCE - 1) else { break };
+                listing.after = Some(last.place.clone());
+            }
         }
         Ok(())
     }

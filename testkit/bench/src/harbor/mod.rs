@@ -12,7 +12,7 @@ mod tests;
 mod writing;
 
 use ledgerline_harbor::{ClaimId, ContractId, CoverageId};
-use ledgerline_protocol::Charter;
+use ledgerline_protocol::{Charter, Key};
 use serde::{Deserialize, Serialize};
 
 use crate::job::Member;
@@ -67,26 +67,43 @@ impl Task {
     }
 }
 
-/// What must be there before the run. Each is written blind, so they can be loaded in any order.
+/// What must be there before the run.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Record {
     /// Its coverage and its deductible.
     Plan(Plan),
-    Contract {
+    Offer {
         payer: Member,
         provider: Member,
     },
+    Acceptance {
+        payer: Member,
+        provider: Member,
+    },
+    /// A claim and its first status.
     Claim {
         claim: Claim,
         bytes: u32,
     },
-    /// A claim's first status.
-    Submitted(Claim),
     /// A claim's response, and the status that goes with it.
     Approval {
         claim: Claim,
         bytes: u32,
     },
+}
+
+impl Record {
+    /// The rules let each be written only after those of the rounds before it.
+    pub const ROUNDS: u8 = 4;
+
+    pub fn round(&self) -> u8 {
+        match self {
+            Record::Plan(_) | Record::Offer { .. } => 0,
+            Record::Acceptance { .. } => 1,
+            Record::Claim { .. } => 2,
+            Record::Approval { .. } => 3,
+        }
+    }
 }
 
 /// Turns a schedule's numbers into the names in keys.
@@ -114,6 +131,12 @@ impl Names {
             patient: format!("p{}-{}", plan.patient, self.run),
             payer: self.member(plan.payer).into(),
         }
+    }
+
+    /// Whether the key of a patient's record is one of this run's.
+    pub fn is_of_this_run(&self, key: &Key) -> bool {
+        let run = key.as_str().split('/').nth(2).and_then(|patient| patient.rsplit_once('-'));
+        run.is_some_and(|(_, run)| run.parse() == Ok(self.run))
     }
 
     fn contract(&self, payer: Member, provider: Member) -> ContractId {

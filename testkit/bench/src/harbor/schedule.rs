@@ -19,7 +19,7 @@ use crate::pulse::Pulse;
 const DOCUMENT_SIGMA: f64 = 0.6;
 
 /// Leaves room in a value for the fields beside the document.
-const LARGEST_DOCUMENT_BYTES: usize = limits::VALUE_BYTES - 64;
+const LARGEST_DOCUMENT_BYTES: usize = limits::VALUE_BYTES - 128;
 
 /// The least time between a claim's stages. It is longer than a transaction is retried for, so a
 /// stage never races the one before, and than sealing takes, so claims are read from the store.
@@ -173,10 +173,8 @@ impl Drawing<'_> {
 
     /// A claim from the backlog, submitted and approved before the run.
     fn approved(&mut self) -> Claim {
-        let claim = self.new_claim_to_honest_payer();
-        let (claim_bytes, response_bytes) = (self.document_bytes(), self.document_bytes());
-        self.load(claim.provider, Record::Claim { claim, bytes: claim_bytes });
-        self.load(claim.plan.payer, Record::Approval { claim, bytes: response_bytes });
+        let (claim, bytes) = (self.submitted(), self.document_bytes());
+        self.load(claim.plan.payer, Record::Approval { claim, bytes });
         claim
     }
 
@@ -199,7 +197,6 @@ impl Drawing<'_> {
         self.load_terms(claim);
         let bytes = self.document_bytes();
         self.load(claim.provider, Record::Claim { claim, bytes });
-        self.load(claim.provider, Record::Submitted(claim));
     }
 
     fn load_terms(&mut self, claim: Claim) {
@@ -208,7 +205,8 @@ impl Drawing<'_> {
         if self.contracts.insert((payer, provider)) {
             let key = self.job.names.contract(payer, provider).key();
             self.job.inherited.push((payer, key.to_string()));
-            self.load(payer, Record::Contract { payer, provider });
+            self.load(payer, Record::Offer { payer, provider });
+            self.load(provider, Record::Acceptance { payer, provider });
         }
     }
 

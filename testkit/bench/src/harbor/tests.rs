@@ -121,9 +121,10 @@ fn each_stage_comes_once_and_well_after_the_one_that_it_needs() {
         for (_, load) in &job.loads {
             assert!(match *load {
                 Load::Harbor(Record::Plan(plan)) => plans.insert(plan),
-                Load::Harbor(Record::Contract { payer, provider }) =>
+                Load::Harbor(Record::Acceptance { payer, provider }) =>
                     contracts.insert((payer, provider)),
-                Load::Harbor(Record::Submitted(claim)) => ready_us.insert((claim, 0), 0).is_none(),
+                Load::Harbor(Record::Claim { claim, .. }) =>
+                    ready_us.insert((claim, 0), 0).is_none(),
                 Load::Harbor(Record::Approval { claim, .. }) =>
                     ready_us.insert((claim, 1), 0).is_none(),
                 _ => true,

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use ledgerline_client::{Key, Transaction};
-use ledgerline_harbor::{self as harbor, Cents, Operation, Procedure, Record as _, Ruling, Status};
+use ledgerline_harbor::{
+    self as harbor, Cents, ClaimId, Operation, Procedure, Record as _, Ruling, Status,
+};
 use rand::{Rng, RngExt};
 
 use super::{Claim, Names, Record, Stage, Task};
@@ -24,11 +26,13 @@ fn note(random: &mut impl Rng) -> Vec<u8> {
     filler(random, NOTE_BYTES)
 }
 
-fn bill(random: &mut impl Rng, bytes: u32) -> harbor::Claim {
-    harbor::Claim {
+fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
+    harbor::Submit {
+        claim,
         procedure: random.random_range(PROCEDURES),
         billed: random.random_range(FEES),
         document: filler(random, bytes as usize),
+        note: note(random),
     }
 }
 
@@ -46,30 +50,41 @@ impl Task {
         names: &Names,
         random: &mut impl Rng,
     ) -> Result<(), harbor::Error> {
-        let (claim, note) = (names.claim(self.claim), note(random));
+        let claim = names.claim(self.claim);
         match self.stage {
-            Stage::Submit { bytes } => {
-                let harbor::Claim { procedure, billed, document } = bill(random, bytes);
-                let submit = harbor::Submit { claim, procedure, billed, document, note };
-                submit.run(transaction).await.map(drop)
-            }
+            Stage::Submit { bytes } => bill(random, claim, bytes).run(transaction).await.map(drop),
             Stage::Adjudicate { bytes } => {
-                let document = filler(random, bytes as usize);
+                let (document, note) = (filler(random, bytes as usize), note(random));
                 harbor::Adjudicate { claim, document, note }.run(transaction).await.map(drop)
             }
-            Stage::Pay => harbor::Pay { claim, note }.run(transaction).await.map(drop),
+            Stage::Pay => {
+                harbor::Pay { claim, note: note(random) }.run(transaction).await.map(drop)
+            }
             Stage::Coordinate { secondary } => {
-                let secondary = names.plan(secondary);
+                let (secondary, note) = (names.plan(secondary), note(random));
                 harbor::Coordinate { claim, secondary, note }.run(transaction).await.map(drop)
             }
         }
     }
 }
 
-/// Writes a second payment without a look at the first, which leaves it to the replicas to refuse.
-pub(crate) fn pay_again(transaction: &Transaction, names: &Names, claim: Claim) {
-    let payment = harbor::Payment { amount: 0, note: Vec::new() };
-    transaction.create(names.claim(claim).payment_key(), payment.to_value());
+/// Pays a claim as if for the first time, which leaves it to the replicas to refuse.
+pub(crate) async fn pay_again(
+    transaction: &Transaction,
+    names: &Names,
+    claim: Claim,
+) -> Result<(), harbor::Error> {
+    let claim = names.claim(claim);
+    let response = transaction.get(claim.response_key()).await?;
+    let ruling = response.and_then(|it| harbor::Response::from_value(&it)).map(|it| it.ruling);
+    let Some(Ruling::Approved { insurer_owes: amount, .. }) = ruling else {
+        return Err(harbor::Error::ClaimDenied);
+    };
+    transaction
+        .create(claim.payment_key(), harbor::Payment { amount, note: Vec::new() }.to_value());
+    transaction.add(harbor::account_key(&claim.payer), -i64::from(amount));
+    transaction.add(harbor::account_key(&claim.provider), amount.into());
+    Ok(())
 }
 
 impl Record {
@@ -77,14 +92,19 @@ impl Record {
     pub fn bytes(&self) -> usize {
         match *self {
             Record::Plan(_) => 2 * NOTE_BYTES,
-            Record::Contract { .. } | Record::Submitted(_) => NOTE_BYTES,
+            Record::Offer { .. } | Record::Acceptance { .. } => 2 * NOTE_BYTES,
             Record::Claim { bytes, .. } | Record::Approval { bytes, .. } => {
                 bytes as usize + NOTE_BYTES
             }
         }
     }
 
-    pub fn write(&self, transaction: &Transaction, names: &Names, random: &mut impl Rng) {
+    pub async fn write(
+        &self,
+        transaction: &Transaction,
+        names: &Names,
+        random: &mut impl Rng,
+    ) -> Result<(), harbor::Error> {
         match *self {
             Record::Plan(plan) => {
                 let coverage = harbor::Coverage { active: true, details: note(random) };
@@ -95,28 +115,39 @@ impl Record {
                 };
                 harbor::enrol(transaction, &names.plan(plan), &coverage, &deductible);
             }
-            Record::Contract { payer, provider } => {
+            Record::Offer { payer, provider } => {
                 let fees = PROCEDURES.map(|procedure| (procedure, random.random_range(FEES)));
                 let schedule = harbor::FeeSchedule { fees: fees.collect() };
-                harbor::agree(transaction, &names.contract(payer, provider), &schedule);
+                harbor::Offer { contract: names.contract(payer, provider), schedule }
+                    .run(transaction)
+                    .await?;
+            }
+            Record::Acceptance { payer, provider } => {
+                harbor::Accept { contract: names.contract(payer, provider), offer: None }
+                    .run(transaction)
+                    .await?;
             }
             Record::Claim { claim, bytes } => {
-                transaction.create(names.claim(claim).claim_key(), bill(random, bytes).to_value());
+                bill(random, names.claim(claim), bytes).run(transaction).await?;
             }
-            Record::Submitted(claim) => {
-                let status = Status { stage: harbor::Stage::Submitted, note: note(random) };
-                transaction.create(names.claim(claim).status_key(), status.to_value());
-            }
+            // It leaves the deductible alone, so that the loads of one patient do not conflict.
             Record::Approval { claim, bytes } => {
-                let (claim, insurer_owes) = (names.claim(claim), random.random_range(FEES));
+                let claim = names.claim(claim);
+                let allowed = harbor::price(transaction, &claim).await?.unwrap_or_default();
+                let patient_owes = allowed / 5;
                 let response = harbor::Response {
-                    ruling: Ruling::Approved { insurer_owes, patient_owes: insurer_owes / 4 },
+                    ruling: Ruling::Approved {
+                        insurer_owes: allowed - patient_owes,
+                        patient_owes,
+                        adjustment: 0,
+                    },
                     document: filler(random, bytes as usize),
                 };
                 let status = Status { stage: harbor::Stage::Approved, note: note(random) };
                 transaction.create(claim.response_key(), response.to_value());
-                transaction.create(claim.status_key(), status.to_value());
+                transaction.put(claim.status_key(), status.to_value());
             }
         }
+        Ok(())
     }
 }

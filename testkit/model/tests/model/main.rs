@@ -2,6 +2,7 @@
 //!
 //! `--nocapture` shows each search's size, or its counterexample. `--ignored` runs the long ones.
 
+mod credit;
 mod deciding;
 mod ordering;
 mod voting;

@@ -47,7 +47,7 @@ impl Case {
         let (stamp, mut net) = (trace::stamp(self.header.stamp()), 0i128);
         assert_eq!(self.parts.len(), self.header.shards().len(), "{stamp} committed unseen");
         let own_accounts = format!("acct/m{}/", self.header.author().0);
-        for Item { key, read, write } in self.items() {
+        for Item { key, read, write, .. } in self.items() {
             let allowed = match (key.as_str().split('/').next(), write) {
                 (Some("acct"), Some(Write::Add(amount))) => {
                     net += i128::from(*amount);

@@ -145,7 +145,7 @@ impl Run {
         let reads = [(key.clone(), Version::Absent)].into();
         let writes = [(key.clone(), self.any_put())].into();
         let author = self.dice.pick(&HOSTILE_MEMBERS);
-        let submission = self.world.build(author, &Draft { reads, writes, scans: Vec::new() });
+        let submission = self.world.build(author, &Draft { reads, writes, ..Draft::default() });
         self.offer(&submission, &voters);
         for round in 1..=3 {
             let next = Move::Conclude(submission.header.clone(), voters.clone());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Address, Draft, Header, Message, Net, Nets, Part, Peer, Phase, Request, ShardId, Statement,
+    Address, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared, Statement,
     TableId, Write, decode, encode, limits,
 };
 use ledgerline_replica::Event;
@@ -262,11 +262,13 @@ fn prepare_with_most_fields(world: &mut World) -> Request {
             (1..4).map(move |shard| Net { table: TableId(table), shard: ShardId(shard), amount: 0 })
         };
         let entries = (0..=u16::MAX).flat_map(of_table).take(count).collect();
-        let part =
-            Part { nets: Nets { salt: [0; 16], entries }, ..Part::clone(&honest.parts[0].1) };
+        let part = Part {
+            shared: Shared { nets: entries, ..Shared::default() },
+            ..Part::clone(&honest.parts[0].1)
+        };
         let digests = world.charter().shards().map(|shard| (shard, part.digest())).collect();
         let (consortium, ts) = (world.charter().consortium(), honest.header.ts());
-        let header = Header::new((consortium, 1), OTHER, ts, digests, part.nets.digest());
+        let header = Header::new((consortium, 1), OTHER, ts, digests, part.shared.digest());
         Request::Prepare { header, part: Arc::new(part) }
     };
     let fits = |it: &Request| decode::<Message>(&encode(&Message::Request(it.clone()))).is_ok();

@@ -195,10 +195,10 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_accomplices_in_another_shard
 /// A part of `count` empty items, which breaks rule 1. Each is 6 bytes on the wire.
 fn junk(world: &mut World, author: MemberId, count: usize, ts: Timestamp) -> Request {
     let Submission { header, parts } = world.put(author, X, "");
-    let items = vec![Item { key: "".into(), read: None, write: None }; count];
+    let items = vec![Item { key: "".into(), read: None, quote: None, write: None }; count];
     let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
     let (name, digests) = (world.charter().name_at(ts), vec![(ShardId(0), part.digest())]);
-    Request::Prepare { header: Header::new(name, author, ts, digests, header.nets()), part }
+    Request::Prepare { header: Header::new(name, author, ts, digests, header.shared()), part }
 }
 
 #[test]

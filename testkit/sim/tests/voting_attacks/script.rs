@@ -34,7 +34,7 @@ pub fn draft<const R: usize, const W: usize>(
     Draft {
         reads: reads.map(|(key, version)| (key.into(), version)).into(),
         writes: writes.map(|(key, write)| (key.into(), write)).into(),
-        scans: Vec::new(),
+        ..Draft::default()
     }
 }
 

@@ -1,0 +1,338 @@
+//! The rules that a table declares: checking them when a charter is made, and applying them to a write.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::credit::Credit;
+use super::expression::{Expression, Operator, Records, Subject, Template, Term};
+use super::fields::FieldType;
+use super::mistake::at;
+use super::parse::Names;
+use super::{Fields, Index, Kind, Location, Mistake, Origin, Table, TableTerms, TransferTerms};
+use crate::{Charter, Hasher, Key, MemberTerms, Timestamp, Value, Violation, Write, limits};
+
+/// Stands for a rule's name in a vote. [`Charter::rule`] gives the name back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct RuleId([u8; 4]);
+
+#[derive(Debug)]
+struct Rule {
+    id: RuleId,
+    name: String,
+    condition: Expression,
+}
+
+impl Rule {
+    fn new(table: &Table, name: &str, condition: Expression) -> Rule {
+        let id =
+            RuleId(Hasher::new("rule").with(&table.name).with(name).finish().0.as_chunks().0[0]);
+        Rule { id, name: name.to_owned(), condition }
+    }
+}
+
+#[derive(Debug)]
+struct Transfer {
+    amount: Expression,
+    from: Template,
+    to: Template,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Declared {
+    consults: Vec<Template>,
+    rules: Vec<Rule>,
+    deletion: Option<Rule>,
+    transfer: Option<Transfer>,
+    pub indexes: Vec<Index>,
+    pub credit: Option<Credit>,
+}
+
+impl Declared {
+    pub fn compile(
+        terms: &TableTerms,
+        table: &Table,
+        tables: &[Table],
+        roles: &[&str],
+    ) -> Result<Declared, Mistake> {
+        require_fitting_clauses(terms)?;
+        let (consulted, consults) =
+            consults(terms, Names { table, consulted: &[], roles }, tables)?;
+        let names = Names { table, consulted: &consulted, roles };
+
+        let mut rules = Vec::new();
+        for (field, changes) in &terms.changes {
+            let allowed = any_change(&names, field, changes).map_err(at(&["changes", field]))?;
+            rules.push(Rule::new(table, &format!("{field} changes only as listed"), allowed));
+        }
+        for (name, text) in &terms.rules {
+            rules.push(Rule::new(
+                table,
+                name,
+                names.condition(text).map_err(at(&["rules", name]))?,
+            ));
+        }
+        let is_guarded = !rules.is_empty() || terms.transfer.is_some();
+        let deletion = match &terms.delete {
+            Some(text) => Some(("it is deleted only as stated", text.as_str())),
+            None => is_guarded.then_some(("it is never deleted", "0 = 1")),
+        };
+        let deletion = deletion.map(|(name, text)| {
+            Ok(Rule::new(table, name, names.condition(text).map_err(at(&["delete"]))?))
+        });
+        let transfer = terms.transfer.as_ref().map(|terms| transfer(terms, &names, tables));
+        let index = |name| {
+            let rows = tables.iter().find(|rows| rows.name == format!("{}.{name}", table.name));
+            Index::new(rows.expect("each index has its table"), table)
+        };
+        Ok(Declared {
+            consults,
+            rules,
+            deletion: deletion.transpose()?,
+            transfer: transfer.transpose()?,
+            indexes: terms.indexes.keys().map(index).collect(),
+            credit: Credit::compile(terms, table).map_err(at(&["credit"]))?,
+        })
+    }
+}
+
+fn require_fitting_clauses(terms: &TableTerms) -> Result<(), Mistake> {
+    for (clause, count, most) in [
+        ("fields", terms.fields.len(), limits::TABLE_FIELDS),
+        ("consults", terms.consults.len(), limits::TABLE_CONSULTS),
+        ("rules", terms.rules.len(), limits::TABLE_RULES),
+        ("indexes", terms.indexes.len(), limits::TABLE_INDEXES),
+    ] {
+        if count > most {
+            return Err(at(&[clause])(format!("it has over {most} {clause}")));
+        }
+    }
+    match (terms.kind.is_counter(), terms.fields.is_empty()) {
+        (true, false) => Err(at(&["fields"])("a counter has no fields")),
+        _ if terms.transfer.is_some() && (terms.kind.is_counter() || terms.everywhere) => {
+            Err(at(&["transfer"])("only a record that is kept in one shard can need a transfer"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn table_of<'a>(key: &str, tables: &'a [Table]) -> Result<&'a Table, String> {
+    let name = key.split('/').next().unwrap_or_default();
+    let found = tables.iter().find(|table| table.name == name && table.origin == Origin::Listed);
+    found.ok_or(format!("the charter has no table called {name}"))
+}
+
+type Consults<'a> = (Vec<(&'a str, &'a Table)>, Vec<Template>);
+
+/// A key may use the fields of another consulted record, if that one's key uses none. So the
+/// lookups form no cycle, and an author finds all that it needs in two rounds of reading.
+fn consults<'a>(
+    terms: &'a TableTerms,
+    names: Names,
+    tables: &'a [Table],
+) -> Result<Consults<'a>, Mistake> {
+    let is_direct = |key: &str| !key.split('/').any(|it| it.starts_with('{') && it.contains('.'));
+    let mut ordered: Vec<_> = terms.consults.iter().collect();
+    ordered.sort_by_key(|(_, key)| !is_direct(key));
+    let direct = ordered.iter().filter(|(_, key)| is_direct(key)).count();
+
+    let (mut consulted, mut templates) = (Vec::new(), Vec::new());
+    for (name, key) in ordered {
+        let names = Names { consulted: &consulted[..direct.min(consulted.len())], ..names };
+        let compile = || {
+            names.table.require_new_name(name)?;
+            let other = table_of(key, tables)?;
+            if other.kind.is_counter() {
+                return Err("a counter cannot be consulted".into());
+            }
+            let template = names.template(key, other)?;
+            require_reachable(names.table, other, &template).map(|()| (other, template))
+        };
+        let (other, template) = compile().map_err(at(&["consults", name]))?;
+        consulted.push((name.as_str(), other));
+        templates.push(template);
+    }
+    Ok((consulted, templates))
+}
+
+/// A record of another group is named in every part of the transaction. So it must belong to no
+/// region, and its key must not give away a group that does.
+fn require_reachable(table: &Table, other: &Table, key: &Template) -> Result<(), String> {
+    let from = |place: &usize| match key.segments[place - 1] {
+        Expression::Segment(from) => Some(from),
+        _ => None,
+    };
+    let is_beside = other.region.as_ref().map(from) == table.region.map(Some)
+        && other.group.iter().map(from).eq(table.group.iter().copied().map(Some))
+        && !table.everywhere;
+    let is_regional = |from: usize| table.region.is_some() && table.group.contains(&from);
+    if is_beside {
+        Ok(())
+    } else if other.region.is_some() {
+        Err(format!("{} is kept by region, so only the same group of it can be used", other.name))
+    } else if (1..other.segments()).filter_map(|place| from(&place)).any(is_regional) {
+        Err(format!("a key of {} would take this group's name out of its region", other.name))
+    } else {
+        Ok(())
+    }
+}
+
+fn any_change(names: &Names, field: &str, changes: &[String]) -> Result<Expression, String> {
+    let declared = names.table.fields.iter().find(|(name, _)| name == field);
+    if !matches!(declared, Some((_, FieldType::OneOf(_)))) || changes.len() > limits::RULE_TOKENS {
+        return Err("it must be a field with choices, and the list must not be endless".into());
+    }
+    let change = |change: &String| {
+        let (from, to) = change.split_once("->").ok_or(format!("`{change}` has no `->`"))?;
+        names.condition(&match (from.trim(), to.trim()) {
+            ("", to) => format!("{field} = '{to}' and not exists old"),
+            (from, to) => format!("{field} = '{to}' and old.{field} = '{from}'"),
+        })
+    };
+    let changes: Vec<_> = changes.iter().map(change).collect::<Result<_, _>>()?;
+    let either = |a, b| Expression::Binary(Operator::Or, [a, b].into());
+    changes.into_iter().reduce(either).ok_or("it lists no change".into())
+}
+
+fn transfer(terms: &TransferTerms, names: &Names, tables: &[Table]) -> Result<Transfer, Mistake> {
+    let accounts = table_of(&terms.from, tables).map_err(at(&["transfer", "from"]))?;
+    let account = |key: &str| {
+        if accounts.kind != Kind::ZeroSum || table_of(key, tables)?.name != accounts.name {
+            return Err("both accounts must be in one zero-sum table".into());
+        }
+        let template = names.template(key, accounts)?;
+        require_reachable(names.table, accounts, &template).map(|()| template)
+    };
+    Ok(Transfer {
+        amount: names.number(&terms.amount).map_err(at(&["transfer", "amount"]))?,
+        from: account(&terms.from).map_err(at(&["transfer", "from"]))?,
+        to: account(&terms.to).map_err(at(&["transfer", "to"]))?,
+    })
+}
+
+impl Charter {
+    /// The table and the name of a rule, in this version or an earlier one.
+    pub fn rule(&self, id: RuleId) -> Option<(&str, &str)> {
+        self.chain().flat_map(Charter::tables).find_map(|table| {
+            let mut rules = table.declared.rules.iter().chain(&table.declared.deletion);
+            Some((table.name.as_str(), rules.find(|rule| rule.id == id)?.name.as_str()))
+        })
+    }
+}
+
+/// Who is writing and when, under the charter that governs that time.
+#[derive(Clone, Copy)]
+pub(crate) struct Writer<'a> {
+    pub charter: &'a Charter,
+    pub author: &'a MemberTerms,
+    pub ts: Timestamp,
+}
+
+/// What the writes to one shard oblige their transaction to do as well.
+#[derive(Default)]
+pub(crate) struct Consequences {
+    /// The amounts to be moved, from one account to another.
+    pub transfers: BTreeMap<(Key, Key), i128>,
+    /// The writes to indexes and the like, in that same shard.
+    pub writes: BTreeMap<Key, Write>,
+}
+
+static EMPTY_ROW: LazyLock<Value> = LazyLock::new(|| Value::from([]));
+
+impl Writer<'_> {
+    /// Applies a table's rules to one write. Its author and every replica run this same function,
+    /// the author to learn what it must read and write besides.
+    pub fn apply(
+        self,
+        (key, write): (&Key, &Write),
+        location: &Location,
+        records: &dyn Records,
+        consequences: &mut Consequences,
+    ) -> Result<(), Violation> {
+        let Table { fields, declared, .. } = location.table;
+        let new = match write {
+            Write::Put(value) => Some(location.fields_of(value).ok_or(Violation::Fields)?),
+            Write::Delete | Write::Add(_) => None,
+        };
+        if new.is_some_and(|new| !fields.is_empty() && !new.conform_to(fields)) {
+            return Err(Violation::Fields);
+        }
+        let subject = Subject {
+            charter: self.charter,
+            author: self.author,
+            key,
+            segments: &location.segments,
+            new,
+            records,
+            consults: &declared.consults,
+            consulted: Default::default(),
+        };
+        let rules =
+            if let Write::Delete = write { declared.deletion.as_slice() } else { &declared.rules };
+        for rule in rules {
+            if subject.evaluate(&rule.condition)? != Term::Truth(true) {
+                return Err(Violation::Rule(rule.id));
+            }
+        }
+        if let (Some(transfer), Some(_)) = (&declared.transfer, new) {
+            transfer.oblige(&subject, consequences)?;
+        }
+        for index in &declared.indexes {
+            if let Some((written, old)) = records.before(key)? {
+                consequences.writes.insert(index.row(location, written, old), Write::Delete);
+            }
+            if let Some(new) = new {
+                let row = index.row(location, self.ts, new);
+                consequences.writes.insert(row, Write::Put(EMPTY_ROW.clone()));
+            }
+        }
+        if let Write::Add(debit @ ..0) = write
+            && let Some(line) = location.credit_line(self.charter)
+        {
+            consequences.writes.insert(line.debits.clone(), Write::Add(debit.saturating_neg()));
+            line.require_open_round(records)?;
+        }
+        Ok(())
+    }
+}
+
+impl Transfer {
+    fn oblige<'a>(
+        &'a self,
+        subject: &Subject<'a>,
+        consequences: &mut Consequences,
+    ) -> Result<(), Violation> {
+        let amount = subject.evaluate(&self.amount)?;
+        match (amount, subject.fill(&self.from)?, subject.fill(&self.to)?) {
+            (Term::Number(0), ..) => {}
+            (Term::Number(amount), Some(from), Some(to))
+                if (1..=limits::AMOUNT.into()).contains(&amount) && from != to =>
+            {
+                *consequences.transfers.entry((from, to)).or_default() += amount;
+            }
+            _ => return Err(Violation::Transfer),
+        }
+        Ok(())
+    }
+}
+
+impl Location<'_> {
+    /// What rules see of a value here. In a table with no fields, only that it exists.
+    pub(crate) fn fields_of<'a>(&self, value: &'a [u8]) -> Option<Fields<'a>> {
+        if self.has_fields() { Fields::of(value) } else { Some(Fields("")) }
+    }
+
+    pub(crate) fn has_fields(&self) -> bool {
+        !self.table.fields.is_empty()
+    }
+
+    /// Whether any write here is subject to more than the grants.
+    pub(crate) fn has_rules(&self) -> bool {
+        let Declared { rules, deletion, transfer, indexes, credit, .. } = &self.table.declared;
+        !(self.table.fields.is_empty() && rules.is_empty() && indexes.is_empty())
+            || deletion.is_some()
+            || transfer.is_some()
+            || credit.is_some()
+    }
+}

@@ -1,0 +1,164 @@
+//! The part of a record that rules can see.
+
+use std::fmt;
+
+use crate::limits;
+
+/// The first line of a record, in a table that declares fields: `stage=paid amount=1200`.
+///
+/// Whatever follows that line is the record's body, which no rule sees. It is text so that anyone
+/// can write a record, in any language, and read it in a receipt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Fields<'a>(pub(crate) &'a str);
+
+/// Shows no contents, so that patient data cannot reach a log by accident.
+impl fmt::Debug for Fields<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes of fields", self.0.len())
+    }
+}
+
+impl<'a> Fields<'a> {
+    /// A record's fields and its body, unless its first line is too long or is not text.
+    pub fn split(value: &'a [u8]) -> Option<(Fields<'a>, &'a [u8])> {
+        let start = &value[..value.len().min(limits::FIELD_BYTES + 1)];
+        let end = memchr::memchr(b'\n', start).unwrap_or(start.len());
+        let line = str::from_utf8(&value[..end]).ok().filter(|_| end <= limits::FIELD_BYTES)?;
+        Some((Fields(line), value.get(end + 1..).unwrap_or_default()))
+    }
+
+    pub fn of(value: &'a [u8]) -> Option<Fields<'a>> {
+        Fields::split(value).map(|(fields, _)| fields)
+    }
+
+    pub fn as_str(self) -> &'a str {
+        self.0
+    }
+
+    pub fn text(self, name: &str) -> Option<&'a str> {
+        self.0.split(' ').find_map(|field| field.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    pub fn number<T: TryFrom<i128>>(self, name: &str) -> Option<T> {
+        number(self.text(name)?)?.try_into().ok()
+    }
+
+    /// The entries of a field of type `prices`. One that is not well-formed is `None`.
+    pub fn prices(self, name: &str) -> Option<impl Iterator<Item = Option<(&'a str, i128)>>> {
+        self.text(name).map(prices)
+    }
+
+    /// Whether it has each of these fields once, of its type, and no other.
+    pub(crate) fn conform_to(self, declared: &[(String, FieldType)]) -> bool {
+        let fits = |(name, of): &(String, FieldType)| self.text(name).is_some_and(|it| of.fits(it));
+        self.0.split(' ').count() == declared.len() && declared.iter().all(fits)
+    }
+}
+
+/// So many digits hold any counter's total, and the sum of any two fits in 128 bits.
+const DIGITS: usize = 37;
+
+/// Each number has one spelling, so that numbers can be compared as parts of keys.
+pub(crate) fn number(text: &str) -> Option<i128> {
+    let is_plain = text.len() <= DIGITS && text.bytes().all(|byte| byte.is_ascii_digit());
+    text.parse().ok().filter(|_| is_plain && (text == "0" || !text.starts_with('0')))
+}
+
+/// A word can be a segment of a key.
+fn is_word(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic() && !b"/,".contains(&byte))
+}
+
+fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
+    text.split(',').filter(move |_| !text.is_empty()).map(|entry| {
+        let (code, price) = entry.rsplit_once(':')?;
+        is_word(code).then_some((code, number(price)?))
+    })
+}
+
+/// The price of `code` in a list that [`fits`](FieldType::fits).
+pub(crate) fn price(list: &str, code: &str) -> Option<i128> {
+    let starts = memchr::memmem::find_iter(list.as_bytes(), code.as_bytes());
+    starts
+        .filter(|start| *start == 0 || list.as_bytes()[start - 1] == b',')
+        .find_map(|start| number(list[start + code.len()..].split(',').next()?.strip_prefix(':')?))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum FieldType {
+    /// Whole, and not below 0.
+    Number,
+    Word,
+    /// A number for each of some words: `73721:1200,99213:150`.
+    Prices,
+    OneOf(Vec<String>),
+}
+
+impl FieldType {
+    pub fn parse(text: &str) -> Result<FieldType, String> {
+        let choices: Vec<&str> = text.split('|').map(str::trim).collect();
+        match choices[..] {
+            ["number"] => Ok(FieldType::Number),
+            ["word"] => Ok(FieldType::Word),
+            ["prices"] => Ok(FieldType::Prices),
+            [_, _, ..] if choices.iter().all(|choice| crate::charter::is_name(choice)) => {
+                Ok(FieldType::OneOf(choices.into_iter().map(String::from).collect()))
+            }
+            _ => Err(format!(
+                "`{text}` is not a type: use number, word, prices, or choices such as `open | shut`"
+            )),
+        }
+    }
+
+    fn fits(&self, text: &str) -> bool {
+        match self {
+            FieldType::Number => number(text).is_some(),
+            FieldType::Word => is_word(text),
+            FieldType::OneOf(choices) => choices.iter().any(|choice| choice == text),
+            FieldType::Prices => {
+                let codes: Option<Vec<_>> = prices(text).map(|entry| Some(entry?.0)).collect();
+                codes.is_some_and(|mut codes| {
+                    codes.sort_unstable();
+                    codes.is_sorted_by(|a, b| a < b)
+                })
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_has_each_field_once_and_of_its_type() {
+        let declare = |(name, of): (&str, _)| (name.to_owned(), FieldType::parse(of).unwrap());
+        let declared = [("n", "number"), ("p", "prices"), ("s", "on | off")].map(declare);
+        let conforms = |value: &str| Fields::of(value.as_bytes()).unwrap().conform_to(&declared);
+        assert!(conforms("n=0 p= s=on") && conforms("s=off p=a:1,b:c:2 n=10\nn=11"));
+        for value in [
+            "n=0 p=",
+            "n=0 p= s=on x=1",
+            "n=0 p= s=on n=1",
+            "n=0 n=1 s=on",
+            "n=0  p= s=on",
+            "n=07 p= s=on",
+            "n=-1 p= s=on",
+            "n=+1 p= s=on",
+            "n=0 p=a:1,a:2 s=on",
+            "n=0 p=a:1, s=on",
+            "n=0 p= s=maybe",
+        ] {
+            assert!(!conforms(value), "{value}");
+        }
+    }
+
+    #[test]
+    fn a_price_is_found_only_under_its_whole_code() {
+        let list = "17:1,7:x:2,71:3,7:4";
+        assert_eq!(
+            ["7", "7:x", "17", "1"].map(|code| price(list, code)),
+            [Some(4), Some(2), Some(1), None]
+        );
+    }
+}

@@ -1,0 +1,137 @@
+//! Indexes. Each is a table of empty rows, one for each record, in the record's own shard:
+//!
+//! ```text
+//! status/r0/ada/m7/m0/1                                          stage=paid
+//! status.by_provider/3/m7/paid/2030-01-01T09:30:00Z/r0/ada/m0/1
+//!                    |  `- what it is ordered by -'  `- the rest of the record's key
+//!                    `- the shard
+//! ```
+//!
+//! The author of a write includes the rows that it adds and removes, and every replica derives them
+//! again. So rows are locked, sealed, copied and scanned like any other record.
+
+use std::fmt::Write;
+
+use super::fields::FieldType;
+use super::{Fields, Kind, Location, Table, TableTerms, braced};
+use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
+
+/// The table of an index's rows. It has the same grants to read as the table that it serves.
+pub(super) fn table_terms(
+    terms: &TableTerms,
+    table: &Table,
+    name: &str,
+    order: &str,
+) -> Result<TableTerms, String> {
+    if terms.kind.is_counter() || terms.everywhere {
+        return Err("only records that are kept in one shard can have an index".into());
+    }
+    let names: Option<Vec<&str>> = order.split('/').map(braced).collect();
+    let mut names = names.ok_or("each segment must be a name in braces")?;
+    let rest: Vec<_> = table.names.iter().filter(|name| !names.contains(&name.as_str())).collect();
+    names.extend(rest.into_iter().map(String::as_str));
+    names.iter().try_for_each(|name| Column::named(name, table).map(drop))?;
+    let pattern = format!("{}.{name}/{{shard}}/{{{}}}", table.name, names.join("}/{"));
+    Ok(TableTerms {
+        read: terms.read.clone(),
+        ..TableTerms::new(&pattern, Kind::Record, &["shard"])
+    })
+}
+
+#[derive(Debug)]
+enum Column {
+    Segment(usize),
+    Word(String),
+    /// Led by a letter for its length, so that numbers are in order as text.
+    Number(String),
+    /// When the record was last written, to the second.
+    Time,
+}
+
+impl Column {
+    fn named(name: &str, table: &Table) -> Result<Column, String> {
+        match table.fields.iter().find(|(field, _)| field == name) {
+            Some((_, FieldType::Prices)) => Err("a list of prices has no order".into()),
+            Some((_, FieldType::Number)) => Ok(Column::Number(name.into())),
+            Some(_) => Ok(Column::Word(name.into())),
+            None => match table.place(name) {
+                Err(_) if name == "time" => Ok(Column::Time),
+                Err(_) => Err(format!("{{{name}}} is not a segment, a field or {{time}}")),
+                Ok(place) => Ok(Column::Segment(place)),
+            },
+        }
+    }
+
+    fn write(&self, text: &str, row: &mut String) {
+        if let Column::Number(_) = self {
+            row.push(char::from(b'A' + text.len().min(usize::from(b'z' - b'A')) as u8));
+        }
+        row.push_str(text);
+    }
+}
+
+/// One index of one table.
+#[derive(Debug)]
+pub struct Index {
+    /// Such as `status.by_provider`.
+    name: String,
+    table: String,
+    columns: Vec<Column>,
+}
+
+impl Index {
+    pub(super) fn new(rows: &Table, table: &Table) -> Index {
+        let column = |name: &String| Column::named(name, table).expect("its terms were checked");
+        let columns = rows.names[1..].iter().map(column).collect();
+        Index { name: rows.name.clone(), table: table.name.clone(), columns }
+    }
+
+    pub(super) fn row(&self, record: &Location, written: Timestamp, fields: Fields) -> Key {
+        let mut row = String::with_capacity(limits::KEY_BYTES);
+        write!(row, "{}/{}", self.name, record.shard.0).expect("a string takes anything");
+        for column in &self.columns {
+            row.push('/');
+            match column {
+                Column::Segment(place) => row.push_str(record.segments[*place]),
+                Column::Word(name) | Column::Number(name) => {
+                    column.write(fields.text(name).unwrap_or_default(), &mut row);
+                }
+                Column::Time => {
+                    let time = humantime::format_rfc3339_seconds(written.date());
+                    write!(row, "{time}").expect("a string takes anything");
+                }
+            }
+        }
+        row.into()
+    }
+
+    /// The prefix of the rows in `shard` whose first columns hold `leading`.
+    pub fn prefix(&self, shard: ShardId, leading: &[&str]) -> String {
+        let mut prefix = format!("{}/{}/", self.name, shard.0);
+        for (column, text) in self.columns.iter().zip(leading) {
+            column.write(text, &mut prefix);
+            prefix.push('/');
+        }
+        prefix
+    }
+
+    /// The key of the record that `row` stands for.
+    pub fn record(&self, row: &Key) -> Key {
+        let mut segments = [""; limits::KEY_SEGMENTS];
+        segments[0] = &self.table;
+        for (column, text) in self.columns.iter().zip(row.as_str().split('/').skip(2)) {
+            if let Column::Segment(place) = column {
+                segments[*place] = text;
+            }
+        }
+        segments.join("/").trim_end_matches('/').into()
+    }
+}
+
+impl Charter {
+    /// An index by its full name, such as `status.by_provider`.
+    pub fn index_named(&self, name: &str) -> Result<&Index, Violation> {
+        let mut indexes = self.tables().iter().flat_map(|table| &table.declared.indexes);
+        indexes.find(|index| index.name == name).ok_or(Violation::UnknownTable)
+    }
+}
