@@ -1,6 +1,6 @@
 //! A member's connection to the consortium, and what it can do outside a transaction.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 use crate::chain::SharedChain;
 use crate::clock::Clock;
 use crate::concurrency::ConcurrencyLimit;
-use crate::driver::{Handle, Lane, now};
+use crate::driver::{Handle, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
 use crate::reading::{record_of, total_of};
@@ -34,10 +34,7 @@ struct Shared {
     chain: Arc<SharedChain>,
     clock: Arc<Clock>,
     member: MemberId,
-    key: SecretKey,
     driver: Handle,
-    /// Started when it is first needed. `None` if that failed.
-    express: OnceLock<Option<Handle>>,
     concurrency: ConcurrencyLimit,
     queues: Queues,
     read_cache: ReadCache,
@@ -59,15 +56,12 @@ impl Client {
         let concurrency = ConcurrencyLimit::new(charter.shards().len());
         let chain = Arc::new(SharedChain::new(charter));
         let clock = Arc::default();
-        let driver = Handle::spawn(&chain, &clock, key, Lane::Ordinary)?;
-        let (key, express) = (key.clone(), OnceLock::new());
+        let driver = Handle::spawn(&chain, &clock, key)?;
         Ok(Client(Arc::new(Shared {
             chain,
             clock,
             member,
-            key,
             driver,
-            express,
             concurrency,
             queues: Queues::default(),
             read_cache: ReadCache::default(),
@@ -98,27 +92,11 @@ impl Client {
 
     /// How many signatures this client has verified.
     pub fn verifications(&self) -> u64 {
-        let express = self.0.express.get().into_iter().flatten();
-        express.chain([&self.0.driver]).map(Handle::verifications).sum()
+        self.0.driver.verifications()
     }
 
     pub(crate) fn driver(&self) -> &Handle {
         &self.0.driver
-    }
-
-    /// The express lane is worth its connections only while the ordinary one is being slowed.
-    pub(crate) async fn driver_for(&self, lane: Lane) -> &Handle {
-        let Shared { chain, clock, key, driver, express, .. } = &*self.0;
-        if lane == Lane::Express
-            && driver.is_pressed()
-            && let Some(express) =
-                express.get_or_init(|| Handle::spawn(chain, clock, key, lane).ok())
-        {
-            // The transaction before this one may have gone the ordinary way.
-            driver.hurry().await;
-            return express;
-        }
-        driver
     }
 
     pub(crate) fn concurrency(&self) -> &ConcurrencyLimit {
@@ -162,11 +140,9 @@ impl Client {
     /// Sends the outcomes that were waiting to share a packet. A process that exits without either
     /// this or dropping its runtime loses nothing, but leaves replicas to finish its last commits.
     pub async fn flush(&self) {
-        for driver in self.0.express.get().into_iter().flatten().chain([&self.0.driver]) {
-            driver.hurry().await;
-            // Commands run in order, so when this one has, they are sent.
-            let _ = driver.inspect(|_, _| ()).await;
-        }
+        self.driver().hurry().await;
+        // Commands run in order, so when this one has, they are sent.
+        let _ = self.driver().inspect(|_, _| ()).await;
     }
 
     /// Reads one record, as a transaction of its own.

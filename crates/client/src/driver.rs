@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
@@ -57,23 +57,10 @@ pub(crate) fn in_time(deadline: Timestamp) -> Result<(), Error> {
 type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
 type Waiter = Box<dyn FnOnce(Result<Done, Error>) + Send>;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lane {
-    Ordinary,
-    /// For a transaction that others are queueing behind. Neither end lets its messages gather.
-    Express,
-}
-
 /// The way to a driver, which runs until every handle is dropped and its work is done.
 pub(crate) struct Handle {
     commands: mpsc::Sender<Command>,
-    gauges: Arc<Gauges>,
-}
-
-#[derive(Default)]
-struct Gauges {
-    verifications: AtomicU64,
-    is_pressed: AtomicBool,
+    verifications: Arc<AtomicU64>,
 }
 
 impl Handle {
@@ -81,14 +68,10 @@ impl Handle {
         chain: &Arc<SharedChain>,
         clock: &Arc<Clock>,
         key: &SecretKey,
-        lane: Lane,
     ) -> Result<Handle, Error> {
         let charter = chain.newest();
-        let mut endpoint =
+        let endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
-        if lane == Lane::Express {
-            endpoint.dial_express();
-        }
         // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
         #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
         let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
@@ -99,30 +82,20 @@ impl Handle {
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
-            cadence: Cadence::new(if lane == Lane::Express {
-                Duration::ZERO
-            } else {
-                LONGEST_ROUND
-            }),
-            lane,
+            cadence: Cadence::new(LONGEST_ROUND),
             waiters: HashMap::default(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
-            gauges: Arc::default(),
+            verifications: Arc::default(),
         };
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
-        let gauges = driver.gauges.clone();
+        let verifications = driver.verifications.clone();
         tokio::spawn(driver.run(queue));
-        Ok(Handle { commands, gauges })
+        Ok(Handle { commands, verifications })
     }
 
     pub fn verifications(&self) -> u64 {
-        self.gauges.verifications.load(Ordering::Relaxed)
-    }
-
-    /// Whether round trips are now being lengthened to save processor time.
-    pub fn is_pressed(&self) -> bool {
-        self.gauges.is_pressed.load(Ordering::Relaxed)
+        self.verifications.load(Ordering::Relaxed)
     }
 
     /// Sends now the outcomes that are waiting for other messages.
@@ -188,12 +161,11 @@ struct Driver {
     session: Session,
     verifier: Verifier,
     cadence: Cadence,
-    lane: Lane,
     waiters: HashMap<Tag, Waiter>,
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
     events: Vec<Event>,
-    gauges: Arc<Gauges>,
+    verifications: Arc<AtomicU64>,
 }
 
 impl Driver {
@@ -293,13 +265,8 @@ impl Driver {
         self.session.correct_clock(self.clock.offset());
         commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
-        let patience = match self.lane {
-            Lane::Ordinary => {
-                Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND)
-            }
-            // The next update is about to follow, and a replica takes both in one tick.
-            Lane::Express => Some(SHORTEST_REST),
-        };
+        let patience =
+            Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
@@ -310,8 +277,7 @@ impl Driver {
             });
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
-        self.gauges.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
-        self.gauges.is_pressed.store(!self.cadence.patience().is_zero(), Ordering::Relaxed);
+        self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
         step.done
     }
 

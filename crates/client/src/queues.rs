@@ -46,8 +46,6 @@ struct Turn {
 /// How the queue has fared against other clients since it last won.
 #[derive(Default)]
 struct Luck {
-    /// Whether other clients have been seen racing for the key. A win does not change that.
-    is_contested: bool,
     /// The version that it had read when it last lost.
     lost_with: Option<Version>,
     longest_rest: Duration,
@@ -135,7 +133,7 @@ impl Ticket {
 
     pub fn won(&mut self) {
         self.waits_out(None);
-        self.turn.luck = Luck { is_contested: self.turn.luck.is_contested, ..Luck::default() };
+        self.turn.luck = Luck::default();
     }
 
     /// An attempt that `began` then and had `read` this version was aborted. Says whether another
@@ -145,7 +143,6 @@ impl Ticket {
         self.waits_out(None);
         let luck = &mut self.turn.luck;
         let was_raced = luck.lost_with.replace(read).is_some_and(|last| last != read);
-        luck.is_contested |= was_raced;
         luck.longest_rest = match was_raced {
             true => (luck.longest_rest * REST_GROWTH).clamp(REST_CONTESTED, REST_LAST),
             false => REST_FIRST,
@@ -165,11 +162,6 @@ impl Ticket {
 
     pub fn has_followers(&self) -> bool {
         self.place.queues.lock()[self.key()].places > 1
-    }
-
-    /// Whether others are waiting for the key, in this client or in others.
-    pub fn is_awaited(&self) -> bool {
-        self.turn.luck.is_contested || self.has_followers()
     }
 }
 
@@ -201,14 +193,14 @@ mod tests {
             ticket.turn.luck.longest_rest.as_millis()
         };
         assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
-        assert!(ticket.is_beaten() && !ticket.is_awaited());
+        assert!(ticket.is_beaten());
         assert_eq!(
             [2, 3, 4, 5].map(|version| longest_rest(&mut ticket, version)),
             [64, 512, 2_000, 2_000]
         );
 
         ticket.won();
-        assert!(!ticket.is_beaten() && ticket.is_awaited() && ticket.rests_until() == now);
+        assert!(!ticket.is_beaten() && ticket.rests_until() == now);
     }
 
     #[tokio::test]

@@ -7,7 +7,7 @@ use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{Draft, Reason, ShardId, Submission, Timestamp, Version};
 
 use crate::concurrency::Slots;
-use crate::driver::{Lane, in_time};
+use crate::driver::in_time;
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Outage};
 
@@ -35,7 +35,6 @@ impl Client {
     /// The driver keeps the `slots` until the end, even if this future is dropped.
     pub(crate) async fn send(
         &self,
-        lane: Lane,
         slots: Arc<Slots>,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
@@ -49,7 +48,7 @@ impl Client {
                 None => Ok((session.commit(submission.clone(), deadline), (submission, slots))),
             }
         };
-        let (done, (submission, _slots)) = self.driver_for(lane).await.run(start).await?;
+        let (done, (submission, _slots)) = self.driver().run(start).await?;
         self.adjust_limits(&submission, &done);
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {

@@ -8,7 +8,7 @@ use ledgerline_protocol::{Key, Proof, Submission, Timestamp, Verified};
 
 use crate::client::TIMEOUT;
 use crate::concurrency::Rank;
-use crate::driver::{Lane, now};
+use crate::driver::now;
 use crate::reading::Reading;
 use crate::run::{Effect, Run};
 use crate::sending::QUORUM_AWAITED_FOR;
@@ -217,7 +217,7 @@ impl Client {
             let shards = submission.header.shards().filter(|it| self.charter().has_shard(*it));
             let slots = self.concurrency().slots(Rank::Begun);
             slots.cover(&Vec::from_iter(shards), sent_by.since(now())).await?;
-            let sent = self.send(Lane::Ordinary, slots, deadline, |_, _| Ok(submission)).await;
+            let sent = self.send(slots, deadline, |_, _| Ok(submission)).await;
             match sent.map_err(|setback| setback.error) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))

@@ -44,13 +44,6 @@ impl<I: Intercept> Network<I> {
         Ok(self.endpoint.poll(Some(timeout), &mut self.arrived)?)
     }
 
-    /// Waits up to `timeout` on the express connections alone, and says whether anything has arrived.
-    pub fn wait_express(&mut self, timeout: Duration) -> Result<bool, TransportError> {
-        let before = self.arrived.len();
-        self.endpoint.poll_express(timeout, &mut self.arrived)?;
-        Ok(self.arrived.len() > before)
-    }
-
     /// Makes sure that all that is delivered next comes from keys that count `now`.
     pub fn govern(
         &mut self,

@@ -26,11 +26,8 @@ const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// Rounds that are further apart than this show that the machine is short of processors.
 const SHORTEST_REST: Duration = Duration::from_millis(2);
 
-/// A poll's timeout is rounded up to a millisecond. Less this, it ends as often early as late.
-const POLL_ROUNDING: Duration = Duration::from_micros(500);
-
-/// The most extra ticks in a round. Anyone can claim to be express, so this is what that can cost.
-const EXPRESS_TICKS: usize = 6;
+/// A shorter one would cost a wake-up, and gather nothing.
+const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
 /// From this many messages in a tick, a second thread for the network saves more than it costs.
 const OVERLAP_FROM: usize = 64;
@@ -151,8 +148,7 @@ impl Server {
         Ok(Life { replica: recovery.start(clock.now()), log, clock, writing: Writing::Twice })
     }
 
-    /// One tick for all that has arrived. Then, for as long as the cadence lets other messages
-    /// gather, a small one whenever something comes by express.
+    /// One tick for all that has arrived. Then it rests, if the cadence lets messages gather.
     fn round(
         &mut self,
         network: &mut Network<impl Intercept>,
@@ -170,21 +166,11 @@ impl Server {
             _ if arrived >= OVERLAP_FROM => Writing::Overlapped,
             _ => Writing::Twice,
         };
-        let mut restart = self.tick(network, life, life.writing)?;
-        if life.writing == Writing::Overlapped {
-            return Ok(restart);
-        }
-
-        let mut express_ticks = 0;
-        while let Some(rest) = next_round.checked_duration_since(Instant::now())
-            && rest > POLL_ROUNDING
-            && restart.is_none()
-        {
-            if express_ticks == EXPRESS_TICKS {
+        let restart = self.tick(network, life, life.writing)?;
+        if life.writing != Writing::Overlapped && restart.is_none() {
+            let rest = next_round.saturating_duration_since(Instant::now());
+            if rest > NEGLIGIBLE_REST {
                 std::thread::sleep(rest);
-            } else if network.wait_express(rest - POLL_ROUNDING)? {
-                express_ticks += 1;
-                restart = self.tick(network, life, Writing::Once)?;
             }
         }
         Ok(restart)

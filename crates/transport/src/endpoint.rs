@@ -1,6 +1,5 @@
 //! All of one party's connections.
 
-mod express;
 mod governing;
 mod lifecycle;
 mod reading;
@@ -59,9 +58,6 @@ pub struct Endpoint {
     notice: Option<u32>,
     credentials: Credentials,
     poll: Poll,
-    /// Watches the express connections a second time, so that they can be waited for alone.
-    express: Option<Poll>,
-    dials_express: bool,
     readiness: mio::Events,
     listener: Option<TcpListener>,
 
@@ -99,8 +95,6 @@ impl Endpoint {
             notice,
             credentials: Credentials::new(charter, key)?,
             poll: Poll::new()?,
-            express: None,
-            dials_express: false,
             readiness: mio::Events::with_capacity(SOCKETS_PER_POLL),
             listener: None,
             connections: Slots::new(),
@@ -126,7 +120,6 @@ impl Endpoint {
     pub fn listen(&mut self, address: &str) -> Result<SocketAddr, TransportError> {
         let mut listener = socket::listen(address)?;
         self.poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-        self.express = Some(Poll::new()?);
         Ok(self.listener.insert(listener).local_addr()?)
     }
 
@@ -248,22 +241,16 @@ impl Endpoint {
             _ => {}
         }
         self.round += 1;
-        self.reporting_to(events, |endpoint| {
-            endpoint.note_readiness();
-            endpoint.read_fairly();
-            endpoint.shed_excess();
-            endpoint.run_timers();
-            endpoint.run_dials();
-        });
-        Ok(())
-    }
-
-    /// Borrows the caller's list for `work`, because events are too large to copy once more.
-    fn reporting_to(&mut self, events: &mut Vec<Event>, work: impl FnOnce(&mut Endpoint)) {
+        // It borrows the caller's list, because events are too large to copy once more.
         events.append(&mut self.events);
         mem::swap(events, &mut self.events);
-        work(self);
+        self.note_readiness();
+        self.read_fairly();
+        self.shed_excess();
+        self.run_timers();
+        self.run_dials();
         mem::swap(events, &mut self.events);
+        Ok(())
     }
 
     /// When [`poll`](Self::poll) next has work that the descriptor will not announce. Only a caller

@@ -19,8 +19,6 @@ pub enum Frame<M = Message> {
     /// looked at, so only this tells it that the connection is good.
     Welcome,
     Goodbye(Rejection),
-    /// What the dialler sends on this connection is worth waking up for.
-    Express,
 }
 
 impl Frame<&Message> {

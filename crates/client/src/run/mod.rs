@@ -16,7 +16,7 @@ pub(crate) use self::checking::Effect;
 use self::retry::Deadlines;
 use crate::batch::{MOST_CALLS, Progress};
 use crate::concurrency::{Rank, Slots};
-use crate::driver::{Lane, now};
+use crate::driver::now;
 use crate::idempotency::Idempotency;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
@@ -274,9 +274,7 @@ impl<'a> Run<'a> {
             let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
             if is_given_up { Err(Error::Conflict) } else { Ok(submission) }
         };
-        let is_awaited = self.tickets.iter().any(Ticket::is_awaited);
-        let lane = if is_awaited { Lane::Express } else { Lane::Ordinary };
-        match self.client.send(lane, slots, self.deadlines.outcome, build).await {
+        match self.client.send(slots, self.deadlines.outcome, build).await {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }

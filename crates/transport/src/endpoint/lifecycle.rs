@@ -134,8 +134,6 @@ impl Endpoint {
         let dialled = mem::replace(&mut connection.stage, Stage::Open(party)) != Stage::Accepting;
         if !dialled {
             connection.outbox.push(&Frame::Welcome);
-        } else if self.dials_express {
-            connection.outbox.push(&Frame::Express);
         }
         let mut displaced = None;
         if let Party::Replica(replica) = party {

@@ -119,7 +119,6 @@ impl Endpoint {
                     self.deliver(id, party, message)?
                 }
                 (Frame::Welcome, Stage::Dialling(_)) => stage = self.open(id)?,
-                (Frame::Express, Stage::Open(Party::Member(_))) => self.make_express(id)?,
                 (Frame::Goodbye(rejection), _) => return Err(Fault::Rejected(rejection)),
                 _ => return Err(Fault::Rejecting(Rejection::Malformed)),
             }
