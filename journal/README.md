@@ -36,6 +36,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Passing over a replica that keeps lapsing](passing-over.md)
 - [When a client should hold back](admission.md)
 - [The hottest record is the fleet's ceiling](hottest-record.md)
+- [Batches: many calls, one transaction](batches.md)
 - [The first touch of memory](first-touch.md)
 
 ## Liars, overload and faults

@@ -18,7 +18,7 @@ that key, but it is the only explanation that we have, and it fits: at 45 ms for
 
 A rate can hold somewhat beyond that, since 0.1% may be lost. **This is a hole in the design**, or at least in its target: with round trips of 2 ms, a sync of 1 ms and one tick's wait, 60,000 a second has no margin.
 
-**Options.** None was built.
+**Options.** None was built then. The fourth [has been since](batches.md), for calls that ask for it.
 
 | | why not |
 |---|---|

@@ -23,4 +23,4 @@ second, and at 15,000 tx/s the first patient needs 25. We saw it as a few transa
 
 **The express lane is not a clear win.** On a saturated machine at 17,000 tx/s, one run with it and one without both left the hottest record behind
 (the slowest transaction took 4.5 s and 4.7 s), and it raised ticks from 54 to 66 a second. There the queue for a processor, and not the rest, is
-most of a round trip. It should matter at middling load, and we have not shown that.
+most of a round trip. It should matter at middling load, and we have not shown that. It was removed when [batches](batches.md) came.

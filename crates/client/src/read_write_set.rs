@@ -59,6 +59,14 @@ impl ReadWriteSet {
         draft
     }
 
+    /// The transaction that it would be if the calls before it in its batch had been saved already.
+    /// It is for applying the rules to, and could never commit.
+    pub fn as_it_ran(&self) -> Draft {
+        let mut draft = self.draft();
+        self.inherited.iter().for_each(|(key, entry)| draft.read(key.clone(), entry));
+        draft
+    }
+
     /// The keys that it both read and writes, in order.
     pub fn updates(&self) -> impl Iterator<Item = &Key> {
         self.writes.keys().filter(|key| self.seen.contains_key(*key))

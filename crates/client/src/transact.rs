@@ -159,6 +159,8 @@ impl Client {
             if result.is_ok() {
                 transaction.consult(&mut rw_set).await;
             }
+            // Or its batch would have to be copied to take it in.
+            rw_set.earlier = None;
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(effect) => return Ok(Saved::new(value, run.attempts(), effect)),

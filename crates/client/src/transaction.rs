@@ -41,9 +41,9 @@ impl Transaction {
         self.0.rw_set.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Takes all that the attempt has done. It lets go of its batch, which then need not be copied.
+    /// Takes all that the attempt has done.
     pub(crate) fn end(&self) -> ReadWriteSet {
-        ReadWriteSet { earlier: None, ..std::mem::take(&mut *self.rw_set()) }
+        std::mem::take(&mut *self.rw_set())
     }
 
     /// The client that is running this transaction.
@@ -200,7 +200,7 @@ impl Transaction {
     pub(crate) async fn consult(&self, rw_set: &mut ReadWriteSet) {
         let (client, mut asked) = (&self.0.client, BTreeSet::new());
         while rw_set.failed_write.is_none() {
-            let mut unread = rw_set.draft().unread(client.charter(), client.member(), now());
+            let mut unread = rw_set.as_it_ran().unread(client.charter(), client.member(), now());
             // An account's round is chosen last, in `credit.rs`.
             let is_listed =
                 |key: &Key| client.charter().locate(key).is_ok_and(|it| !it.is_derived());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::future::join_all;
-use ledgerline_client::{KeyRange, Outage, Outcome, ShardId, Violation, limits};
+use ledgerline_client::{KeyRange, Outage, Outcome, ShardId, TableTerms, Violation, limits};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinHandle;
 
@@ -254,6 +254,39 @@ async fn calls_that_break_rules_or_create_what_exists_fail_by_themselves() {
     let mut saved = all_saved(calls).await;
     saved.push(twins.pop().unwrap().unwrap());
     assert_eq!(twins.pop().unwrap().unwrap_err(), exists("once/r0/g/new"));
+    assert_counted(&client, &saved).await;
+}
+
+#[tokio::test]
+async fn a_tables_rule_is_applied_to_each_call_as_the_calls_before_it_left_the_record() {
+    let meters = r#"
+        [[tables]]
+        pattern = "meter/{id}"
+        kind = "record"
+        group = ["id"]
+        read = ["anyone"]
+        write = ["anyone"]
+        fields = { total = "number" }
+        rules = { "it only rises" = "total > (old.total otherwise 0)" }
+    "#;
+    let mut plan = Plan::new(1, 8);
+    plan.tables.extend(TableTerms::from_toml(meters).unwrap());
+    let cluster = TestCluster::start(&plan);
+    let client = cluster.client(0).await;
+    put(&client, "meter/1", "total=1\n").await;
+
+    let line = Line::held(&client).await;
+    let mut calls = Vec::new();
+    for total in [10, 20, 30, 25, 40] {
+        let set = counting_and(move |it| it.put("meter/1", format!("total={total}\n")));
+        calls.push(line.add(batched(), set).await);
+    }
+    line.release();
+
+    let error = calls.remove(3).await.unwrap().unwrap_err();
+    assert_eq!(error, Error::BrokenRule { table: "meter".into(), rule: "it only rises".into() });
+    let saved = all_saved(calls).await;
+    assert_eq!(Vec::from_iter(saved.iter().map(|it| it.expect_commit().calls)), [4, 4, 4, 1]);
     assert_counted(&client, &saved).await;
 }
 

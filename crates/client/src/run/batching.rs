@@ -99,11 +99,7 @@ impl Run<'_> {
 
     /// The bytes that `call` would send by itself, if it keeps the rules.
     fn weigh(&self, call: &ReadWriteSet) -> Option<usize> {
-        let draft = call.draft();
-        if draft.is_empty() {
-            return call.has_read().then_some(0);
-        }
-        let submission = self.client.build(&draft, now()).ok()?;
+        let submission = self.client.build(&call.as_it_ran(), now()).ok()?;
         submission.check(self.client.charter()).ok()?;
         Some(submission.parts.iter().map(|(_, part)| part.bytes()).sum())
     }
