@@ -13,6 +13,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Replicas keep outcomes, not evidence](outcomes-not-evidence.md)
 - [The store holds only what is sealed](sealed-store.md)
 - [What Harbor's tables must enforce](harbor-rules.md)
+- [Rules that replicas enforce between members](declared-rules.md)
+- [Credit limits on an account that is never locked](credit-limits.md)
 - [Changing the charter](changing-the-charter.md)
 - [Transactions that no one may decide](stranded-transactions.md)
 - [A feed that is cut on demand](change-feed.md)

@@ -11,7 +11,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::Client;
-use ledgerline_protocol::{Charter, MemberId, Party, Proposal, Terms, Timestamp, limits};
+use ledgerline_protocol::{
+    Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, limits,
+};
 use ledgerline_storage::replace_file;
 use ledgerline_transport::{read_charter, read_key};
 
@@ -160,9 +162,20 @@ fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> an
             charter.successor(charter.epoch_of(begins));
         terms = Terms { consortium, version, succeeds, founded, ..terms };
     }
-    current.judge(&terms)?;
+    current.judge(&terms).map_err(|error| match error.downcast() {
+        Ok(error) => with_line(error, outline),
+        Err(other) => other,
+    })?;
     say(title(&terms))?;
     write(out, &Proposal::new(terms).to_toml())
+}
+
+/// If the mistake is in one of the tables in the file at `path`, says on which line.
+pub fn with_line(error: CharterError, path: &Path) -> anyhow::Error {
+    match std::fs::read_to_string(path).ok().and_then(|text| error.line_in(&text)) {
+        Some(line) => anyhow::Error::from(error).context(format!("{}:{line}", path.display())),
+        None => error.into(),
+    }
 }
 
 fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {

@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ledgerline_adversary::LiarKind;
-use ledgerline_cluster::{Cluster, Plan, Topology};
+use ledgerline_cluster::{Cluster, ClusterError, Plan, Topology};
 use ledgerline_gateway::Token;
-use ledgerline_protocol::MemberId;
+use ledgerline_protocol::{MemberId, TableTerms};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::charter::with_line;
 use crate::demo::Exchange;
 use crate::playground::{self, Playground};
 
@@ -34,6 +35,14 @@ pub struct Arguments {
     /// In a new cluster, make one replica of each shard lie in this way, such as `forge`.
     #[arg(long, value_name = "KIND", conflicts_with = "topology")]
     liars: Option<LiarKind>,
+
+    /// In a new cluster, have the `[[tables]]` of this file in place of Harbor's. See docs/rules.md.
+    #[arg(long, value_name = "FILE", conflicts_with = "topology")]
+    tables: Option<PathBuf>,
+
+    /// With those tables: the roles to deal out to the members, in turn [default: Harbor's]
+    #[arg(long, value_name = "ROLE,..", value_delimiter = ',', requires = "tables")]
+    roles: Vec<String>,
 
     /// The folder for the charter, keys, data and logs. A cluster already in it is started again.
     #[arg(long, default_value = "cluster")]
@@ -86,19 +95,36 @@ fn prepare_hosts(dir: &Path, topology: &Topology) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn read_tables(path: &Path) -> anyhow::Result<Vec<TableTerms>> {
+    let read = || anyhow::Ok(TableTerms::from_toml(&std::fs::read_to_string(path)?)?);
+    read().with_context(|| path.display().to_string())
+}
+
 fn create_or_open(arguments: &Arguments) -> anyhow::Result<Cluster> {
-    let Arguments { shards, members, liars, dir, .. } = arguments;
+    let Arguments { shards, members, liars, tables, roles, dir, .. } = arguments;
+    let file = tables.as_deref().map(read_tables).transpose()?;
     if !Cluster::exists(dir) {
         let mut plan =
             Plan::new(shards.unwrap_or(DEFAULT_SHARDS), members.unwrap_or(DEFAULT_MEMBERS));
         if let Some(kind) = liars {
             plan = plan.with_liars(|_| kind.to_string());
         }
-        return Ok(Cluster::create(dir, &plan)?);
+        let Some((file, path)) = file.zip(tables.as_ref()) else {
+            return Ok(Cluster::create(dir, &plan)?);
+        };
+        return match Cluster::create(dir, &Plan { tables: file, roles: roles.clone(), ..plan }) {
+            Err(ClusterError::Charter(error)) => Err(with_line(error, path)),
+            created => Ok(created?),
+        };
     }
     ensure!(liars.is_none(), "--liars is for a new cluster, and {} has one", dir.display());
     let cluster = Cluster::open(dir)?;
     let terms = cluster.charter().terms();
+    ensure!(
+        file.is_none_or(|file| file == terms.tables),
+        "the cluster in {} has other tables: delete it, or choose another --dir",
+        dir.display(),
+    );
     for (flag, wanted, found) in
         [("--shards", shards, terms.shards.len()), ("--members", members, terms.members.len())]
     {

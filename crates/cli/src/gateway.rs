@@ -56,7 +56,9 @@ async fn serve(Arguments { charter, key, token_file, listen }: Arguments) -> any
 /// With claims in its console, if the consortium has any.
 pub fn gateway(client: Client, token: Token) -> Gateway {
     let tables = &client.charter().terms().tables;
-    let runs_harbor = ledgerline_harbor::tables().iter().all(|table| tables.contains(table));
+    let runs_harbor = ledgerline_harbor::tables()
+        .iter()
+        .all(|ours| tables.iter().any(|table| table.pattern == ours.pattern));
     let gateway = Gateway::new(client.clone(), token);
     if runs_harbor { gateway.with_panel(claims::panel(client)) } else { gateway }
 }

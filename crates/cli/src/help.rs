@@ -12,7 +12,7 @@ const GROUPS: [(&str, &[&str]); 3] = [
     ("Try it", &["demo", "dev"]),
     (
         "Read and write",
-        &["get", "scan", "put", "txn", "watch", "import", "export", "claim", "fhir"],
+        &["get", "scan", "list", "put", "txn", "watch", "import", "export", "claim", "fhir"],
     ),
     ("Check", &["outcome", "receipt", "verify", "status", "audit"]),
 ];

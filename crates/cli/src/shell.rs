@@ -8,6 +8,7 @@ mod export;
 mod failure;
 mod fhir;
 mod import;
+mod list;
 mod member;
 mod outcome;
 pub mod output;
@@ -32,6 +33,8 @@ pub enum Command {
     Get(Invocation<read::GetArguments>),
     /// List the records under a prefix.
     Scan(Invocation<read::ScanArguments>),
+    /// List a table's records by one of its indexes.
+    List(Invocation<list::Arguments>),
     /// Write one record.
     Put(Invocation<write::PutArguments>),
     /// Check, read and write several keys, all or nothing.
@@ -72,6 +75,7 @@ pub fn run(command: Command) -> ExitCode {
     match command {
         Command::Get(invocation) => invocation.run(read::get),
         Command::Scan(invocation) => invocation.run(read::scan),
+        Command::List(invocation) => invocation.run(list::run),
         Command::Put(invocation) => invocation.run(write::put),
         Command::Txn(invocation) => invocation.run(write::transaction),
         Command::Watch(invocation) => invocation.run(watch::run),

@@ -25,6 +25,12 @@ fn the_fhir_page() {
     check("docs/fhir.md");
 }
 
+/// It starts a cluster of its own.
+#[test]
+fn the_page_on_rules() {
+    examples::check("docs/rules.md", tempfile::tempdir().unwrap().path(), &[]);
+}
+
 #[test]
 fn only_console_blocks_are_examples() {
     let document =

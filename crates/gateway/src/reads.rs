@@ -2,7 +2,9 @@
 
 use axum::Json;
 use futures::future::try_join_all;
-use ledgerline_client::{Client, Entry, Epoch, Error, Key, Snapshot, Stretch, Transaction, limits};
+use ledgerline_client::{
+    Client, Entry, Epoch, Error, Key, Listed, Listing, Snapshot, Stretch, Transaction, limits,
+};
 use ledgerline_protocol::scan_version;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -131,10 +133,7 @@ pub struct Page {
 #[utoipa::path(post, path = "/v1/scan", tag = "Reading", request_body = Scan,
     responses((status = OK, description = "The first records in the range", body = Page)))]
 pub async fn scan(shared: State, Body(scan): Body<Scan>) -> Result<Json<Page>, Problem> {
-    let limit = scan.limit.map_or(limits::SCAN_ROWS, |limit| limit.0);
-    if !(1..=limits::SCAN_ROWS).contains(&limit) {
-        return Err(malformed(format!("\"limit\" must be from 1 to {}", limits::SCAN_ROWS)));
-    }
+    let limit = page_limit(scan.limit)?;
     let (client, range) = (&shared.client, &forms::range(&scan.prefix, &scan.after, &scan.through));
     let read =
         |transaction: Transaction| async move { transaction.stretch(range.clone(), limit).await };
@@ -147,6 +146,65 @@ pub async fn scan(shared: State, Body(scan): Body<Scan>) -> Result<Json<Page>, P
         Item::new(client, &row.key, &Entry::Record { stamp: row.stamp, value: row.value })
     });
     Ok(Json(Page { items: items.collect(), scanned, more }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(examples(json!({"index": "status.by_payer", "leading": ["m0", "paid"], "after": "2030-01-31"})))]
+pub struct List {
+    /// The table and its index.
+    index: String,
+    /// What the index's first columns must hold.
+    #[schema(max_items = 12)]
+    leading: Vec<String>,
+    /// A `place`, or the start of one, such as a date.
+    after: Option<String>,
+    through: Option<String>,
+    /// The default is the most.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 1000)]
+    limit: Option<Whole<usize>>,
+    /// The snapshot to read. The default is the newest.
+    #[schema(value_type = Option<u64>, maximum = 1e15)]
+    epoch: Option<Whole<u64>>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Row {
+    /// Of the record.
+    key: String,
+    /// The rest of the index's columns.
+    place: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Rows {
+    /// If there are `limit` of them, list again at this `epoch`, `after` the last `place`.
+    rows: Vec<Row>,
+    epoch: u64,
+}
+
+/// Read a page of one of a table's indexes
+#[utoipa::path(post, path = "/v1/list", tag = "Reading", request_body = List,
+    responses((status = OK, description = "The first records in the index", body = Rows)))]
+pub async fn list(shared: State, Body(list): Body<List>) -> Result<Json<Rows>, Problem> {
+    let (List { index, leading, after, through, limit, epoch }, client) = (list, &shared.client);
+    at_most(limits::KEY_SEGMENTS, "leading", &leading)?;
+    let limit = page_limit(limit)?;
+    let snapshot = match snapshot_at(client, epoch)? {
+        Some(snapshot) => snapshot,
+        None => client.snapshot().await?,
+    };
+    let listed = snapshot.list(&Listing { index, leading, after, through }, limit).await?;
+    let rows = listed.into_iter().map(|Listed { place, key }| Row { key: key.to_string(), place });
+    Ok(Json(Rows { rows: rows.collect(), epoch: snapshot.epoch().0 }))
+}
+
+fn page_limit(limit: Option<Whole<usize>>) -> Result<usize, Problem> {
+    let limit = limit.map_or(limits::SCAN_ROWS, |limit| limit.0);
+    if !(1..=limits::SCAN_ROWS).contains(&limit) {
+        return Err(malformed(format!("\"limit\" must be from 1 to {}", limits::SCAN_ROWS)));
+    }
+    Ok(limit)
 }
 
 pub(crate) fn scanned(Stretch { range, rows, .. }: &Stretch) -> Scanned {

@@ -88,6 +88,7 @@ impl Gateway {
             .routes(routes!(reads::get))
             .routes(routes!(reads::get_many))
             .routes(routes!(reads::scan))
+            .routes(routes!(reads::list))
             .routes(routes!(reads::snapshot))
             .routes(routes!(commit::commit))
             .routes(routes!(proofs::outcome))

@@ -102,7 +102,10 @@ fn braced(text: &str) -> Option<&str> {
 
 /// The tables of a charter, each followed by those that serve it. No later charter changes which
 /// those are, so all keep their numbers.
-pub(crate) fn compile(listed: &[TableTerms], roles: &[&str]) -> Result<Vec<Table>, CharterError> {
+pub(crate) fn compile(
+    listed: &[TableTerms],
+    members: &[MemberTerms],
+) -> Result<Vec<Table>, CharterError> {
     let blame = |terms: &TableTerms, mistake| CharterError::Table(terms.pattern.clone(), mistake);
     let (mut tables, mut places) = (Vec::new(), Vec::new());
     for terms in [TableTerms::idempotency()].iter().chain(listed) {
@@ -119,7 +122,7 @@ pub(crate) fn compile(listed: &[TableTerms], roles: &[&str]) -> Result<Vec<Table
     }
     // Rules come second, since they may name any table.
     for (terms, place) in listed.iter().zip(places.into_iter().skip(1)) {
-        let declared = Declared::compile(terms, &tables[place], &tables, roles);
+        let declared = Declared::compile(terms, &tables[place], &tables, members);
         tables[place].declared = declared.map_err(|mistake| blame(terms, mistake))?;
     }
     Ok(tables)

@@ -27,6 +27,8 @@ pub struct Plan {
     pub liars: Vec<LiarSeat>,
     /// At first, [`development_tables`].
     pub tables: Vec<TableTerms>,
+    /// If there are any, the members have these in turn, and none is an insurer.
+    pub roles: Vec<String>,
 }
 
 /// A replica that is run as `ledgerline liar --kind KIND`.
@@ -52,6 +54,7 @@ impl Plan {
             timing: Timing::default(),
             liars: Vec::new(),
             tables: development_tables(),
+            roles: Vec::new(),
         }
     }
 
@@ -83,7 +86,10 @@ impl Topology {
         let insurers = insurers_among(members.len());
         let member = |(number, key): (usize, &SecretKey)| MemberTerms {
             name: format!("m{number}"),
-            role: if number < insurers { INSURER } else { HOSPITAL }.to_owned(),
+            role: match self.roles.len() {
+                0 => if number < insurers { INSURER } else { HOSPITAL }.to_owned(),
+                roles => self.roles[number % roles].clone(),
+            },
             key: key.public(),
         };
         let replica = |number: usize| ReplicaTerms {

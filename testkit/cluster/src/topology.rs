@@ -21,6 +21,8 @@ pub struct Topology {
     pub shards: Vec<Placement>,
     #[serde(default = "crate::development_tables")]
     pub tables: Vec<TableTerms>,
+    #[serde(default)]
+    pub roles: Vec<String>,
 }
 
 /// One shard.
@@ -46,6 +48,12 @@ impl Topology {
             replicas: ports.iter().map(|port| format!("127.0.0.1:{port}")).collect(),
         };
         let shards = (0..).zip(ports.chunks(REPLICAS)).map(place).collect();
-        Topology { members: plan.members, timing: plan.timing, shards, tables: plan.tables.clone() }
+        Topology {
+            members: plan.members,
+            timing: plan.timing,
+            shards,
+            tables: plan.tables.clone(),
+            roles: plan.roles.clone(),
+        }
     }
 }

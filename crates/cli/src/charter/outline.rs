@@ -1,5 +1,6 @@
 //! A consortium as people write it down, with the names of files in place of keys.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -25,6 +26,9 @@ struct Outline {
     /// Whether Harbor's tables come before `tables`.
     #[serde(default)]
     harbor: bool,
+    /// Credit limits for Harbor's accounts, in cents, by role or by name. They override its own.
+    #[serde(default)]
+    credit: BTreeMap<String, u64>,
     #[serde(default)]
     tables: Vec<TableTerms>,
     members: Vec<Member>,
@@ -91,7 +95,12 @@ impl Outline {
                 |all: Vec<_>| anyhow!("shard {number} has {} replicas, not {REPLICAS}", all.len());
             anyhow::Ok(ShardTerms { region, replicas: replicas.try_into().map_err(wrong)? })
         };
-        let harbor = if self.harbor { ledgerline_harbor::tables() } else { Vec::new() };
+        let mut harbor = if self.harbor { ledgerline_harbor::tables() } else { Vec::new() };
+        match harbor.iter_mut().find(|table| !table.credit.is_empty()) {
+            Some(accounts) => accounts.credit.extend(self.credit),
+            None if self.credit.is_empty() => {}
+            None => bail!("`credit` is for Harbor's accounts. Any other table states its own"),
+        }
         Ok(Terms {
             consortium: ConsortiumId(rand::random()),
             version: 1,

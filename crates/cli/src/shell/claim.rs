@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::{Context, ensure};
-use ledgerline_client::{Key, Listing, Transaction};
+use ledgerline_client::{Key, Listed, Listing, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, Claim, ClaimId, Contract, ContractId, Coverage, CoverageId,
     Deductible, Error, FeeSchedule, HOSPITAL, Offer, OfferNumber, Operation, Pay, Payment,
@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::Member;
 use super::failure::{Exit, Failure};
-use super::output::{abridged, say, say_json, say_table};
+use super::output::{abridged, printable, say, say_json, say_table};
 use super::saving::Saving;
 use crate::money::dollars;
 
@@ -244,24 +244,17 @@ pub fn advised(error: Error) -> anyhow::Error {
     Failure::new(exit, error.to_string()).advise(advice).into()
 }
 
-const PAGE: usize = 1_000;
-
 async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyhow::Result<()> {
-    let mut listing = Listing { after: since, through: before, ..claims_at(&member.client, stage) };
-    let snapshot = member.client.snapshot().await?;
-    loop {
-        let page = snapshot.list(&listing, PAGE).await?;
-        for listed in &page {
-            let since = listed.place.split('/').next().unwrap_or_default();
-            let claim = listed.key.as_str().replacen("status", "claim", 1);
-            match member.json {
-                true => say_json(&json!({ "claim": claim, "since": since }))?,
-                false => say(format!("{since}  {claim}"))?,
-            }
+    let listing = Listing { after: since, through: before, ..claims_at(&member.client, stage) };
+    let tell = |Listed { place, key }: &Listed| {
+        let since = place.split('/').next().unwrap_or_default();
+        let claim = key.as_str().replacen("status", "claim", 1);
+        match member.json {
+            true => say_json(&json!({ "claim": claim, "since": since })),
+            false => say(format!("{since}  {}", printable(&claim))),
         }
-        let Some(last) = page.get(PAGE - 1) else { return Ok(()) };
-        listing.after = Some(last.place.clone());
-    }
+    };
+    super::list::each(member, listing, tell).await
 }
 
 async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {

@@ -171,6 +171,18 @@ impl Member {
             Violation::WriteOnce => vec!["Use `put --create`, or `create` in a txn.".into()],
             Violation::WrongKind => vec!["Change a counter with `txn add KEY AMOUNT`.".into()],
             Violation::Unbalanced => vec!["Take from one account what you add to another.".into()],
+            Violation::Fields => used
+                .map(|table| {
+                    let fields = table.fields.iter().map(|(name, of)| format!("{name}=<{of}>"));
+                    format!("{} begins with: {}", table.pattern, Vec::from_iter(fields).join(" "))
+                })
+                .collect(),
+            Violation::Transfer
+            | Violation::Unquoted
+            | Violation::Derived
+            | Violation::CreditLimit => {
+                vec!["docs/rules.md explains the rules that tables declare.".into()]
+            }
             _ => vec!["docs/limits.md has the limits.".into()],
         };
         lines.join("\n")

@@ -26,7 +26,7 @@ fn it_passes_every_check_of_schemathesis() {
     schemathesis.args(["--checks", "all", "--max-examples", "100", "--seed", "1"]);
     schemathesis.args(["--request-timeout", "60", "--suppress-health-check", "too_slow"]);
     let report = succeed(schemathesis.env("NO_PROXY", "*"));
-    assert!(report.contains("Tested: 15"), "{report}");
+    assert!(report.contains("Tested: 16"), "{report}");
 }
 
 #[test]

@@ -101,8 +101,7 @@ impl Charter {
             charter.add_shard(ShardId(number as u16), shard)?;
         }
         charter.check_exchange_keys()?;
-        let roles: Vec<&str> = terms.members.iter().map(|member| member.role.as_str()).collect();
-        charter.tables = table::compile(&terms.tables, &roles)?;
+        charter.tables = table::compile(&terms.tables, &terms.members)?;
         Ok(charter)
     }
 

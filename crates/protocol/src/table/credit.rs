@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 
 use super::{Fields, Kind, Location, Records, Table, TableTerms};
 use crate::quorum::{REPLICAS, VOUCH};
-use crate::{Charter, Header, Item, Key, Part, Timestamp, Value, Version, Violation, Write};
+use crate::{
+    Charter, Header, Item, Key, MemberTerms, Part, Timestamp, Value, Version, Violation, Write,
+};
 
 const HONEST: i128 = REPLICAS as i128 - 1;
 
@@ -46,13 +48,24 @@ pub(super) struct Credit {
 }
 
 impl Credit {
-    pub fn compile(terms: &TableTerms, table: &Table) -> Result<Option<Credit>, &'static str> {
+    pub fn compile(
+        terms: &TableTerms,
+        table: &Table,
+        members: &[MemberTerms],
+    ) -> Result<Option<Credit>, String> {
+        let is_known =
+            |who: &&String| members.iter().any(|it| it.name == **who || it.role == **who);
+        if let Some(who) = terms.credit.keys().find(|who| !is_known(who)) {
+            return Err(format!("`{who}` is neither a member nor a role that some member has"));
+        }
         let owner = table.write.first().and_then(|grant| grant.segment);
         let owner = owner.filter(|owner| table.write.iter().all(|it| it.segment == Some(*owner)));
         match owner {
             _ if terms.credit.is_empty() => Ok(None),
-            _ if !terms.kind.is_counter() => Err("only a counter can have a credit limit"),
-            None => Err("every grant to write must name the same segment, which is the owner"),
+            _ if !terms.kind.is_counter() => Err("only a counter can have a credit limit".into()),
+            None => {
+                Err("every grant to write must name the same segment, which is the owner".into())
+            }
             Some(owner) => Ok(Some(Credit { owner, limits: terms.credit.clone() })),
         }
     }

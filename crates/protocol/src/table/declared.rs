@@ -54,12 +54,12 @@ impl Declared {
         terms: &TableTerms,
         table: &Table,
         tables: &[Table],
-        roles: &[&str],
+        members: &[MemberTerms],
     ) -> Result<Declared, Mistake> {
         require_fitting_clauses(terms)?;
         let (consulted, consults) =
-            consults(terms, Names { table, consulted: &[], roles }, tables)?;
-        let names = Names { table, consulted: &consulted, roles };
+            consults(terms, Names { table, consulted: &[], members }, tables)?;
+        let names = Names { table, consulted: &consulted, members };
 
         let mut rules = Vec::new();
         for (field, changes) in &terms.changes {
@@ -92,7 +92,7 @@ impl Declared {
             deletion: deletion.transpose()?,
             transfer: transfer.transpose()?,
             indexes: terms.indexes.keys().map(index).collect(),
-            credit: Credit::compile(terms, table).map_err(at(&["credit"]))?,
+            credit: Credit::compile(terms, table, members).map_err(at(&["credit"]))?,
         })
     }
 }

@@ -17,7 +17,7 @@ use std::cmp::Ordering;
 use super::expression::{Expression, Operator, Source, Template};
 use super::fields::{self, FieldType};
 use super::{Table, braced};
-use crate::limits;
+use crate::{MemberTerms, limits};
 
 /// These cannot name a field or a consulted record.
 pub(super) const RESERVED: [&str; 14] = [
@@ -41,7 +41,7 @@ pub(super) const RESERVED: [&str; 14] = [
 pub(super) struct Names<'a> {
     pub table: &'a Table,
     pub consulted: &'a [(&'a str, &'a Table)],
-    pub roles: &'a [&'a str],
+    pub members: &'a [MemberTerms],
 }
 
 #[derive(Clone, PartialEq, Eq)]
@@ -249,7 +249,9 @@ impl<'a> Parser<'a> {
         let token = self.next()?;
         match quoted(token).unwrap_or(token) {
             "member" => Ok(None),
-            role if self.names.roles.contains(&role) => Ok(Some(role.into())),
+            role if self.names.members.iter().any(|member| member.role == role) => {
+                Ok(Some(role.into()))
+            }
             role => Err(format!("`{role}` is neither `member` nor a role that some member has")),
         }
     }

@@ -352,6 +352,7 @@ fn a_mistake_is_refused_with_its_line() {
         ("order.units *", "order.item *", "it has a word where a number must be"),
         ("[order.item]", "[order.item", "`]` is missing"),
         ("'open' then not", "'open' not", "`then` is missing"),
+        ("insurer = 1000", "insuror = 1000", "`insuror` is neither a member"),
         ("is member", "is insuror", "`insuror` is neither"),
         ("{member} is", "{owner} is", "exactly one segment {owner}"),
         ("open -> paid", "open -> shut", "'shut' is not one of"),

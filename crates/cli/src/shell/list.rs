@@ -1,0 +1,48 @@
+//! `ledgerline list`: the records of a table, in the order of one of its indexes.
+
+use std::io;
+
+use ledgerline_client::{Listed, Listing, limits};
+use serde_json::json;
+
+use super::Member;
+use super::output::{printable, say, say_json};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The table and its index, such as status.by_provider.
+    index: String,
+    /// What the index's first columns must hold, such as: m40 paid
+    #[arg(value_name = "VALUE")]
+    leading: Vec<String>,
+    /// Begin after this place, or at a date if a time comes next in the index.
+    #[arg(long, value_name = "PLACE")]
+    after: Option<String>,
+    /// End at this place, or before a date.
+    #[arg(long, value_name = "PLACE")]
+    through: Option<String>,
+}
+
+pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { index, leading, after, through } = arguments;
+    let tell = |Listed { place, key }: &Listed| match member.json {
+        true => say_json(&json!({ "key": key.as_str(), "place": place })),
+        false => say(printable(key.as_str())),
+    };
+    each(member, Listing { index, leading, after, through }, tell).await
+}
+
+/// Goes through a whole listing in pages, all from one snapshot.
+pub async fn each(
+    member: &Member,
+    mut listing: Listing,
+    tell: impl Fn(&Listed) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let snapshot = member.client.snapshot().await?;
+    loop {
+        let page = snapshot.list(&listing, limits::SCAN_ROWS).await?;
+        page.iter().try_for_each(&tell)?;
+        let Some(last) = page.get(limits::SCAN_ROWS - 1) else { return Ok(()) };
+        listing.after = Some(last.place.clone());
+    }
+}

@@ -1,0 +1,52 @@
+# Rules that replicas enforce between members
+
+Grants let an insurer write `payment/…` and `status/…`. So it could mark a claim paid and move no money, and the hospital was shown "paid", with a valid
+receipt. It could also cut a fee after the bill, and pay an account that no one owned. A test of the same cheats against the same tables, with their rules
+taken out, still shows them working (`with_grants_alone_the_same_cheats_work`).
+
+## Where a rule gets its facts
+
+| option | |
+|---|---|
+| The replica reads its store while it checks | Honest replicas that are behind would deny what others allow. A late vote could be impossible |
+| It reads the store once rule 3 has passed | Sound. But the author's own check could not run the same code, and another shard's record is out of reach |
+| **The part quotes what rules consult, beside the version** | Chosen. A rule is a pure function of the part, and rule 3 compares one more thing |
+
+With quotes the replica gained about ten lines for rules, transfers, indexes and copies together. The author runs the same function on its draft to learn
+what it must still read, so the shell, HTTP and Python needed no new call: a blind `put` just works.
+
+Fields are a line of text, and not a binary encoding. Anyone can write one with `ledgerline put`, and a receipt shows `amount=80000` without knowing Harbor.
+The body comes after it, unseen, and could be encrypted.
+
+## Facts that cross shards
+
+The nets were already in every part, under one salted hash in the header. Transfers, quotes from other shards and copies joined them. Each is checked by the one
+shard that can, and trusted by the others because a commit needs that shard's votes.
+
+A transfer names two accounts and the records' shard, and no record. Amounts are summed for each pair, which is why a batch of payments needs nothing
+special, and why one transfer cannot back two records. An account must move by *exactly* its sum. "At least" would have let a transaction mix in other payments,
+at the price of a longer argument.
+
+A bill is priced by a contract in another region. Sending the procedure code to the contract's shard would take a fact about a patient out of the region, so the
+whole fee list travels the other way. The operators of any shard can therefore come to see most contracts, and a list is limited to 16 KiB, about 1,200 fees.
+
+## Unknown is broken
+
+What is `old.offered != offered` when there is no old record? If it is false, `if … then author = {payer}` lets anyone create the record. If it is true,
+`status.stage != 'submitted'` holds when there is no status. Each two-valued answer fails open somewhere. Three-valued logic, with unknown counted as broken, fails closed
+on both sides of an `if`.
+
+## Indexes
+
+The plan was for replicas to write index rows as they apply an epoch. That would have needed new cases in applying, history, catch-up, spilling and scans
+of unsealed data. Instead the author includes the rows and every replica derives them again, so they are ordinary records and none of that changed. The price is four more
+items in each adjudication and payment, and two in each submission. A row's date is its writer's `ts`, and the old row's is in the version that was read, so no record holds a date that
+could be wrong, and no transaction can be caught out by midnight.
+
+## Two parties
+
+No clause says "two parties". Offers are write-once, and one record holds the number of the latest and of the agreed. Three ordinary rules say who may move which number.
+A first design let the hospital accept any offer, and so an old generous one for ever. A claim names its offer, so adjudicating reads that in place of the contract: the same
+shard and the same count of reads, and it no longer conflicts with a change of contract.
+
+An insurer may still deny a claim, or shift all of it to the patient. The rules make that visible, and cannot make it fair.
