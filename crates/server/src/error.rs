@@ -25,6 +25,8 @@ pub enum ServerError {
     Log(io::Error),
     #[error("the disk is full or failing: {0}")]
     Store(StoreError),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
     #[error("cannot serve metrics on {0}: {1}")]
     Monitor(String, io::Error),
     #[error("cannot use the read log {0}: {1}")]

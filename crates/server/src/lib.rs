@@ -1,5 +1,5 @@
-//! The replica process: one thread that drives the replica's state machine with a real network, a
-//! real disk and a real clock. While it is busy, a second thread reads and writes its connections.
+//! The replica process: it drives the replica's state machine with a real network, a real disk and a
+//! real clock. `pipeline.rs` shows how a batch of messages passes through it.
 //!
 //! There is no orderly shutdown. A replica must survive losing power at any moment, so it is
 //! stopped by killing it, and the path that a crash takes is the one that every start exercises.
@@ -14,6 +14,7 @@ mod memory;
 mod metrics;
 mod monitor;
 mod network;
+mod pipeline;
 pub mod process;
 mod read_log;
 mod server;

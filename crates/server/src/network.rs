@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{io, panic, thread};
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
@@ -96,20 +95,13 @@ impl<I: Intercept> Network<I> {
         write(&mut self.endpoint, &mut self.outgoing);
     }
 
-    /// Does `work`, while a second thread flushes and then reads what has arrived.
-    pub fn exchange_during<T>(&mut self, work: impl FnOnce() -> T) -> Result<T, TransportError> {
+    /// A job that another thread can do: flushing, and then reading what has arrived.
+    pub fn exchange(&mut self) -> impl FnOnce() -> Result<(), TransportError> + Send {
         let Network { endpoint, arrived, outgoing, .. } = self;
-        let exchanged: io::Result<T> = thread::scope(|scope| {
-            let exchange =
-                thread::Builder::new().name("exchange".into()).spawn_scoped(scope, || {
-                    write(endpoint, outgoing);
-                    endpoint.poll(Some(Duration::ZERO), arrived)
-                })?;
-            let result = work();
-            exchange.join().unwrap_or_else(|cause| panic::resume_unwind(cause))?;
-            Ok(result)
-        });
-        Ok(exchanged?)
+        move || {
+            write(endpoint, outgoing);
+            Ok(endpoint.poll(Some(Duration::ZERO), arrived)?)
+        }
     }
 }
 
@@ -121,57 +113,14 @@ fn write(endpoint: &mut Endpoint, outgoing: &mut Vec<Messages>) {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::time::Instant;
-
-    use ledgerline_protocol::Request;
-    use ledgerline_samples::{charter, key, replica, terms};
-
-    use super::*;
-
-    const NOW: Timestamp = Timestamp(0);
-
-    /// A replica's network, and the endpoint of a member that knows where to find it.
-    fn both_ends() -> (Network<()>, Endpoint) {
-        let mut endpoint = Endpoint::new(charter().clone(), &key("s0-0")).unwrap();
-        let mut terms = terms();
-        terms.shards[0].replicas[0].address = endpoint.listen("127.0.0.1:0").unwrap().to_string();
-        let member = Endpoint::new(Arc::new(Charter::new(terms).unwrap()), &key("m0")).unwrap();
+impl Network<()> {
+    pub fn on_any_port(
+        me: ReplicaId,
+        key: &ledgerline_protocol::SecretKey,
+    ) -> (Self, std::net::SocketAddr) {
+        let mut endpoint = Endpoint::new(ledgerline_samples::charter().clone(), key).unwrap();
+        let address = endpoint.listen("127.0.0.1:0").unwrap();
         let (arrived, outgoing, strangers) = Default::default();
-        (
-            Network { me: replica(0, 0), endpoint, intercept: (), arrived, outgoing, strangers },
-            member,
-        )
-    }
-
-    fn until(mut is_done: impl FnMut() -> bool) {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !is_done() {
-            assert!(Instant::now() < deadline, "it never happened");
-        }
-    }
-
-    #[test]
-    fn messages_come_and_go_while_the_replica_works() {
-        let (mut network, mut member) = both_ends();
-        let mut events = Vec::new();
-        let mut has_heard = |member: &mut Endpoint| {
-            member.poll(Some(Duration::from_millis(1)), &mut events).unwrap();
-            events.iter().any(|event| matches!(event, Event::Message(..)))
-        };
-        let message = Message::Request(Request::Health { tag: 7 });
-        member.send(Address::Replica(replica(0, 0)), &message);
-        member.flush();
-        let mut delivered = Vec::new();
-        until(|| {
-            assert!(!network.exchange_during(|| has_heard(&mut member)).unwrap());
-            network.deliver(NOW, |from, message| delivered.push((from, message)));
-            !delivered.is_empty()
-        });
-        assert_eq!(delivered[0].1, message);
-
-        // This work cannot end until the echo has been written.
-        network.send(NOW, delivered);
-        network.exchange_during(|| until(|| has_heard(&mut member))).unwrap();
+        (Network { me, endpoint, intercept: (), arrived, outgoing, strangers }, address)
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Charter, Health, MacKeys, Phase, Signer, Timestamp, Verifier};
-use ledgerline_replica::{Recovery, Replica, StoreError};
-use ledgerline_storage::{DataFolder, Owner, RocksStore, VoteLog};
+use ledgerline_replica::{Effects, Recovery, Replica, StoreError};
+use ledgerline_storage::{DataFolder, Owner, RocksStore};
 use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
@@ -13,7 +13,8 @@ use crate::clock::Clock;
 use crate::disk::{Disk, longest_chain};
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
-use crate::network::{Messages, Network};
+use crate::network::Network;
+use crate::pipeline::Pipeline;
 use crate::read_log::ReadLog;
 use crate::{Config, Intercept, ServerError};
 
@@ -29,8 +30,8 @@ const SHORTEST_REST: Duration = Duration::from_millis(2);
 /// A shorter one would cost a wake-up, and gather nothing.
 const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
-/// From this many messages in a tick, a second thread for the network saves more than it costs.
-const OVERLAP_FROM: usize = 64;
+/// From this many messages in a tick, running the stages side by side saves more than it costs.
+const BUSY_FROM: usize = 64;
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
@@ -58,17 +59,9 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             .map_err(|error| ServerError::ReadLog(path.clone(), error))
     });
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
-    let signer = Signer::new(consortium, me, &config.key);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let mut server = Server {
-        config,
-        mac_keys,
-        disk,
-        signer,
-        metrics,
-        read_log,
-        cadence: Cadence::new(LONGEST_TICK),
-    };
+    let mut server =
+        Server { config, mac_keys, disk, metrics, read_log, cadence: Cadence::new(LONGEST_TICK) };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -86,7 +79,6 @@ struct Server {
     config: Config,
     mac_keys: Arc<MacKeys>,
     disk: Disk,
-    signer: Signer,
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
     cadence: Cadence,
@@ -95,21 +87,8 @@ struct Server {
 /// What lasts from one start of the replica to the next.
 struct Life {
     replica: Replica<RocksStore>,
-    log: VoteLog,
+    pipeline: Pipeline,
     clock: Clock,
-    /// That of the last round.
-    writing: Writing,
-}
-
-/// When a tick writes to the network.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Writing {
-    /// Before the sync and after it, so that reads do not wait for the disk.
-    Twice,
-    /// After the sync, for a machine that is short of processors.
-    Once,
-    /// During the next tick, for a replica that is busy on a machine that is not.
-    Overlapped,
 }
 
 /// Why the replica must be started again from its disk.
@@ -144,99 +123,64 @@ impl Server {
             recovery.waive_fence_before(time);
         }
         let log = self.disk.replay_log(&mut recovery)?;
-        let mut clock = Clock::default();
-        Ok(Life { replica: recovery.start(clock.now()), log, clock, writing: Writing::Twice })
+        let signer =
+            Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
+        let (pipeline, mut clock) = (Pipeline::new(log, signer)?, Clock::default());
+        Ok(Life { replica: recovery.start(clock.now()), pipeline, clock })
     }
 
     /// One tick for all that has arrived. Then it rests, if the cadence lets messages gather.
     fn round(
         &mut self,
         network: &mut Network<impl Intercept>,
-        life: &mut Life,
+        Life { replica, pipeline, clock }: &mut Life,
     ) -> Result<Option<Restart>, ServerError> {
-        if life.writing != Writing::Overlapped || network.arrived() < OVERLAP_FROM {
-            network.flush();
-            let before = life.clock.now();
-            network.wait(before, life.replica.next_wake().min(before + LONGEST_WAIT))?;
+        if !pipeline.is_running() || network.arrived() < BUSY_FROM {
+            pipeline.drain(network, clock.now())?;
+            let before = clock.now();
+            network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
         }
-        let (began, arrived) = (Instant::now(), network.arrived());
-        let next_round = self.cadence.next_round(began, arrived);
-        life.writing = match arrived {
-            _ if next_round > began + SHORTEST_REST => Writing::Once,
-            _ if arrived >= OVERLAP_FROM => Writing::Overlapped,
-            _ => Writing::Twice,
-        };
-        let restart = self.tick(network, life, life.writing)?;
-        if life.writing != Writing::Overlapped && restart.is_none() {
-            let rest = next_round.saturating_duration_since(Instant::now());
-            if rest > NEGLIGIBLE_REST {
-                std::thread::sleep(rest);
-            }
-        }
-        Ok(restart)
-    }
-
-    fn tick(
-        &mut self,
-        network: &mut Network<impl Intercept>,
-        life: &mut Life,
-        writing: Writing,
-    ) -> Result<Option<Restart>, ServerError> {
-        let (began, now) = (Instant::now(), life.clock.now());
-        if let Some(by) = life.clock.stepped_back() {
+        let (began, now, arrived) = (Instant::now(), clock.now(), network.arrived());
+        if let Some(by) = clock.stepped_back() {
             return Ok(Some(Restart::ClockSteppedBack(by)));
         }
         // Having the last seal is not enough: a liar may have completed it for us alone.
-        if life.replica.is_retired() && network.is_turned_away() {
-            return Err(ServerError::Retired(life.replica.charter().at(now).version()));
+        if replica.is_retired() && network.is_turned_away() {
+            return Err(ServerError::Retired(replica.charter().at(now).version()));
         }
-        network.govern(life.replica.charter(), now, life.replica.seats())?;
-        network.deliver(now, |from, message| life.replica.receive(from, message));
+        network.govern(replica.charter(), now, replica.seats())?;
+        network.deliver(now, |from, message| replica.receive(from, message));
 
-        let mut held = Vec::new();
-        let worked = match writing {
-            Writing::Twice => self.work(life, now, |early| {
-                network.send(now, early);
-                network.flush();
-            }),
-            Writing::Once => self.work(life, now, |early| held = early),
-            Writing::Overlapped => {
-                network.exchange_during(|| self.work(life, now, |early| held = early))?
-            }
+        let next_round = self.cadence.next_round(began, arrived);
+        let has_processors = next_round <= began + SHORTEST_REST;
+        let step = || self.step(replica, now);
+        let ticked = match has_processors && arrived >= BUSY_FROM {
+            true => pipeline.beat(network, now, step),
+            false => pipeline.in_turn(network, now, step),
         };
-        let (late, sync) = match worked {
-            Err(ServerError::Store(StoreError::Damaged(damage))) => {
-                return Ok(Some(Restart::StoreDamaged(damage)));
-            }
-            worked => worked?,
-        };
-        network.send(now, held);
-        network.send(now, late);
-        if writing != Writing::Overlapped {
-            network.flush();
+        if let Err(ServerError::Store(StoreError::Damaged(damage))) = ticked {
+            return Ok(Some(Restart::StoreDamaged(damage)));
         }
+        ticked?;
         if let Some(metrics) = &mut self.metrics {
-            metrics.tick_ended(began, sync, || life.replica.health());
+            metrics.tick_ended(began, pipeline.take_sync_time(), || replica.health());
+        }
+        let rest = next_round.saturating_duration_since(Instant::now());
+        if rest > NEGLIGIBLE_REST && !pipeline.is_running() {
+            std::thread::sleep(rest);
         }
         Ok(None)
     }
 
-    /// Steps, syncs and signs, once each. What need not wait for the disk goes to `early`. Returns
-    /// the other messages, and how long the sync took if anyone is watching.
-    fn work(
+    fn step(
         &mut self,
-        life: &mut Life,
+        replica: &mut Replica<RocksStore>,
         now: Timestamp,
-        early: impl FnOnce(Messages),
-    ) -> Result<(Messages, Option<Duration>), ServerError> {
-        let mut effects = life.replica.step(now).map_err(ServerError::Store)?;
-        self.keep_charter(life.replica.charter())?;
-        self.log_reads(now, &mut life.replica);
-        early(effects.take_immediate());
-        let syncing = (self.metrics.is_some() && effects.will_sync()).then(Instant::now);
-        let durable = effects.persist(&mut life.log).map_err(ServerError::Log)?;
-        let sync = syncing.map(|began| began.elapsed());
-        Ok((durable.sign(&self.signer), sync))
+    ) -> Result<Effects, ServerError> {
+        let effects = replica.step(now).map_err(ServerError::Store)?;
+        self.keep_charter(replica.charter())?;
+        self.log_reads(now, replica);
+        Ok(effects)
     }
 
     fn keep_charter(&mut self, charter: &Arc<Charter>) -> Result<(), ServerError> {

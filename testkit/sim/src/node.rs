@@ -127,12 +127,15 @@ impl Node {
 
     /// Cuts the power. `survivors` says how many of so many unsynced writes reached the disk.
     pub fn crash(&mut self, mut survivors: impl FnMut(u64) -> u64) {
-        let Some(process) = self.process.take() else { return };
+        let Some(mut process) = self.process.take() else { return };
         for &event in Event::ALL {
             *self.past_events.entry(event.name()).or_default() +=
                 process.replica.events().count(event);
         }
         if let Some(effects) = process.syncing {
+            // A busy server steps the next batch during the sync, and that may reach the store.
+            process.inbox.drain(..).for_each(|(from, it)| process.replica.receive(from, it));
+            let _ = process.replica.step(process.told);
             self.log.doom();
             let _ = effects.persist(&mut self.log);
         }
