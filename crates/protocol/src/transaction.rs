@@ -343,9 +343,24 @@ pub type Salt = [u8; 16];
 pub struct Part {
     pub salt: Salt,
     /// Strictly sorted by key.
+    #[borsh(deserialize_with = "decode_items")]
     pub items: Vec<Item>,
     pub scans: Vec<Scan>,
     pub shared: Shared,
+}
+
+/// An empty item takes a few bytes on the wire and a hundred in memory, so a part with more than any
+/// may have is not even decoded.
+fn decode_items(reader: &mut impl Read) -> io::Result<Vec<Item>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > crate::limits::PART_ITEMS {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many items"));
+    }
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        items.push(Item::deserialize_reader(reader)?);
+    }
+    Ok(items)
 }
 
 impl Part {

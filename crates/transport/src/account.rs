@@ -4,7 +4,7 @@ use ledgerline_protocol::Party;
 use ledgerline_protocol::quorum::REPLICAS;
 use smallvec::SmallVec;
 
-use crate::bounds::{ENDPOINT_BYTES, SHARE_BYTES};
+use crate::bounds::ENDPOINT_BYTES;
 use crate::slots::ConnectionId;
 
 #[derive(Default)]
@@ -21,9 +21,9 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    /// Whether the party has anything left of its share of the poll numbered `round`.
-    pub fn may_read(&self, round: u64) -> bool {
-        self.round != round || self.spent_bytes < SHARE_BYTES
+    /// Whether the party has anything left of its `share` of the poll numbered `round`.
+    pub fn may_read(&self, round: u64, share: usize) -> bool {
+        self.round != round || self.spent_bytes < share
     }
 
     pub fn held_bytes(&self) -> usize {

@@ -37,7 +37,12 @@ pub const ENDPOINT_BYTES: usize = 256 << 20;
 /// How much one poll reads from one party. The rest waits for the next poll.
 pub const SHARE_BYTES: usize = 1 << 20;
 
-/// What a message costs of that share besides its length, because tiny ones are work too. A TLS
+/// Members' shares begin at this, and double for as long as the poll has read less than [`POLL_BYTES`].
+/// So a crowd that floods cannot make a poll long, and whoever asks for little still gets all of it.
+pub const LEAST_SHARE_BYTES: usize = 64 << 10;
+pub const POLL_BYTES: usize = 2 << 20;
+
+/// What a message costs of a share besides its length, because tiny ones are work too. A TLS
 /// record costs the same, since one of 27 bytes can make us derive a key.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 

@@ -315,6 +315,28 @@ fn a_flooder_gets_one_share_of_each_poll_and_its_connections_take_turns() {
 }
 
 #[test]
+fn a_crowd_of_flooders_cannot_make_a_poll_long() {
+    let mut server = Node::server();
+    let mut members: Vec<Node> = (0..40).map(|number| server.member(number)).collect();
+    for member in &mut members {
+        introduce(&mut server, member, 0);
+        server.events.clear();
+    }
+    let (honest, flooders) = members.split_last_mut().unwrap();
+    for flooder in flooders {
+        (0..5_000).for_each(|_| flooder.tell_server(&health(0)));
+        flooder.turn();
+    }
+    honest.tell_server(&health(1));
+    honest.turn();
+
+    server.turn();
+    // Each is read to the end of a TLS record, which may hold a thousand of these.
+    assert!(server.events.len() < 40 * 1_500, "{}", server.events.len());
+    assert!(server.sender_of(&health(1)).is_some());
+}
+
+#[test]
 fn frames_are_the_same_wherever_the_stream_is_cut() {
     let messages = [health(1), bulky(2, 40), health(3)];
     let stream: Vec<u8> = messages.iter().flat_map(framed).collect();

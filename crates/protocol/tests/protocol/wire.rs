@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_protocol::{
-    Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write, decode,
-    decode_stored, encode, limits,
+    Item, KeyRange, Message, Part, Request, Scan, Stamp, Submission, Version, WIRE_VERSION, Write,
+    decode, decode_stored, encode, limits,
 };
 use ledgerline_samples::{messages, payment, proofs};
 
@@ -51,10 +51,20 @@ fn prepare(items: Vec<Item>) -> Vec<u8> {
 
 #[test]
 fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
-    let bytes = prepare(vec![Item::new("", None, None); 200_000]);
+    let empty = Scan { range: KeyRange::prefix(""), version: Default::default() };
+    let (header, part) = (payment().header, payment().parts.remove(0).1);
+    let part = Arc::new(Part { scans: vec![empty; 200_000], ..Part::clone(&part) });
+    let bytes = encode(&Message::from(Request::Prepare { header, part }));
     assert!(bytes.len() < limits::FRAME_BYTES);
     assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));
     assert!(decode_stored::<Message>(&bytes).is_ok(), "what is on disk is not rationed");
+}
+
+#[test]
+fn a_part_with_more_items_than_any_may_have_is_not_decoded() {
+    let with = |count| decode::<Message>(&prepare(vec![Item::new("", None, None); count]));
+    assert!(with(limits::PART_ITEMS).is_ok());
+    assert!(with(limits::PART_ITEMS + 1).unwrap_err().to_string().contains("too many items"));
 }
 
 #[test]

@@ -6,7 +6,9 @@ use ledgerline_protocol::{Address, Message, Party};
 
 use super::{Endpoint, Event};
 use crate::Rejection;
-use crate::bounds::{HANDSHAKE_CHARGE_BYTES, PARTY_INPUT_BYTES, SHARE_BYTES};
+use crate::bounds::{
+    HANDSHAKE_CHARGE_BYTES, LEAST_SHARE_BYTES, PARTY_INPUT_BYTES, POLL_BYTES, SHARE_BYTES,
+};
 use crate::connection::Stage;
 use crate::fault::Fault;
 use crate::frame::Frame;
@@ -27,9 +29,18 @@ enum Turn {
 
 impl Endpoint {
     pub(super) fn read_fairly(&mut self) {
+        let (mut member_share, mut spent) = (LEAST_SHARE_BYTES, 0);
+        while member_share <= SHARE_BYTES && spent < POLL_BYTES && !self.readable.is_empty() {
+            self.take_turns(member_share, &mut spent);
+            member_share *= 2;
+        }
+    }
+
+    /// Adds what members have spent of their shares to `spent`.
+    fn take_turns(&mut self, member_share: usize, spent: &mut usize) {
         let mut turns = mem::take(&mut self.readable);
         let mut cut_short = Vec::new();
-        turns.retain(|id| match self.take_turn(*id) {
+        turns.retain(|id| match self.take_turn(*id, member_share, spent) {
             Ok(Turn::Missed) => true,
             Ok(Turn::CutShort) => {
                 cut_short.push(*id);
@@ -47,7 +58,12 @@ impl Endpoint {
         self.readable = turns;
     }
 
-    fn take_turn(&mut self, id: ConnectionId) -> Result<Turn, Fault> {
+    fn take_turn(
+        &mut self,
+        id: ConnectionId,
+        member_share: usize,
+        spent: &mut usize,
+    ) -> Result<Turn, Fault> {
         let (mut turn, is_client) = (Turn::Missed, self.is_client());
         while let Some(connection) = self.connections.get_mut(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
@@ -57,13 +73,17 @@ impl Endpoint {
                 Stage::Dialling(replica) if !was_handshaking => Some(Party::Replica(replica)),
                 _ => party,
             };
-            if !self.accounts.of(payer).may_read(self.round) {
+            let is_member = matches!(payer, Some(Party::Member(_)));
+            let share = if is_member { member_share } else { SHARE_BYTES };
+            if !self.accounts.of(payer).may_read(self.round, share) {
                 return Ok(turn);
             }
             turn = Turn::CutShort;
 
-            let mut charge = 0;
-            let read = connection.read(&mut self.scratch, &mut self.frames, &mut charge);
+            // Small messages cost several times their length, and a read must not go far beyond the share.
+            let (most, mut charge) = (READ_BYTES.min(share / 8), 0);
+            let read = connection.read(&mut self.scratch[..most], &mut self.frames, &mut charge);
+            *spent += if is_member { charge } else { 0 };
             let count = *read.as_ref().unwrap_or(&0);
             // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
             let has_ended =
@@ -87,7 +107,7 @@ impl Endpoint {
             let overfull = connection.inbox.held_bytes() > held_before
                 && account.input_bytes > PARTY_INPUT_BYTES;
             // A short read has emptied the socket, and whatever comes next will be announced.
-            let finished = count == 0 || (count < READ_BYTES && !connection.hung_up);
+            let finished = count == 0 || (count < most && !connection.hung_up);
             connection.readable = !finished;
             let answering = connection.stream.wants_write();
 

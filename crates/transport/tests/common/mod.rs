@@ -16,7 +16,7 @@ use rustls::{ClientConnection, StreamOwned};
 
 pub type Stream = StreamOwned<ClientConnection, TcpStream>;
 
-pub const MEMBERS: u8 = 30;
+pub const MEMBERS: u8 = 40;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
