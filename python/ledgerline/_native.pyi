@@ -58,6 +58,9 @@ class Proof:
     @property
     def shards(self) -> list[int]: ...
     @property
+    def kind(self) -> str:
+        """`"votes"`, which 2 leaked keys could forge, or `"receipt"`, which takes 4."""
+    @property
     def header(self) -> bytes:
         """What `Client.outcome` and `Client.receipt` take."""
     @property

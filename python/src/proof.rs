@@ -75,6 +75,11 @@ impl Proof {
     }
 
     #[getter]
+    fn kind(&self) -> &'static str {
+        self.proof.kind().name()
+    }
+
+    #[getter]
     fn header(&self) -> Vec<u8> {
         encode(&self.proof.header)
     }

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 from clusters import BINARY, Cluster, eventually
 
-from ledgerline import Client, InvalidProof, Proof, Unknown, verify
+from ledgerline import Client, InvalidProof, Proof, Unavailable, Unknown, verify
 
 
 def save(client: Client, key: str) -> Proof:
@@ -45,7 +45,8 @@ def test_another_member_learns_the_outcome_and_gets_a_receipt(
     proof, other = save(client, f"rec/r1/{name}/x"), cluster.client("m51")
     outcome = other.outcome(proof.header)
     assert outcome and outcome.id == proof.id
-    receipt = eventually(lambda: other.receipt(proof.header), Unknown)
-    assert verify(other.charter, bytes(receipt), proof.parts).id == proof.id
+    receipt = eventually(lambda: other.receipt(proof.header), Unknown, Unavailable)
+    checked = verify(other.charter, bytes(receipt), proof.parts)
+    assert (checked.id, checked.kind, proof.kind) == (proof.id, "receipt", "votes")
     with pytest.raises(ValueError):
         other.outcome(b"not a header")

@@ -3,6 +3,7 @@
 mod clauses;
 mod outline;
 mod quorum;
+mod safety;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -166,6 +167,7 @@ fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> an
         Ok(error) => with_line(error, outline),
         Err(other) => other,
     })?;
+    safety::check(&terms)?;
     say(title(&terms))?;
     write(out, &Proposal::new(terms).to_toml())
 }
@@ -190,6 +192,7 @@ fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {
 async fn sign(path: &Path, current: &Current, key: &Path, force: bool) -> anyhow::Result<()> {
     let (mut proposal, key) = (read(path)?, read_key(key)?);
     let charter = current.judge(&proposal.terms)?;
+    safety::check(&proposal.terms)?;
     let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));
     ensure!(is_member, "the key is not that of a member who may sign this");
     if quorum::changes_a_seat(&charter, &proposal.terms) {

@@ -53,7 +53,7 @@ pub enum Command {
     Fhir(Invocation<fhir::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),
-    /// Get a transaction's receipt: its place under every touched shard's seal.
+    /// Get a transaction's receipt: its place under every touched shard's seal. Keep it for disputes.
     Receipt(Invocation<outcome::Arguments>),
     /// Show who is up in each shard, what it can still survive, and any evidence of lying.
     Status(Invocation<status::Arguments>),

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
 use ledgerline_gateway::json::{Lie, Verdict};
-use ledgerline_protocol::{Charter, Contradiction, Proof, Submission, Verifier, decode, limits};
+use ledgerline_protocol::{
+    Charter, Contradiction, Proof, ProofKind, Submission, Verifier, decode, limits,
+};
 use ledgerline_transport::read_charter;
 use serde_json::json;
 
@@ -31,6 +33,10 @@ pub struct Arguments {
     /// The author's copy of the transaction, to check against the proof and show.
     #[arg(long, value_name = "FILE")]
     parts: Option<PathBuf>,
+
+    /// Accept only a receipt, as you should in a dispute. Two leaked keys can forge any other proof.
+    #[arg(long, conflicts_with = "contradiction")]
+    receipt: bool,
 
     /// Show long values in full.
     #[arg(long, requires = "parts")]
@@ -85,6 +91,8 @@ fn check_proof(
 ) -> anyhow::Result<String> {
     let proof: Proof = read(path, "proof", verifier.charter())?;
     let proof = proof.verify(verifier).context("the proof is not valid")?;
+    let suffices = !arguments.receipt || proof.kind() == ProofKind::Receipt;
+    ensure!(suffices, "it is a proof of votes, and not a receipt");
     let charter = verifier.charter();
     let parts = arguments.parts.as_ref().map(|path| read(path, "set of parts", charter));
     let parts: Option<Submission> = parts.transpose()?;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use common::examples::{check_text, read_document};
 use common::{BINARY, TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::Proposal;
+use ledgerline_protocol::{MemberId, Proposal, Terms};
 
 const GUIDE: &str = "docs/operating.md";
 
@@ -55,8 +55,34 @@ fn whoever_writes_a_proposal_cannot_hide_a_clause_or_alter_it_once_signed() {
     proposal.terms.shards[0].replicas[0].address += "\r\x1b[2K\n";
     assert!(printed_by(&diff(&proposal)).contains("\\r\\u{1b}[2K\\n, with key"));
 
-    proposal.sign(cluster.member_key(ledgerline_protocol::MemberId(0)));
+    proposal.sign(cluster.member_key(MemberId(0)));
     assert!(printed_by(&diff(&proposal)).contains("Signed by m0: 1 of the 8"));
     proposal.terms.threshold = 1;
     assert_fails_with(&diff(&proposal), "is bad");
+}
+
+#[test]
+fn a_member_does_not_sign_unsafe_terms_however_they_were_proposed() {
+    let cluster = TestCluster::create(&Plan::default());
+    let (file, key) = (cluster.dir().join("proposal.toml"), cluster.member_key_path(MemberId(0)));
+    let sign = |threshold, addresses: [&str; 2]| {
+        let mut terms = Terms { threshold, ..cluster.charter().terms().clone() };
+        terms.shards[0]
+            .replicas
+            .iter_mut()
+            .zip(addresses)
+            .for_each(|(it, new)| it.address = new.into());
+        fs::write(&file, Proposal::new(terms).to_toml()).unwrap();
+        ledgerline(["charter", "sign", file.to_str().unwrap(), "--key", key.to_str().unwrap()])
+    };
+    assert_fails_with(&sign(1, ["a:1", "a:2"]), "rewrite every right");
+    for wrong in
+        ["a", "a:", ":1", "a:0", "a:65536", "0.0.0.0:1", "::1:1", "http://a:1", "10.0.0.256:1"]
+    {
+        assert_fails_with(&sign(5, [wrong, "a:2"]), "is not a host and a port");
+    }
+    for twins in [["Db.example:1", "db.example:01"], ["[::1]:1", "[0:0::1]:1"]] {
+        assert_fails_with(&sign(5, twins), "the same address");
+    }
+    printed_by(&sign(5, ["db-1.example.org:7000", "[2001:db8::1]:7000"]));
 }

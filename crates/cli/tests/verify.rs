@@ -49,6 +49,7 @@ Its author is m0 (insurer), and its time 2027-01-15T08:00:02.500000Z.
   In shard 0 (region r0), the 4 replicas run by m0, m1, m2, m3 voted to commit it.
   In shard 1 (region r1), the 4 replicas run by m0, m1, m2, m3 sealed epoch 3 with it inside.
 It is final because a seal holds only committed transactions.
+It is a proof of votes. 2 leaked keys of one shard could forge it, so for a dispute keep its receipt: `ledgerline receipt`.
 The parts are the ones that were committed.
   In shard 0 (region r0), it
     took 100 from cash/r0/m0
@@ -60,6 +61,21 @@ The parts are the ones that were committed.
         payment().header.id()
     );
     assert_eq!(said(output), expected);
+}
+
+#[test]
+fn it_says_which_kind_it_checked_and_can_insist_on_a_receipt() {
+    for (name, _) in proofs() {
+        let (json, insisted) =
+            (verify("proof --json", &[proof(name)]), verify("proof --receipt", &[proof(name)]));
+        if name == "receipts" {
+            assert!(said(json).contains(r#""kind":"receipt""#));
+            assert!(said(insisted).contains("It is a receipt. To forge it takes 4 keys"));
+        } else {
+            assert!(said(json).contains(r#""kind":"votes""#), "{name}");
+            assert_fails_with(&insisted, "not a receipt");
+        }
+    }
 }
 
 #[test]

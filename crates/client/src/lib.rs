@@ -59,9 +59,9 @@ pub use error::{Error, Expiry, Outage};
 pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
-    KeyRange, Kind, MemberId, Proof, Proposal, Reason, Refusal, ReplicaId, SecretKey, ShardId,
-    Stamp, Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation, Write,
-    limits,
+    KeyRange, Kind, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId, SecretKey,
+    ShardId, Stamp, Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation,
+    Write, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use listing::{Listed, Listing};

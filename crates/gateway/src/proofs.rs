@@ -18,6 +18,10 @@ pub struct Committed {
     author: String,
     #[schema(format = DateTime)]
     time: String,
+    /// `votes`, which 2 leaked keys of one shard could forge, or `receipt`, which takes 4 of each.
+    /// Keep a receipt for a dispute, and accept nothing else in one.
+    #[schema(pattern = "^(votes|receipt)$")]
+    kind: &'static str,
     shards: Vec<Signers>,
     /// What `/v1/outcome` and `/v1/receipt` take.
     header: Base64,
@@ -55,6 +59,7 @@ impl Committed {
             id: header.id().to_string(),
             author: charter.member(header.author()).name.clone(),
             time: forms::date(header.ts()),
+            kind: proof.kind().name(),
             shards: shards.collect(),
             header: Base64::of(header),
             proof: Base64::of(&**proof),

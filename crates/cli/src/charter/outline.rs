@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms, Timestamp, Timing,
@@ -19,6 +19,9 @@ struct Outline {
     threshold: u16,
     /// A charter knows a region only by its shards, so a slip in one would go unseen without this.
     regions: Vec<String>,
+    /// Likewise: a slip in a role would only leave a member without its rights.
+    #[serde(default = "harbor_roles")]
+    roles: Vec<String>,
     #[serde(default)]
     expelled: Vec<String>,
     #[serde(default)]
@@ -33,6 +36,10 @@ struct Outline {
     tables: Vec<TableTerms>,
     members: Vec<Member>,
     shards: Vec<Shard>,
+}
+
+fn harbor_roles() -> Vec<String> {
+    vec![ledgerline_harbor::INSURER.into(), ledgerline_harbor::HOSPITAL.into()]
 }
 
 #[derive(Deserialize)]
@@ -64,9 +71,34 @@ pub fn read(path: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
     let read = || -> anyhow::Result<Terms> {
         let outline: Outline = toml::from_str(&fs::read_to_string(path)?)?;
         outline.check_regions()?;
-        outline.into_terms(path.parent().unwrap_or(path), founded)
+        let roles = outline.roles.clone();
+        let terms = outline.into_terms(path.parent().unwrap_or(path), founded)?;
+        check_roles(&terms, &roles).map(|()| terms)
     };
     read().with_context(|| path.display().to_string())
+}
+
+fn check_roles(terms: &Terms, roles: &[String]) -> anyhow::Result<()> {
+    let check = |role: &str, place: String| {
+        let is_listed = roles.iter().any(|listed| listed == role);
+        ensure!(is_listed, "\"{role}\", in {place}, is not one of the roles: {}", roles.join(", "));
+        Ok(())
+    };
+    for member in &terms.members {
+        check(&member.role, format!("member {}", member.name))?;
+    }
+    for table in &terms.tables {
+        let grants =
+            [&table.read, &table.look_up, &table.write, &table.create].into_iter().flatten();
+        let words = grants.flat_map(|grant| grant.split_whitespace());
+        let granted = words.filter(|word| *word != "anyone" && !word.starts_with('{'));
+        let is_member = |name: &str| terms.members.iter().any(|member| member.name == name);
+        let credited = table.credit.keys().map(String::as_str).filter(|name| !is_member(name));
+        for role in granted.chain(credited) {
+            check(role, format!("table {}", table.pattern))?;
+        }
+    }
+    Ok(())
 }
 
 impl Outline {

@@ -21,7 +21,8 @@ pub struct Saving {
     #[arg(long, global = true, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     idempotency_key: Option<String>,
 
-    /// Keep NAME.proof, and NAME.parts, which shows what was written. `verify` takes them.
+    /// Keep NAME.proof, and NAME.parts, which shows what was written. `verify` takes them. For a
+    /// dispute, go on to keep its receipt: `receipt --proof NAME.proof --keep NAME`.
     /// A transaction that only reads gets a proof only with this.
     #[arg(long, global = true, value_name = "NAME")]
     keep: Option<PathBuf>,

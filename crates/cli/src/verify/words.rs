@@ -1,5 +1,6 @@
 //! What has been verified, in plain words. Keys and values are a stranger's, so they are escaped.
 
+use ledgerline_client::ProofKind;
 use ledgerline_gateway::json::date;
 use ledgerline_protocol::{
     Certificate, Charter, Contradiction, Evidence, Item, Proof, ShardId, ShardProof, Submission,
@@ -38,7 +39,21 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
         ));
     }
     lines.push(format!("It is final because {}.", finality(charter, proof)));
+    lines.push(kind(proof.kind()));
     lines
+}
+
+fn kind(kind: ProofKind) -> String {
+    let keys = kind.keys_to_forge();
+    match kind {
+        ProofKind::Votes => format!(
+            "It is a proof of votes. {keys} leaked keys of one shard could forge it, so for a dispute \
+             keep its receipt: `ledgerline receipt`."
+        ),
+        ProofKind::Receipt => {
+            format!("It is a receipt. To forge it takes {keys} keys of each shard.")
+        }
+    }
 }
 
 fn finality(charter: &Charter, proof: &Proof) -> String {

@@ -6,6 +6,7 @@ mod chain;
 mod charter;
 mod declared;
 mod evidence;
+mod forgery;
 mod limits;
 mod merkle;
 mod relay;

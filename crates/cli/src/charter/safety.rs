@@ -1,0 +1,61 @@
+//! Terms that would make a valid charter, and that no member should agree to.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::num::NonZeroU16;
+
+use anyhow::{Context, bail, ensure};
+use ledgerline_protocol::{ShardId, Terms};
+
+pub fn check(terms: &Terms) -> anyhow::Result<()> {
+    check_threshold(terms)?;
+    check_addresses(terms)
+}
+
+/// Any minority may be dishonest, and so may any one member.
+fn check_threshold(terms: &Terms) -> anyhow::Result<()> {
+    let members = terms.members.iter().filter(|it| !terms.expelled.contains(&it.name)).count();
+    let (threshold, least) = (usize::from(terms.threshold), members / 2 + 1);
+    let advice = format!("Make it {least} to {}", members.saturating_sub(1));
+    ensure!(
+        threshold >= least,
+        "a threshold of {threshold} lets half of the {members} members, or fewer, rewrite every right. {advice}"
+    );
+    ensure!(
+        threshold < members,
+        "a threshold of {threshold} lets any one member block its own expulsion. {advice}"
+    );
+    Ok(())
+}
+
+/// A replica that cannot be reached is its shard's one fault from the start.
+fn check_addresses(terms: &Terms) -> anyhow::Result<()> {
+    let mut taken = HashMap::new();
+    for (shard, shard_terms) in (0..=u16::MAX).map(ShardId).zip(&terms.shards) {
+        for (replica, seat) in shard.replicas().zip(&shard_terms.replicas) {
+            let address = canonical(&seat.address).with_context(|| {
+                let text = seat.address.escape_default();
+                format!("the address of {replica}, \"{text}\", is not a host and a port that others can dial")
+            })?;
+            if let Some(other) = taken.insert(address, replica) {
+                bail!("{other} and {replica} have the same address");
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One spelling of an address. No name is looked up, since it may resolve only on the members' networks.
+fn canonical(address: &str) -> Option<(String, NonZeroU16)> {
+    let (host, port) = address.rsplit_once(':')?;
+    let port = port.parse().ok()?;
+    if let Ok(socket) = address.parse::<SocketAddr>() {
+        return (!socket.ip().is_unspecified()).then(|| (socket.ip().to_string(), port));
+    }
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it))
+    };
+    let is_name = host.split('.').all(is_label) && host.bytes().any(|it| it.is_ascii_alphabetic());
+    is_name.then(|| (host.to_ascii_lowercase(), port))
+}
