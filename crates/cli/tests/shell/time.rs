@@ -7,8 +7,8 @@ use ledgerline_cluster::Plan;
 use ledgerline_protocol::Timing;
 use serde_json::Value;
 
-use crate::Desk;
 use crate::common::{eventually, printed_by, replica};
+use crate::{Desk, Running};
 
 #[test]
 fn history_that_has_expired_is_called_so() {
@@ -43,6 +43,10 @@ async fn seals_that_have_stopped_are_reported_with_their_age() {
     assert_eq!(status["shards"][0]["seals_stopped"], true);
     desk.fails("get rec/r0/g/2 --snapshot --timeout 1s", 6, stopped);
     desk.fails("watch rec/r0 --once --timeout 1s", 6, stopped);
+    let log = std::fs::File::create(desk.file("log")).unwrap();
+    let _watching = Running(desk.command("watch rec/r0").stderr(log).spawn().unwrap());
+    let warned = || std::fs::read_to_string(desk.file("log")).unwrap().contains(stopped);
+    eventually("a running watch says so", warned);
 
     let client = desk.cluster.client(0).await;
     let mut feed = client.feed("rec/r0", ledgerline_client::Start::Now).await.unwrap();
@@ -80,7 +84,9 @@ fn a_member_whose_clock_is_off_is_served_and_told() {
             if skew_ms > 0 { "ahead of" } else { "behind" },
         );
         assert!(warning.contains(&format!(" s {way} the replicas'")), "{warning}");
-        assert_eq!(printed_by(&run("get rec/r0/g/1 --snapshot")).trim(), skew_ms.to_string());
+        for read in ["get rec/r0/g/1", "get rec/r0/g/1 acct/m0/a", "get rec/r0/g/1 --snapshot"] {
+            assert!(printed_by(&run(read)).contains(&format!("{skew_ms}\n")), "{read}");
+        }
 
         let status: Value = serde_json::from_str(&printed_by(&run("status --json"))).unwrap();
         let found = status["clock_ahead_ms"].as_i64().unwrap();
