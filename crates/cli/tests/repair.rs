@@ -6,11 +6,12 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use common::direct::Direct;
 use common::load::Load;
 use common::tampering::{change_the_value, find_value};
 use common::{TestCluster, eventually, files_in, ledgerline, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Health, MemberId, Phase, ReplicaId};
+use ledgerline_protocol::{Draft, Health, MemberId, Phase, ReplicaId, Write};
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -161,6 +162,12 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
 async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_restarts_them() {
     let (mut cluster, load, victim) = start().await;
     let lost = [victim, replica(0, 3)];
+    // Two vote for it and two will vote against, which only a fifth can decide.
+    let mut author = Direct::connect(&cluster, 6);
+    let writes = [("rec/r0/g/tied".into(), Write::Put("x".into()))].into();
+    let (draft, now) = (Draft { writes, ..Draft::default() }, SystemTime::now().into());
+    let tied = draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap();
+    author.prepare_at(&tied, |replica| replica.seat.index() < 2);
     lost.iter().for_each(|replica| cluster.pause(*replica).unwrap());
     let paused = cluster.charter().epoch_of(SystemTime::now().into());
     let is_stranded = |health: &Health| health.closed > paused && health.undecided > 0;

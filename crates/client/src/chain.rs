@@ -4,8 +4,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{FutureExt, select_ok, try_join_all};
-use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
+use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{Amendment, Charter, Header, Proposal, ReplicaId, ShardId, Violation};
 
 use crate::client::TIMEOUT;
@@ -16,6 +16,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// How long after a rival's abort, or a passing outage, a proposal is submitted again.
 const RESUBMIT_AFTER: Duration = Duration::from_millis(100);
+
+/// How long four answers wait for a fifth.
+const FIFTH_AWAITED_FOR: Duration = Duration::from_secs(1);
+
+/// Five of a shard's answers, or four if two replicas are out.
+async fn from_a_quorum<T>(answers: impl Stream<Item = T>) -> Option<Vec<T>> {
+    let mut answers = std::pin::pin!(answers.fuse());
+    let mut heard: Vec<T> = answers.as_mut().take(OVERLAP).collect().await;
+    let rest = answers.take(RESPONSIVE - OVERLAP).collect::<Vec<T>>();
+    heard.extend(tokio::time::timeout(FIFTH_AWAITED_FOR, rest).await.unwrap_or_default());
+    (heard.len() >= OVERLAP).then_some(heard)
+}
 
 /// The longest chain that a client or any of its drivers has. The shorter ones stay, so that reading
 /// it takes no lock.
@@ -48,7 +60,8 @@ impl SharedChain {
 
 impl Client {
     /// The chain of charters, once it is as long as the replicas of some shard say that theirs is.
-    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call.
+    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call,
+    /// unless that shard had two replicas out.
     pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
         let shards = self.charter().shards();
         let (version, _) =
@@ -80,10 +93,9 @@ impl Client {
         let healths: FuturesUnordered<_> = shard.replicas().map(|it| self.health(it)).collect();
         let versions =
             healths.filter_map(|health| std::future::ready(health.ok().map(|it| it.charter)));
-        let mut versions: Vec<u32> = versions.take(RESPONSIVE).collect().await;
+        let mut versions = from_a_quorum(versions).await.ok_or(Outage::NoQuorum(shard))?;
         versions.sort_unstable();
-        let vouched = versions.iter().rev().nth(VOUCH - 1).filter(|_| versions.len() == RESPONSIVE);
-        vouched.copied().ok_or(Outage::NoQuorum(shard).into())
+        Ok(versions[versions.len() - VOUCH])
     }
 
     /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.
@@ -105,7 +117,7 @@ impl Client {
             }
         };
         let holders: FuturesUnordered<_> = shard.replicas().map(has_it).collect();
-        let enough = tokio::time::timeout(TIMEOUT, holders.take(RESPONSIVE).count()).await;
+        let enough = tokio::time::timeout(TIMEOUT, from_a_quorum(holders)).await;
         enough.map(drop).or(Err(Outage::NoQuorum(shard).into()))
     }
 

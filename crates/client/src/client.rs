@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::{Done, Goal, ReadError};
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Charter, Entry, Header, Health, Key, MemberId, Party, Phase, Proof, Refusal, ReplicaId,
     SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
@@ -130,7 +130,7 @@ impl Client {
                 shard.replicas().map(|replica| self.health(replica)).collect();
             let answers =
                 greetings.filter(|health| std::future::ready(health.as_ref().is_ok_and(counts)));
-            let quorum = answers.take(RESPONSIVE).count().await == RESPONSIVE;
+            let quorum = answers.take(OVERLAP).count().await == OVERLAP;
             quorum.then_some(()).ok_or(Outage::NoQuorum(shard))
         };
         try_join_all(self.charter().shards().map(greet)).await?;

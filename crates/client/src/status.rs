@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::quorum::{FAULTS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{FAULTS, OVERLAP, VOUCH};
 use ledgerline_protocol::{
     Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Timestamp, Verifier,
 };
@@ -53,7 +53,7 @@ impl ShardStatus {
 
     /// Whether enough replicas say that they are serving for transactions to be decided.
     pub fn has_quorum(&self) -> bool {
-        self.serving() >= RESPONSIVE
+        self.serving() >= OVERLAP
     }
 
     /// How many more replicas may fail or lie, as far as anyone can tell: a liar that has left no
@@ -154,6 +154,7 @@ mod tests {
             fence: Timestamp::default(),
             transactions: 0,
             undecided: 0,
+            stranded: Vec::new(),
             verifications: 0,
             events: Vec::new(),
             contradictions,

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
+use ledgerline_protocol::{
+    Charter, Decision, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp, TransactionId,
+};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -19,20 +21,17 @@ const RETRY_LEAST: Duration = Duration::from_millis(100);
 const RETRY_MOST: Duration = Duration::from_secs(1);
 
 /// The longest wait for a vote that could only improve on what is already justified.
-const PATIENCE_MOST: Duration = Duration::from_millis(25);
+const PATIENCE_MOST: Duration = Duration::from_millis(50);
 
 /// Bounds on the wait before a read is put to more replicas.
 const HEDGE_LEAST: Duration = Duration::from_millis(4);
 const HEDGE_MOST: Duration = Duration::from_millis(250);
 
-/// A late vote adds this much to a replica's lateness and a timely one takes 1 off. No one waits for
-/// a replica that is later than this, so it can waste a wait at most once in 5 transactions.
-const LATE_VOTE: u8 = 4;
-
 /// A vote that never came, or was no use, adds this much to a replica's lapses, and a good one takes
-/// 1 off. So it stays at [`PASSED_OVER_FROM`] or more if it lapses more than once in 5 times.
+/// 1 off. So it stays at [`UNRELIABLE_FROM`] or more if it lapses more than once in 5 times. No one
+/// waits for such a replica, and it may be passed over.
 const LAPSE: u8 = 4;
-const PASSED_OVER_FROM: u8 = 2 * LAPSE;
+const UNRELIABLE_FROM: u8 = 2 * LAPSE;
 const LAPSES_MOST: u8 = 6 * LAPSE;
 
 /// Votes closer together than this count as one, since one hiccup holds up all that are in flight.
@@ -83,14 +82,27 @@ impl RoundTrip {
     }
 }
 
+/// What a replica had done for a transaction by the time that it was saved.
+#[derive(Clone, Copy)]
+pub(crate) enum Service {
+    Good,
+    Lapsed,
+    Missing,
+    /// Five others were quicker. Its vote is good if it comes before it is next judged.
+    Awaited(TransactionId),
+}
+
 #[derive(Clone, Copy, Default)]
-struct Standing {
+struct Score {
     /// Its connection is down, or it says that it is not serving.
     out: bool,
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
-    lateness: u8,
     lapses: u8,
+    /// The vote by which it is being judged, if that has yet to come.
+    awaited: Option<TransactionId>,
+    /// No signed word has come from it since a vote of its failed to.
+    is_mute: bool,
     judged_at: Timestamp,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
@@ -99,7 +111,7 @@ struct Standing {
     suspected_until: Timestamp,
 }
 
-impl Standing {
+impl Score {
     fn is_gone(&self) -> bool {
         self.out || self.probes.is_some_and(|probes| probes >= PROBES_IGNORED)
     }
@@ -107,11 +119,31 @@ impl Standing {
     fn is_in_doubt(&self) -> bool {
         self.out || self.probes.is_some()
     }
+
+    fn is_unreliable(&self) -> bool {
+        self.lapses >= UNRELIABLE_FROM
+    }
+
+    fn is_sound(&self) -> bool {
+        !self.is_in_doubt() && !self.is_unreliable()
+    }
+
+    /// One that only votes abort makes no tie.
+    fn is_silent(&self) -> bool {
+        self.is_in_doubt() || (self.is_unreliable() && self.is_mute)
+    }
+
+    fn judge(&mut self, well: bool) {
+        self.lapses = match well {
+            true => self.lapses.saturating_sub(1),
+            false => (self.lapses + LAPSE).min(LAPSES_MOST),
+        };
+    }
 }
 
 #[derive(Clone)]
 struct Shard {
-    seats: [Standing; REPLICAS],
+    seats: [Score; REPLICAS],
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
@@ -141,7 +173,7 @@ pub(crate) struct PeerScores {
 
 impl PeerScores {
     pub fn new(charter: &Charter, seed: u64) -> PeerScores {
-        let seats = [Standing { lateness: LATE_VOTE, ..Standing::default() }; REPLICAS];
+        let seats = [Score::default(); REPLICAS];
         let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) =
             Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
@@ -175,27 +207,35 @@ impl PeerScores {
         &mut self.shards[usize::from(shard.0)]
     }
 
-    fn standing(&mut self, replica: ReplicaId) -> &mut Standing {
+    fn score(&mut self, replica: ReplicaId) -> &mut Score {
         &mut self.shard_mut(replica.shard).seats[replica.seat.index()]
     }
 
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
-        self.standing(replica).out = !up;
+        self.score(replica).out = !up;
     }
 
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply) {
-        let standing = self.standing(replica);
-        standing.probes = None;
-        standing.out = match reply {
+        let score = self.score(replica);
+        score.probes = None;
+        score.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
             _ => false,
         };
+        score.is_mute &= !matches!(reply, Reply::Signed { .. });
+        if let Reply::Signed { signed, .. } = reply
+            && signed.statement.decision() == Some(Decision::Commit)
+            && let Some(stamp) = signed.statement.stamp()
+            && score.awaited.take_if(|awaited| *awaited == stamp.id).is_some()
+        {
+            score.judge(true);
+        }
     }
 
     /// Notes that a request to `replica` has timed out.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
-        self.standing(replica).probes.get_or_insert(0);
+        self.score(replica).probes.get_or_insert(0);
         self.need(replica.shard, now);
     }
 
@@ -203,7 +243,7 @@ impl PeerScores {
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
         let shard = self.shard_mut(shard);
-        let reachable = shard.seats.iter().filter(|seat| !seat.is_gone()).count() >= RESPONSIVE;
+        let reachable = shard.seats.iter().filter(|seat| !seat.is_gone()).count() >= OVERLAP;
         if !reachable {
             shard.unreachable_at = Some(now);
         }
@@ -243,9 +283,9 @@ impl PeerScores {
             if !shard.is_in_doubt() || now.since(shard.needed_at) > INTEREST {
                 return false;
             }
-            for (replica, standing) in id.replicas().zip(&mut shard.seats) {
-                if standing.is_in_doubt() {
-                    standing.probes = Some(standing.probes.unwrap_or(0).saturating_add(1));
+            for (replica, score) in id.replicas().zip(&mut shard.seats) {
+                if score.is_in_doubt() {
+                    score.probes = Some(score.probes.unwrap_or(0).saturating_add(1));
                     probed.push(replica);
                 }
             }
@@ -258,7 +298,7 @@ impl PeerScores {
     /// Whether to check a contradiction of `replica`'s. One in a while is enough, and more would let
     /// it buy verifications cheaply.
     pub fn may_accuse(&mut self, replica: ReplicaId, now: Timestamp) -> bool {
-        let accused_at = &mut self.standing(replica).accused_at;
+        let accused_at = &mut self.score(replica).accused_at;
         let may = accused_at.is_none_or(|at| now.since(at) > Duration::from_secs(10));
         if may {
             *accused_at = Some(now);
@@ -271,7 +311,7 @@ impl PeerScores {
         let earlier = self.complaints.insert((signer, from.shard), from.seat);
         if earlier.is_some_and(|seat| seat != from.seat) {
             self.complaints.remove(&(signer, from.shard));
-            self.standing(signer).suspected_until = now + GARBLER_SUSPECTED;
+            self.score(signer).suspected_until = now + GARBLER_SUSPECTED;
         }
     }
 
@@ -280,40 +320,42 @@ impl PeerScores {
     }
 
     pub fn is_prompt(&self, replica: ReplicaId) -> bool {
-        let standing = &self.shard(replica.shard).seats[replica.seat.index()];
-        !standing.is_gone() && standing.lateness <= LATE_VOTE
+        let score = &self.shard(replica.shard).seats[replica.seat.index()];
+        !score.is_gone() && !score.is_unreliable()
     }
 
-    /// Notes whether waiting for `replica`'s vote paid, or would have.
-    pub fn voted(&mut self, replica: ReplicaId, in_time: bool) {
-        let lateness = &mut self.standing(replica).lateness;
-        *lateness = if in_time {
-            lateness.saturating_sub(1)
-        } else {
-            (*lateness + LATE_VOTE).min(2 * LATE_VOTE)
-        };
-    }
-
-    /// Notes whether `replica` had given a good vote by the time that a transaction was saved.
-    pub fn served(&mut self, replica: ReplicaId, well: bool, now: Timestamp) {
-        let standing = self.standing(replica);
-        if now.since(standing.judged_at) >= VOTES_JUDGED_APART {
-            standing.judged_at = now;
-            standing.lapses = match well {
-                true => standing.lapses.saturating_sub(1),
-                false => (standing.lapses + LAPSE).min(LAPSES_MOST),
-            };
+    pub fn served(&mut self, replica: ReplicaId, service: Service, now: Timestamp) {
+        let score = self.score(replica);
+        if now.since(score.judged_at) < VOTES_JUDGED_APART {
+            return;
         }
+        score.judged_at = now;
+        if score.awaited.take().is_some() {
+            score.is_mute = true;
+            score.judge(false);
+        }
+        match service {
+            Service::Good => score.judge(true),
+            Service::Lapsed => score.judge(false),
+            Service::Missing => {
+                score.is_mute = true;
+                score.judge(false);
+            }
+            Service::Awaited(id) => score.awaited = Some(id),
+        }
+    }
+
+    /// Whether two of a shard's replicas are unlikely to vote.
+    pub fn lacks_a_fifth(&self, shard: ShardId) -> bool {
+        self.shard(shard).seats.iter().filter(|seat| !seat.is_silent()).count() < RESPONSIVE
     }
 
     /// The seat that a new transaction need not ask at first: the only one that keeps lapsing, if
     /// the other five seem sound.
     pub fn pass_over(&mut self, shard: ShardId) -> Option<Seat> {
         let shard = self.shard_mut(shard);
-        let lapses = |seat: &Seat| shard.seats[seat.index()].lapses >= PASSED_OVER_FROM;
-        let worst = Seat::all().find(lapses)?;
-        let is_sound = |seat: Seat| !lapses(&seat) && !shard.seats[seat.index()].is_in_doubt();
-        let can_be_spared = Seat::all().all(|seat| seat == worst || is_sound(seat));
+        let can_be_spared = shard.seats.iter().filter(|seat| seat.is_sound()).count() >= RESPONSIVE;
+        let worst = Seat::all().find(|seat| shard.seats[seat.index()].is_unreliable())?;
         shard.passed_over = (shard.passed_over + 1) % TRIAL_EVERY;
         (can_be_spared && shard.passed_over != 0).then_some(worst)
     }
@@ -324,7 +366,7 @@ impl PeerScores {
 
     /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.
     pub fn patience(&self, log_shard: ShardId) -> Duration {
-        self.shard(log_shard).votes.mean().clamp(MILLISECOND, PATIENCE_MOST)
+        (2 * self.shard(log_shard).votes.mean()).clamp(MILLISECOND, PATIENCE_MOST)
     }
 
     /// How long to wait for `shard` after it has been asked again `retries` times.
@@ -357,10 +399,9 @@ impl PeerScores {
         let mut seats = shard.shuffled;
         shard.reads += 1;
         seats.sort_by_key(|seat| {
-            let standing = &shard.seats[seat.index()];
-            let benched = standing.benched_until.saturating_sub(shard.reads);
-            let is_passed_over = standing.lapses >= PASSED_OVER_FROM;
-            (standing.is_gone(), is_passed_over, benched, standing.lateness == 2 * LATE_VOTE)
+            let score = &shard.seats[seat.index()];
+            let benched = score.benched_until.saturating_sub(shard.reads);
+            (score.is_gone(), score.is_unreliable(), benched)
         });
         seats
     }
@@ -368,12 +409,12 @@ impl PeerScores {
     /// Notes whether `replica` gave the accepted answer to a read, and in time.
     pub fn answered(&mut self, replica: ReplicaId, well: bool) {
         let reads = self.shard(replica.shard).reads;
-        let standing = self.standing(replica);
+        let score = self.score(replica);
         if well {
-            standing.strikes = standing.strikes.saturating_sub(1);
+            score.strikes = score.strikes.saturating_sub(1);
         } else {
-            standing.benched_until = reads + (BENCHED_READS << standing.strikes);
-            standing.strikes = (standing.strikes + 2).min(STRIKES_MOST);
+            score.benched_until = reads + (BENCHED_READS << score.strikes);
+            score.strikes = (score.strikes + 2).min(STRIKES_MOST);
         }
     }
 }

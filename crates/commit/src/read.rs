@@ -221,7 +221,8 @@ impl Read {
 
     fn time_out(&mut self, context: &mut Context) {
         let answers = self.exchanges.iter().filter(|exchange| exchange.digest.is_some()).count();
-        let all_heard = self.replies() >= RESPONSIVE;
+        // After the hedge, four may be all that there are.
+        let all_heard = self.replies() >= if self.timeouts == 1 { RESPONSIVE } else { OVERLAP };
         let mut wait = context.scores.retry_after(self.shard, self.timeouts - 1);
         if all_heard && answers >= OVERLAP {
             self.disagreements += 1;

@@ -355,7 +355,7 @@ impl Session {
         }
     }
 
-    /// Whether `shard` seems to have the 5 replicas that progress needs. A transaction sent to one
+    /// Whether `shard` seems to have the 4 replicas that progress needs. A transaction sent to one
     /// that has not would hold its keys in the other shards, undecided, until the quorum is back.
     ///
     /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].

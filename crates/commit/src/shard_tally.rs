@@ -1,12 +1,13 @@
 //! What one shard has signed about one transaction.
 //!
-//! A signature is kept unverified until a certificate needs it, and [`ShardTally::certify`] is its only
-//! way out. Each replica has room for one vote, one ack, one outcome and one receipt.
+//! A signature is kept unverified until a certificate needs it, and [`ShardTally::certify`] is its
+//! only way out. Each replica has room for a first vote, a slow vote, a confirmation, an outcome and
+//! a receipt.
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    Certificate, Contradiction, Decision, Header, Mac, Party, Receipt, ReplicaId, Seat, ShardId,
-    Signature, Signed, Stamp, Statement, Verifier, View,
+    Contradiction, Decision, Header, Mac, Party, Poll, Receipt, ReplicaId, Seat, ShardId,
+    Signature, Signed, Stamp, Statement, Strength, Tally, Verifier, View, VoteKind, Votes,
 };
 
 /// No tree is deeper, since its leaves are counted in 32 bits.
@@ -15,47 +16,71 @@ const PATH_MOST: usize = u32::BITS as usize;
 /// A statement about the transaction at hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Word {
-    Vote(Decision),
-    Ack(View, Decision),
+    Vote(VoteKind),
+    Confirm(View, Decision),
     Outcome(Decision),
 }
+
+const SLOW_VOTE: Word = Word::Vote(VoteKind::Slow);
 
 impl Word {
     pub fn of(statement: Statement, about: Stamp) -> Option<Word> {
         let word = match statement {
-            Statement::Vote { decision, .. } => Word::Vote(decision),
-            Statement::Ack { view, decision, .. } => Word::Ack(view, decision),
+            Statement::Confirm { view, decision, .. } => Word::Confirm(view, decision),
             Statement::Outcome { decision, .. } => Word::Outcome(decision),
-            _ => return None,
+            _ => Word::Vote(statement.vote_kind()?),
         };
-        (word.statement(about) == statement).then_some(word)
+        (statement.stamp() == Some(about)).then_some(word)
     }
 
     pub fn statement(self, stamp: Stamp) -> Statement {
         match self {
-            Word::Vote(decision) => Statement::Vote { stamp, decision },
-            Word::Ack(view, decision) => Statement::Ack { stamp, view, decision },
+            Word::Vote(kind) => kind.statement(stamp),
+            Word::Confirm(view, decision) => Statement::Confirm { stamp, view, decision },
             Word::Outcome(decision) => Statement::Outcome { stamp, decision },
         }
     }
 
+    /// Whether the two take the same room. Only a late vote has room beside an abort.
     fn is_of_a_kind_with(self, other: Word) -> bool {
-        std::mem::discriminant(&self) == std::mem::discriminant(&other)
+        let is_late =
+            [[self, other], [other, self]].contains(&[Word::Vote(VoteKind::Abort), SLOW_VOTE]);
+        std::mem::discriminant(&self) == std::mem::discriminant(&other) && !is_late
     }
+}
+
+/// A set of signatures that a shard may be able to supply.
+#[derive(Clone, Copy)]
+pub(crate) enum Quorum {
+    /// Just enough votes to give a decision the shard's support.
+    Votes(Decision, Strength),
+    /// Every commit vote that there is.
+    Commits,
+    /// This many on one word.
+    Of(Word, usize),
 }
 
 struct Said {
     word: Word,
     signature: Signature,
-    /// For a vote or an ack, one for each replica that the transaction touches.
+    /// For a vote or a confirmation, one for each replica that the transaction touches.
     macs: Vec<Mac>,
     /// Its sender has lately passed on a bad signature, or made bad MACs.
     suspect: bool,
 }
 
+impl Said {
+    fn vote(&self) -> Option<(Seat, VoteKind)> {
+        match self.word {
+            Word::Vote(kind) => Some((self.signature.seat, kind)),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) struct ShardTally {
     pub shard: ShardId,
-    stamp: Stamp,
+    header: Header,
     said: Vec<Said>,
     /// Seats that sent something bad, and are not heard until they are asked again.
     spoiled: [bool; REPLICAS],
@@ -66,10 +91,10 @@ pub(crate) struct ShardTally {
 }
 
 impl ShardTally {
-    pub fn new(shard: ShardId, stamp: Stamp) -> ShardTally {
+    pub fn new(shard: ShardId, header: Header) -> ShardTally {
         let said = Vec::with_capacity(REPLICAS);
         let (spoiled, counts_suspects, offered, receipt) = Default::default();
-        ShardTally { shard, stamp, said, spoiled, counts_suspects, offered, receipt }
+        ShardTally { shard, header, said, spoiled, counts_suspects, offered, receipt }
     }
 
     fn sender(&self, seat: Seat) -> Party {
@@ -88,20 +113,20 @@ impl ShardTally {
         if self.spoiled[seat.index()] || signature.path.siblings.len() > PATH_MOST {
             return None;
         }
-        let it = Said { word, signature, macs, suspect };
+        let new = Said { word, signature, macs, suspect };
         let is_rival =
             |old: &&mut Said| old.signature.seat == seat && old.word.is_of_a_kind_with(word);
         let Some(old) = self.said.iter_mut().find(is_rival) else {
-            self.said.push(it);
+            self.said.push(new);
             return None;
         };
         match (old.word, word) {
-            (Word::Ack(old_view, _), Word::Ack(view, _)) if view > old_view => *old = it,
+            (Word::Confirm(old_view, _), Word::Confirm(view, _)) if view > old_view => *old = new,
             _ if old.word == word => {}
             _ => {
-                let [first, second] = [&*old, &it].map(|it| Signed {
-                    statement: it.word.statement(self.stamp),
-                    signature: it.signature.clone(),
+                let [first, second] = [&*old, &new].map(|said| Signed {
+                    statement: said.word.statement(self.header.stamp()),
+                    signature: said.signature.clone(),
                 });
                 return Contradiction::between(self.shard, &first, &second);
             }
@@ -119,15 +144,15 @@ impl ShardTally {
             && self.offered.iter().all(|(other, _)| *other != seat);
         if wanted {
             for signature in receipt.seal.signatures.signatures() {
-                verifier.expect(sender, self.shard, self.stamp.ts, signature);
+                verifier.expect(sender, self.shard, self.header.ts(), signature);
             }
             self.offered.push((seat, receipt));
         }
     }
 
-    pub fn check_receipts(&mut self, header: &Header, verifier: &mut Verifier) {
+    pub fn check_receipts(&mut self, verifier: &mut Verifier) {
         for (seat, receipt) in std::mem::take(&mut self.offered) {
-            match receipt.verify(header, verifier) {
+            match receipt.verify(&self.header, verifier) {
                 Ok(outcome) => return self.receipt = Some((outcome.decision(), receipt)),
                 Err(_) => self.spoiled[seat.index()] = true,
             }
@@ -146,76 +171,100 @@ impl ShardTally {
     }
 
     fn counted(&self) -> impl Iterator<Item = &Said> {
-        self.said.iter().filter(|it| self.counts_suspects || !it.suspect)
+        self.said.iter().filter(|said| self.counts_suspects || !said.suspect)
     }
 
-    /// How many seats claim to have signed `word`.
+    /// How many seats seem to have signed `word`.
     pub fn count(&self, word: Word) -> usize {
-        self.counted().filter(|it| it.word == word).count()
+        self.counted().filter(|said| said.word == word).count()
     }
 
-    pub fn says(&self, seat: Seat, word: Word) -> bool {
-        self.counted().any(|it| it.signature.seat == seat && it.word == word)
+    /// The votes that seats seem to have cast.
+    pub fn poll(&self) -> Poll {
+        Poll::new(&self.header, self.counted().filter_map(Said::vote))
     }
 
-    pub fn acks(&self) -> impl Iterator<Item = (Seat, View, Decision)> {
-        self.counted().filter_map(|it| match it.word {
-            Word::Ack(view, decision) => Some((it.signature.seat, view, decision)),
+    /// Whether the first vote of `seat` was to commit.
+    pub fn voted_commit(&self, seat: Seat) -> bool {
+        let kinds = self.counted().filter_map(Said::vote).filter(|(by, _)| *by == seat);
+        kinds.map(|(_, kind)| kind != VoteKind::Abort).min().unwrap_or(false)
+    }
+
+    pub fn confirmations(&self) -> Tally<(View, Decision)> {
+        let confirmation = |said: &Said| match said.word {
+            Word::Confirm(view, decision) => Some((said.signature.seat, (view, decision))),
             _ => None,
-        })
+        };
+        self.counted().filter_map(confirmation).collect()
     }
 
-    /// Whether a vote may still come from `seat`.
+    /// Whether a first vote may still come from `seat`.
     pub fn lacks_vote(&self, seat: Seat) -> bool {
-        let is_its_vote = |it: &Said| it.signature.seat == seat && matches!(it.word, Word::Vote(_));
-        !self.spoiled[seat.index()] && !self.said.iter().any(is_its_vote)
+        !self.spoiled[seat.index()]
+            && !self.said.iter().filter_map(Said::vote).any(|(by, _)| by == seat)
     }
 
     /// Every MAC on `word` for the recipient at this place among the transaction's replicas. Only
     /// the recipient can tell which are good.
     pub fn macs(&self, word: Word, recipient: usize) -> impl Iterator<Item = (ReplicaId, Mac)> {
-        let said = self.counted().filter(move |it| it.word == word);
-        said.map(move |it| (self.shard.replica(it.signature.seat), it.macs[recipient]))
+        let said = self.counted().filter(move |said| said.word == word);
+        said.map(move |said| (self.shard.replica(said.signature.seat), said.macs[recipient]))
     }
 
-    /// The `size` signatures on `word` that are cheapest to verify.
-    fn pick(&self, word: Word, size: usize, verifier: &Verifier) -> Vec<&Signature> {
+    /// The signatures for `quorum` that are cheapest to verify, if there are enough.
+    fn pick(&self, quorum: Quorum, verifier: &Verifier) -> Option<Vec<&Said>> {
+        let (first, slow) = match quorum {
+            Quorum::Votes(decision, _) => (Word::Vote(VoteKind::first(decision)), Some(SLOW_VOTE)),
+            Quorum::Commits => (Word::Vote(VoteKind::Fast), Some(SLOW_VOTE)),
+            Quorum::Of(word, _) => (word, None),
+        };
         let mut picked = Vec::with_capacity(REPLICAS);
-        picked.extend(self.counted().filter(|it| it.word == word).map(|it| &it.signature));
-        if picked.len() > size {
-            picked.sort_by_cached_key(|signature| {
-                let distrusted = verifier.distrusts(self.sender(signature.seat));
-                (!verifier.knows(self.shard, self.stamp.ts, signature), distrusted)
+        picked.extend(self.counted().filter(|it| it.word == first || Some(it.word) == slow));
+        let suffice = |some: &[&Said]| match quorum {
+            Quorum::Votes(decision, strength) => {
+                let kinds = some.iter().filter_map(|said| said.vote());
+                Poll::new(&self.header, kinds).supports(decision, strength)
+            }
+            Quorum::Commits => some.len() == picked.len(),
+            Quorum::Of(_, size) => some.len() >= size,
+        };
+        let mut chosen = picked.clone();
+        if !chosen.is_empty() && (slow.is_some() || suffice(&chosen[1..])) {
+            chosen.sort_by_cached_key(|Said { word, signature, .. }| {
+                let is_known = verifier.knows(self.shard, self.header.ts(), signature);
+                (*word != first, !is_known, verifier.distrusts(self.sender(signature.seat)))
             });
         }
-        picked.truncate(size);
-        picked
+        let size = (1..=chosen.len()).find(|size| suffice(&chosen[..*size]))?;
+        chosen.truncate(size);
+        Some(chosen)
     }
 
     /// Queues for the verifier's next batch what [`certify`](Self::certify) will check.
-    pub fn expect(&self, word: Word, size: usize, verifier: &mut Verifier) {
-        for signature in self.pick(word, size, verifier) {
-            verifier.expect(self.sender(signature.seat), self.shard, self.stamp.ts, signature);
+    pub fn expect(&self, quorum: Quorum, verifier: &mut Verifier) {
+        for Said { signature, .. } in self.pick(quorum, verifier).into_iter().flatten() {
+            verifier.expect(self.sender(signature.seat), self.shard, self.header.ts(), signature);
         }
     }
 
-    /// Exactly `size` verified signatures on `word`. If it meets a bad one it returns nothing, and
-    /// forgets all that the sender has said.
-    pub fn certify(
-        &mut self,
-        word: Word,
-        size: usize,
-        verifier: &mut Verifier,
-    ) -> Option<Certificate> {
-        let digest = word.statement(self.stamp).digest();
-        let picked = self.pick(word, size, verifier);
-        let bad = picked
-            .iter()
-            .find(|picked| verifier.check(self.shard, self.stamp.ts, digest, picked).is_err());
-        let Some(seat) = bad.map(|signature| signature.seat) else {
-            return (picked.len() == size).then(|| picked.into_iter().cloned().collect());
+    /// Verified signatures for `quorum`, with any slow votes apart. If it meets a bad one it returns
+    /// nothing, and forgets all that the sender has said.
+    pub fn certify(&mut self, quorum: Quorum, verifier: &mut Verifier) -> Option<Votes> {
+        let (picked, stamp) = (self.pick(quorum, verifier)?, self.header.stamp());
+        let bad = picked.chunk_by(|a, b| a.word == b.word).find_map(|alike| {
+            let digest = alike[0].word.statement(stamp).digest();
+            alike
+                .iter()
+                .find(|it| verifier.check(self.shard, stamp.ts, digest, &it.signature).is_err())
+        });
+        let Some(seat) = bad.map(|said| said.signature.seat) else {
+            let [first, slow] = [false, true].map(|is_slow| {
+                let alike = picked.iter().filter(|said| (said.word == SLOW_VOTE) == is_slow);
+                alike.map(|said| said.signature.clone()).collect()
+            });
+            return Some(Votes { first, slow });
         };
-        self.said.retain(|it| it.signature.seat != seat);
+        self.said.retain(|said| said.signature.seat != seat);
         self.spoiled[seat.index()] = true;
         None
     }

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Charter, Invalid, Party, ReplicaId, ShardId, Signed, Statement, Timestamp, Verifier};
+use crate::{
+    Charter, Decision, Invalid, Party, ReplicaId, ShardId, Signed, Statement, Timestamp, Verifier,
+};
 
 /// Two statements that no honest replica would both sign.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,11 +53,17 @@ impl Contradiction {
 
 /// Reports are not compared: an honest replica reports again when it learns of more commits.
 fn contradict(first: &Signed, second: &Signed) -> bool {
-    use Statement::{Ack, Outcome, ViewChange, Vote};
+    use Statement::{Ack, Confirm, Outcome, SlowVote, ViewChange, Vote};
     let same_question = match (first.statement, second.statement) {
         (Vote { stamp: a, .. }, Vote { stamp: b, .. })
         | (Outcome { stamp: a, .. }, Outcome { stamp: b, .. }) => a == b,
+        // A slow vote may follow an abort, but never goes with a fast vote.
+        (Vote { stamp: a, decision }, SlowVote { stamp: b })
+        | (SlowVote { stamp: b }, Vote { stamp: a, decision }) => {
+            a == b && decision == Decision::Commit
+        }
         (Ack { stamp: a, view: v, .. }, Ack { stamp: b, view: w, .. })
+        | (Confirm { stamp: a, view: v, .. }, Confirm { stamp: b, view: w, .. })
         | (ViewChange { stamp: a, view: v, .. }, ViewChange { stamp: b, view: w, .. }) => {
             (a, v) == (b, w)
         }

@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::quorum::{FAST, JUSTIFYING, REPLICAS, RESPONSIVE, VOUCH, VoteQuorum};
+use crate::quorum::{APPEAL, OVERLAP, REPLICAS, VOUCH};
 use crate::{
-    Charter, Decision, Header, Invalid, Receipt, ShardId, Signature, Statement, Verifier, View,
+    Charter, Decision, Header, Invalid, Poll, Receipt, Seat, ShardId, Signature, Statement,
+    Strength, Tally, Verifier, View, VoteKind,
 };
 
 /// Signatures on one statement by distinct replicas of one shard, in the order of their seats.
@@ -47,6 +48,110 @@ impl Certificate {
     }
 }
 
+/// One shard's signed votes for a decision.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Votes {
+    /// Fast votes if the decision is commit, and otherwise abort votes.
+    pub first: Certificate,
+    /// They count for a commit, and for an abort they show that there is no fast commit.
+    pub slow: Certificate,
+}
+
+impl From<Certificate> for Votes {
+    fn from(first: Certificate) -> Votes {
+        Votes { first, slow: Certificate::default() }
+    }
+}
+
+impl Votes {
+    pub fn certificates(&self) -> [&Certificate; 2] {
+        [&self.first, &self.slow]
+    }
+
+    /// Each signature, with the vote that it claims to be on.
+    pub fn kinds(&self, decision: Decision) -> impl Iterator<Item = (VoteKind, &Signature)> {
+        let first = self.first.signatures().map(move |it| (VoteKind::first(decision), it));
+        first.chain(self.slow.signatures().map(|it| (VoteKind::Slow, it)))
+    }
+
+    /// What they would amount to, if every signature is good.
+    pub(crate) fn poll(&self, header: &Header, decision: Decision) -> Poll {
+        Poll::new(header, self.kinds(decision).map(|(kind, it)| (it.seat, kind)))
+    }
+
+    /// Checks that they give `decision` this shard's support.
+    pub(crate) fn verify(
+        &self,
+        (header, shard): (&Header, ShardId),
+        (decision, strength): (Decision, Strength),
+        verifier: &mut Verifier,
+    ) -> Result<(), Invalid> {
+        if !self.poll(header, decision).supports(decision, strength) {
+            return Err(Invalid::Quorum);
+        }
+        self.check_signatures((header, shard), decision, verifier)
+    }
+
+    fn check_signatures(
+        &self,
+        (header, shard): (&Header, ShardId),
+        decision: Decision,
+        verifier: &mut Verifier,
+    ) -> Result<(), Invalid> {
+        let said = [VoteKind::first(decision), VoteKind::Slow].into_iter().zip(self.certificates());
+        said.filter(|(_, certificate)| !certificate.0.is_empty()).try_for_each(|(kind, it)| {
+            it.verify(shard, kind.statement(header.stamp()), 0, verifier)
+        })
+    }
+}
+
+/// Votes of one shard that justify neither decision, shown to that shard to ask for late votes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Appeal {
+    pub commits: Votes,
+    pub aborts: Certificate,
+}
+
+impl Appeal {
+    pub fn verify(
+        &self,
+        header: &Header,
+        shard: ShardId,
+        verifier: &mut Verifier,
+    ) -> Result<Appealed, Invalid> {
+        header.check(verifier.charter())?;
+        let mut poll = self.commits.poll(header, Decision::Commit);
+        self.aborts.signatures().for_each(|signature| poll.add(signature.seat, VoteKind::Abort));
+        if !header.touches(shard) || !poll.makes_appeal() {
+            return Err(Invalid::Quorum);
+        }
+        self.commits.check_signatures((header, shard), Decision::Commit, verifier)?;
+        self.aborts.verify(shard, VoteKind::Abort.statement(header.stamp()), 0, verifier)?;
+        Ok(Appealed(self.commits.kinds(Decision::Commit).map(|(_, it)| (it.seat, ())).collect()))
+    }
+}
+
+/// The replicas whose commit votes a verified [`Appeal`] held.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Appealed(Tally<()>);
+
+impl Appealed {
+    /// Whether `appeal` has nothing to add, and so need not be verified.
+    pub fn covers(&self, appeal: &Appeal) -> bool {
+        appeal.commits.kinds(Decision::Commit).all(|(_, it)| self.0.get(it.seat).is_some())
+    }
+
+    /// Adds the votes of another appeal for the same transaction.
+    pub fn join(&mut self, other: &Appealed) {
+        self.0 = self.0.iter().chain(other.0.iter()).map(|(seat, _)| (seat, ())).collect();
+    }
+
+    /// Whether it is an appeal with only the votes of the replicas that `count`.
+    pub fn stands(&self, counts: impl Fn(Seat) -> bool) -> bool {
+        self.0.iter().filter(|(seat, ())| counts(*seat)).count() >= APPEAL
+    }
+}
+
 /// A decision that the votes allow. The opposite one may be justified too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Justified(pub(crate) Decision);
@@ -71,9 +176,9 @@ impl Final {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Justification {
     /// Commit votes from every shard, in the header's order.
-    Commit(Vec<Certificate>),
+    Commit(Vec<Votes>),
     /// Abort votes from one shard.
-    Abort { shard: ShardId, votes: Certificate },
+    Abort { shard: ShardId, votes: Votes },
 }
 
 impl Justification {
@@ -85,34 +190,39 @@ impl Justification {
     }
 
     pub fn verify(&self, header: &Header, verifier: &mut Verifier) -> Result<Justified, Invalid> {
-        self.count(header, JUSTIFYING, verifier).map(Justified)
+        self.count(header, Strength::Justified, verifier).map(Justified)
     }
 
-    /// Each certificate, with the shard that it claims to be from.
-    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Certificate)> {
+    /// Each shard's votes, as they claim to be.
+    pub fn votes(&self, header: &Header) -> Vec<(ShardId, &Votes)> {
         match self {
             Justification::Commit(votes) => header.shards().zip(votes).collect(),
             Justification::Abort { shard, votes } => vec![(*shard, votes)],
         }
     }
 
+    /// Each certificate, with the shard that it claims to be from.
+    pub fn certificates(&self, header: &Header) -> Vec<(ShardId, &Certificate)> {
+        let votes = self.votes(header).into_iter();
+        votes.flat_map(|(shard, votes)| votes.certificates().map(|it| (shard, it))).collect()
+    }
+
     fn count(
         &self,
         header: &Header,
-        quorum: VoteQuorum,
+        strength: Strength,
         verifier: &mut Verifier,
     ) -> Result<Decision, Invalid> {
         header.check(verifier.charter())?;
-        let (fits, at_least) = match self {
-            Justification::Commit(votes) => (votes.len() == header.shards().len(), quorum.commits),
-            Justification::Abort { shard, .. } => (header.touches(*shard), quorum.aborts),
+        let fits = match self {
+            Justification::Commit(votes) => votes.len() == header.shards().len(),
+            Justification::Abort { shard, .. } => header.touches(*shard),
         };
         if !fits {
             return Err(Invalid::Mismatch);
         }
-        let vote = Statement::Vote { stamp: header.stamp(), decision: self.decision() };
-        for (shard, votes) in self.certificates(header) {
-            votes.verify(shard, vote, at_least, verifier)?;
+        for (shard, votes) in self.votes(header) {
+            votes.verify((header, shard), (self.decision(), strength), verifier)?;
         }
         Ok(self.decision())
     }
@@ -123,8 +233,8 @@ impl Justification {
 pub enum Evidence {
     /// So many votes that the opposite decision can never be justified.
     Fast(Justification),
-    /// Matching acks of one view from the log shard.
-    Slow { view: View, decision: Decision, acks: Certificate },
+    /// Matching confirmations of one view from the log shard.
+    Slow { view: View, decision: Decision, confirmations: Certificate },
     /// The word of replicas of one touched shard, enough to include an honest one, that they have
     /// seen evidence. It is why no replica has to store any.
     Vouched { shard: ShardId, decision: Decision, outcomes: Certificate },
@@ -137,10 +247,10 @@ impl Evidence {
         header.check(verifier.charter())?;
         let stamp = header.stamp();
         match *self {
-            Evidence::Fast(ref votes) => votes.count(header, FAST, verifier).map(Final),
-            Evidence::Slow { view, decision, ref acks } => {
-                let ack = Statement::Ack { stamp, view, decision };
-                acks.verify(header.log_shard(), ack, RESPONSIVE, verifier)?;
+            Evidence::Fast(ref votes) => votes.count(header, Strength::Final, verifier).map(Final),
+            Evidence::Slow { view, decision, ref confirmations } => {
+                let confirmation = Statement::Confirm { stamp, view, decision };
+                confirmations.verify(header.log_shard(), confirmation, OVERLAP, verifier)?;
                 Ok(Final(decision))
             }
             Evidence::Vouched { shard, .. } if !header.touches(shard) => Err(Invalid::Mismatch),
@@ -157,7 +267,7 @@ impl Evidence {
         match self {
             Evidence::Fast(votes) => votes.certificates(header),
             Evidence::Slow { .. } if header.shards().len() == 0 => Vec::new(),
-            Evidence::Slow { acks, .. } => vec![(header.log_shard(), acks)],
+            Evidence::Slow { confirmations, .. } => vec![(header.log_shard(), confirmations)],
             Evidence::Vouched { shard, outcomes, .. } => vec![(*shard, outcomes)],
             Evidence::Sealed(receipt) => {
                 vec![(receipt.seal.report.shard, &receipt.seal.signatures)]

@@ -21,6 +21,7 @@ pub mod limits;
 pub mod merkle;
 mod message;
 mod peer;
+mod poll;
 mod proof;
 mod proof_kind;
 pub mod quorum;
@@ -47,7 +48,9 @@ pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
 pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_stored, encode};
-pub use evidence::{Certificate, Evidence, Final, Justification, Justified};
+pub use evidence::{
+    Appeal, Appealed, Certificate, Evidence, Final, Justification, Justified, Votes,
+};
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
@@ -55,6 +58,7 @@ pub use key::{Key, KeyRange};
 pub use keypair::{ExchangeKey, PublicKey, SecretKey};
 pub use message::{Health, Message, Phase, Reason, Refusal, Reply, Request, Subject, Tag};
 pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
+pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;
 pub use read::{Answer, Entry, Query, Row, Target, scan_version};
@@ -63,7 +67,7 @@ pub use rules::Violation;
 pub use seal::{Membership, Receipt, Report, Seal, SealedIds};
 pub use shared::{Net, Shared, Transfer};
 pub use signing::{Signature, SignedRoot, Signer};
-pub use statement::{Decision, Position, Signed, Statement, View};
+pub use statement::{Decision, LastViews, Past, Position, Signed, Statement, View};
 pub use table::{
     Cover, CreditLine, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake, Round, RuleId,
     TableId, TableTerms, TransferTerms,

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amendment, Answer, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Epoch, Evidence,
-    Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed, Seal,
-    Signed, Stamp, Timestamp, TransactionId, Violation,
+    Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Epoch,
+    Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
+    Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -40,7 +40,7 @@ impl From<Peer> for Message {
 
 /// To a replica, from a member or from a replica that is finishing a transaction.
 ///
-/// `Prepare`, `Inquire` and `Log` are each answered with [`Reply::Sealed`] once the epoch is
+/// `Prepare`, `Inquire`, `Appeal` and `Log` are each answered with [`Reply::Sealed`] once the epoch is
 /// sealed, and before that with what is asked for, plus a signed outcome if the replica knows it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
@@ -56,17 +56,19 @@ pub enum Request {
         round: u8,
         check: Arc<Check>,
     },
-    /// Asks for a vote. Only the author may send it.
+    /// Asks for a vote, and for a `slow` one if two of the shard's replicas seem to be out. Only the
+    /// author may send it.
     Prepare {
         header: Header,
         part: Arc<Part>,
+        slow: bool,
     },
-    /// Asks for the vote and the ack that a replica has. One that has no part says nothing until
-    /// the grace is over, and votes abort if asked after that.
+    /// Asks for the votes and the confirmation that a replica has. One that has no part says nothing
+    /// until the grace is over, and votes abort if asked after that.
     Inquire {
         header: Header,
     },
-    /// Asks the log shard for an ack. Asking again is the hint that the acks may be split.
+    /// Asks the log shard to decide, and for its confirmations.
     Log {
         header: Header,
         justification: Justification,
@@ -115,6 +117,11 @@ pub enum Request {
     Withdraw {
         header: Header,
     },
+    /// Asks the replicas that voted abort for late votes, and the others to clear the way for them.
+    Appeal {
+        header: Header,
+        appeal: Appeal,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -131,7 +138,7 @@ pub enum Reply {
         finding: Finding,
         newest: Timestamp,
     },
-    /// A vote, an ack or an outcome. An abort vote comes with its reason, and a vote or an ack
+    /// A vote, a confirmation or an outcome. An abort vote comes with its reason, and the first two
     /// with a MAC for each of the header's replicas.
     Signed {
         signed: Signed,
@@ -199,6 +206,7 @@ impl Request {
             Request::Prepare { header, .. }
             | Request::Inquire { header }
             | Request::Withdraw { header }
+            | Request::Appeal { header, .. }
             | Request::Log { header, .. }
             | Request::LogRelayed { header, .. }
             | Request::Decide { header, .. }
@@ -222,7 +230,7 @@ impl Reply {
                 Some(Subject::Transaction(*id))
             }
             Reply::Signed { signed, .. } => {
-                signed.statement.about().map(|(stamp, _)| Subject::Transaction(stamp.id))
+                signed.statement.stamp().map(|stamp| Subject::Transaction(stamp.id))
             }
             Reply::Refused { subject, .. } => Some(*subject),
             Reply::CharterVersion(_) | Reply::Amendment(_) => None,
@@ -262,7 +270,7 @@ pub enum Refusal {
     Invalid,
     #[error("the timestamp is too far ahead of the replica's clock")]
     TooFarAhead,
-    #[error("only the author may abort a transaction this early")]
+    #[error("only the author may abort or appeal a transaction this early")]
     WithinGrace,
     #[error("the replica is starting, catching up, or cut off from its peers")]
     NotReady,
@@ -301,6 +309,8 @@ pub struct Health {
     pub transactions: u64,
     /// Of those, the ones that are prepared and undecided.
     pub undecided: u64,
+    /// The oldest few of those, if their epochs have closed: they hold up the seals.
+    pub stranded: Vec<Header>,
     pub verifications: u64,
     /// How often each notable event has happened since it started.
     pub events: Vec<(String, u64)>,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag, Timestamp, View,
+    Decision, Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag,
+    Timestamp, View,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,15 +37,32 @@ pub enum Peer {
         part: Arc<Part>,
     },
 
-    /// The sender's ack or view change, for a transaction that is slow to be decided.
+    /// "Which committed transactions, before `before`, wrote what this one read?" For a late vote.
+    WantWriters {
+        stamp: Stamp,
+        before: Stamp,
+    },
+    /// The latest of those that are not sealed, latest first.
+    Writers {
+        stamp: Stamp,
+        writers: Vec<Stamp>,
+    },
+
+    /// The sender's ack in view 0, which it sends once.
+    Ack {
+        header: Header,
+        signed: Signed,
+    },
+    /// The sender's ack, confirmation or view change, for a transaction that is slow to be decided.
     Fallback {
         header: Header,
         signed: Signed,
     },
-    /// A leader's proposal: the majority of these view changes.
+    /// A leader's proposal, with the view changes that allow it.
     Propose {
         header: Header,
         view: View,
+        decision: Decision,
         view_changes: Vec<Signed>,
     },
 
@@ -110,6 +128,11 @@ pub struct Beacon {
     pub applied: Epoch,
     /// The oldest epoch that it keeps the history of.
     pub oldest: Epoch,
+    /// It has closed this epoch, and holds nothing undecided in it or before it.
+    pub settled: Epoch,
+    /// It will vote on what is stamped later than this: its fence, or never while it is not serving
+    /// or is about to stop.
+    pub votes_after: Timestamp,
 }
 
 /// A question about the store as it was at a seal, which all honest replicas answer alike.

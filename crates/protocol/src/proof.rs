@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::quorum::{OVERLAP, REPLICAS};
+use crate::quorum::OVERLAP;
 use crate::{
-    Certificate, Decision, Evidence, Header, Invalid, Receipt, ShardId, Statement, Verified,
-    Verifier,
+    Certificate, Decision, Evidence, Header, Invalid, Receipt, ShardId, Statement, Strength, Tally,
+    Verified, Verifier, Votes,
 };
 
 /// Shows anyone who has the charter that a transaction is committed for good.
@@ -15,16 +15,16 @@ pub struct Proof {
     /// A quorum's signatures from every touched shard, in the header's order.
     pub shards: Vec<ShardProof>,
     /// What makes the commit final. It may be left out where `shards` already do: with a receipt,
-    /// or with every replica's vote.
+    /// or with the votes of a fast commit.
     pub finality: Option<Evidence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ShardProof {
-    Votes(Certificate),
+    Votes(Votes),
     Receipt(Box<Receipt>),
-    /// For the log shard, where the finality is its acks: they are a quorum's signatures already.
-    Acked,
+    /// For the log shard, where the finality is its confirmations: they are a quorum's already.
+    Confirmed,
     /// For a shard whose fourth commit vote was a liar's, and was not signed for the author.
     Outcomes(Certificate),
 }
@@ -36,14 +36,14 @@ impl Proof {
         if self.shards.len() != header.shards().len() {
             return Err(Invalid::Mismatch);
         }
-        let vote = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
         let outcome = Statement::Outcome { stamp: header.stamp(), decision: Decision::Commit };
-        let (mut unanimous, mut sealed) = (true, false);
+        let (mut fast, mut sealed) = (true, false);
         for (shard, proof) in header.shards().zip(&self.shards) {
             match proof {
                 ShardProof::Votes(votes) => {
-                    votes.verify(shard, vote, OVERLAP, verifier)?;
-                    unanimous &= votes.0.len() == REPLICAS;
+                    let commit = Decision::Commit;
+                    votes.verify((header, shard), (commit, Strength::Justified), verifier)?;
+                    fast &= votes.poll(header, commit).supports(commit, Strength::Final);
                 }
                 ShardProof::Receipt(receipt) => {
                     let decision = receipt.verify(header, verifier)?.decision();
@@ -54,11 +54,11 @@ impl Proof {
                 }
                 ShardProof::Outcomes(outcomes) => {
                     outcomes.verify(shard, outcome, OVERLAP, verifier)?;
-                    unanimous = false;
+                    fast = false;
                 }
-                ShardProof::Acked => {
-                    let acked = matches!(self.finality, Some(Evidence::Slow { .. }));
-                    if !acked || shard != header.log_shard() {
+                ShardProof::Confirmed => {
+                    let confirmed = matches!(self.finality, Some(Evidence::Slow { .. }));
+                    if !confirmed || shard != header.log_shard() {
                         return Err(Invalid::Mismatch);
                     }
                 }
@@ -66,7 +66,7 @@ impl Proof {
         }
         let is_final = match &self.finality {
             Some(evidence) => evidence.verify(header, verifier)?.decision() == Decision::Commit,
-            None => unanimous || sealed,
+            None => fast || sealed,
         };
         is_final.then_some(Verified(self)).ok_or(Invalid::NotFinal)
     }
@@ -74,13 +74,19 @@ impl Proof {
 
 impl Verified<Proof> {
     /// Each touched shard, with its share of the proof and the quorum that signed that.
-    pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, &Certificate)> {
+    pub fn quorums(&self) -> impl Iterator<Item = (ShardId, &ShardProof, Certificate)> {
         self.header.shards().zip(&self.shards).map(|(shard, proof)| {
             let signatures = match (proof, &self.finality) {
-                (ShardProof::Votes(signatures) | ShardProof::Outcomes(signatures), _) => signatures,
-                (ShardProof::Receipt(receipt), _) => &receipt.seal.signatures,
-                (ShardProof::Acked, Some(Evidence::Slow { acks, .. })) => acks,
-                (ShardProof::Acked, _) => unreachable!("a verified proof has its acks"),
+                (ShardProof::Votes(votes), _) => {
+                    let voters = votes.kinds(Decision::Commit).map(|(_, it)| (it.seat, it));
+                    Tally::from_iter(voters).words().copied().cloned().collect()
+                }
+                (ShardProof::Outcomes(signatures), _) => signatures.clone(),
+                (ShardProof::Receipt(receipt), _) => receipt.seal.signatures.clone(),
+                (ShardProof::Confirmed, Some(Evidence::Slow { confirmations, .. })) => {
+                    confirmations.clone()
+                }
+                (ShardProof::Confirmed, _) => unreachable!("a verified proof has confirmations"),
             };
             (shard, proof, signatures)
         })

@@ -1,4 +1,4 @@
-//! Votes and acks as a client relays them between replicas: under MACs, which cost a thousandth of
+//! Votes and confirmations as a client relays them: under MACs, which cost a thousandth of
 //! what signatures do, and convince only the replica that they were made for.
 
 use std::sync::{Arc, OnceLock};
@@ -9,10 +9,10 @@ use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
-use crate::quorum::{FAST, JUSTIFYING, REPLICAS, RESPONSIVE, VoteQuorum};
+use crate::quorum::{OVERLAP, REPLICAS};
 use crate::{
-    Charter, Decision, Digest, Final, Header, Justified, PublicKey, ReplicaId, SecretKey, ShardId,
-    Statement, Timestamp, encode,
+    Charter, Decision, Digest, Final, Header, Justified, Poll, PublicKey, ReplicaId, Seat,
+    SecretKey, ShardId, Statement, Strength, Timestamp, VoteKind, encode,
 };
 
 /// 128-bit SipHash-2-4 of a statement's digest, under a key that only two replicas have.
@@ -119,12 +119,14 @@ impl MacKeys {
     }
 }
 
-/// One vote or ack, with the MACs that its signers made for the recipient.
+/// One vote or confirmation, with the MACs that its signers made for the recipient.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Relayed {
     pub statement: Statement,
     /// Strictly sorted by signer.
     pub macs: Vec<(ReplicaId, Mac)>,
+    /// Likewise for slow votes, where the statement is a vote.
+    pub slow: Vec<(ReplicaId, Mac)>,
 }
 
 /// Too few of the relayed MACs were good. These signers' were not.
@@ -135,35 +137,43 @@ impl Relayed {
     /// The counterpart of [`Justification::verify`](crate::Justification::verify).
     pub fn justifies(&self, header: &Header, keys: &MacKeys) -> Result<Justified, Garbled> {
         let count = self.count(header, keys)?;
-        count.votes(JUSTIFYING).map(Justified).ok_or(count.garbled)
+        count.votes(Strength::Justified).map(Justified).ok_or(count.garbled)
     }
 
     /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for the fast and slow paths.
     pub fn decides(&self, header: &Header, keys: &MacKeys) -> Result<Final, Garbled> {
         let count = self.count(header, keys)?;
         let decision = match self.statement {
-            Statement::Ack { decision, .. } => {
-                (count.good_in(header.log_shard()) >= RESPONSIVE).then_some(decision)
+            Statement::Confirm { decision, .. } => {
+                (count.good(&self.macs, header.log_shard()).count() >= OVERLAP).then_some(decision)
             }
-            _ => count.votes(FAST),
+            _ => count.votes(Strength::Final),
         };
         decision.map(Final).ok_or(count.garbled)
     }
 
     fn count<'a>(&'a self, header: &'a Header, keys: &MacKeys) -> Result<Count<'a>, Garbled> {
+        let is_in_order = |macs: &[(ReplicaId, Mac)]| {
+            macs.is_sorted_by(|a, b| a.0 < b.0)
+                && macs.iter().all(|(signer, _)| header.touches(signer.shard))
+        };
         let well_formed = header.check(&keys.charter).is_ok()
-            && self.statement.about().is_some_and(|(stamp, _)| stamp == header.stamp())
-            && self.macs.is_sorted_by(|a, b| a.0 < b.0)
-            && self.macs.iter().all(|(signer, _)| header.touches(signer.shard));
+            && self.statement.stamp() == Some(header.stamp())
+            && is_in_order(&self.macs)
+            && is_in_order(&self.slow);
         if !well_formed {
             return Err(Garbled::default());
         }
-        let digest = self.statement.digest();
-        let bad = self
-            .macs
-            .iter()
-            .filter(|(signer, mac)| !keys.holds(*signer, header.ts(), &digest, *mac));
-        let garbled = Garbled(bad.map(|(signer, _)| *signer).collect());
+        let mut garbled = Garbled::default();
+        let slow_vote = VoteKind::Slow.statement(header.stamp());
+        for (statement, macs) in [(self.statement, &self.macs), (slow_vote, &self.slow)] {
+            if !macs.is_empty() {
+                let digest = statement.digest();
+                let bad =
+                    macs.iter().filter(|(by, mac)| !keys.holds(*by, header.ts(), &digest, *mac));
+                garbled.0.extend(bad.map(|(signer, _)| *signer));
+            }
+        }
         Ok(Count { relayed: self, header, garbled })
     }
 }
@@ -175,19 +185,27 @@ struct Count<'a> {
 }
 
 impl Count<'_> {
-    fn good_in(&self, shard: ShardId) -> usize {
-        let signers = self.relayed.macs.iter().map(|(signer, _)| signer);
-        signers.filter(|signer| signer.shard == shard && !self.garbled.0.contains(signer)).count()
+    fn good(&self, macs: &[(ReplicaId, Mac)], shard: ShardId) -> impl Iterator<Item = Seat> {
+        let signers = macs.iter().map(|(signer, _)| signer);
+        let good = signers.filter(move |it| it.shard == shard && !self.garbled.0.contains(it));
+        good.map(|signer| signer.seat)
     }
 
-    fn votes(&self, quorum: VoteQuorum) -> Option<Decision> {
-        let Statement::Vote { decision, .. } = self.relayed.statement else { return None };
-        let mut counts = self.header.shards().map(|shard| self.good_in(shard));
-        let enough = match decision {
-            Decision::Commit => counts.all(|count| count >= quorum.commits),
-            Decision::Abort => counts.any(|count| count >= quorum.aborts),
+    fn votes(&self, strength: Strength) -> Option<Decision> {
+        let Relayed { statement: Statement::Vote { decision, .. }, macs, slow } = self.relayed
+        else {
+            return None;
         };
-        enough.then_some(decision)
+        let supports = |shard| {
+            let first = self.good(macs, shard).map(|seat| (seat, VoteKind::first(*decision)));
+            let slow = self.good(slow, shard).map(|seat| (seat, VoteKind::Slow));
+            Poll::new(self.header, first.chain(slow)).supports(*decision, strength)
+        };
+        let enough = match decision {
+            Decision::Commit => self.header.shards().all(supports),
+            Decision::Abort => self.header.shards().any(supports),
+        };
+        enough.then_some(*decision)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io::{self, Read};
 use std::ops::Deref;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -181,7 +181,14 @@ impl Header {
         self.0.0.parts.contains(&(shard, part.digest()))
     }
 
-    /// The shard whose acks decide. Only for a header that passed [`check`](Self::check).
+    /// Whether it may be a change to the charter, which has no fast commit and no slow votes.
+    /// Its mark is that what its shards share is empty and unsalted, and voting rule 1 insists on that.
+    pub fn changes_charter(&self) -> bool {
+        static OF_A_CHANGE: LazyLock<Digest> = LazyLock::new(|| Shared::default().digest());
+        self.shared() == *OF_A_CHANGE
+    }
+
+    /// The shard that decides it if the votes do not. Only for a header that passed [`check`](Self::check).
     pub fn log_shard(&self) -> ShardId {
         let parts = &self.0.0.parts;
         parts[self.id().draw(0) as usize % parts.len()].0

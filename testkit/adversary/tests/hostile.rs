@@ -14,6 +14,7 @@ use ledgerline_protocol::*;
 #[derive(Clone, Copy, PartialEq)]
 enum Last {
     Honest,
+    /// And so is the one before it.
     Silent,
     Equivocates,
 }
@@ -32,7 +33,8 @@ fn run(misbehaviour: Misbehaviour, shards: u16, last: Last, seed: u8) -> Run {
     while hostile.next_wake() != Timestamp::NEVER {
         let now = hostile.next_wake();
         for (to, request) in hostile.step(now, &mut verifier) {
-            let kind = if to.seat.index() == 5 { last } else { Last::Honest };
+            let first_faulty = if last == Last::Silent { 4 } else { 5 };
+            let kind = if to.seat.index() >= first_faulty { last } else { Last::Honest };
             if let Some(statement) = run.answer(now, to, kind, &request) {
                 let (signed, macs) =
                     (sign(to, statement), mac_keys(to).macs(&run.header, &statement));
@@ -59,7 +61,16 @@ impl Run {
             Request::Prepare { .. } if flips => Abort,
             Request::Prepare { .. } => Commit,
             Request::Inquire { .. } if now >= grace_ends() => Abort,
-            _ => return Some(Statement::Ack { stamp, view: 0, decision: justified(to, request)? }),
+            Request::Appeal { .. } if !self.prepared_by(now).contains(&to) => {
+                return Some(Statement::SlowVote { stamp });
+            }
+            _ => {
+                return Some(Statement::Confirm {
+                    stamp,
+                    view: 0,
+                    decision: justified(to, request)?,
+                });
+            }
         };
         Some(Statement::Vote { stamp, decision })
     }

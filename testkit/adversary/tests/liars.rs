@@ -27,7 +27,7 @@ fn liar(kind: LiarKind) -> Liar {
 
 fn prepare(number: u8) -> Message {
     let Submission { header, mut parts } = transaction(1, number);
-    Request::Prepare { header, part: parts.remove(0).1 }.into()
+    Request::Prepare { header, part: parts.remove(0).1, slow: false }.into()
 }
 
 fn vote(number: u8, decision: Decision) -> Statement {
@@ -189,10 +189,13 @@ fn equivocate_contradicts_itself_when_asked_twice() {
 }
 
 #[test]
-fn equivocate_as_leader_makes_two_valid_proposals_with_opposite_majorities() {
+fn equivocate_as_leader_makes_two_valid_proposals_of_opposite_decisions() {
     let mut liar = liar(LiarKind::Equivocate);
     let (header, view) = (transaction(1, 0).header, 1);
-    let holding = |decision| Statement::ViewChange { stamp: header.stamp(), view, decision };
+    let holding = |decision| {
+        let past = Past { acked: LastViews::default().with(0, decision), ..Past::default() };
+        Statement::ViewChange { stamp: header.stamp(), view, past }
+    };
     let held = [Commit, Commit, Commit, Commit, Abort, Abort];
     let all =
         Vec::from_iter((0..6).map(|seat| sign(replica(0, seat), holding(held[seat as usize]))));
@@ -203,17 +206,21 @@ fn equivocate_as_leader_makes_two_valid_proposals_with_opposite_majorities() {
     );
 
     for (seat, decision) in [(2, Commit), (3, Abort)] {
-        let honest =
-            Peer::Propose { header: header.clone(), view, view_changes: all[..5].to_vec() };
+        let honest = Peer::Propose {
+            header: header.clone(),
+            view,
+            decision: Commit,
+            view_changes: all[..5].to_vec(),
+        };
         let told = tell_peer(&mut liar, seat, honest);
         let [Peer::Propose { view_changes, .. }] = &told[..] else { panic!("{told:?}") };
         let seats = BTreeSet::from_iter(view_changes.iter().map(|signed| signed.signature.seat));
-        assert_eq!(seats.len(), 5);
+        assert_eq!(seats.len(), 4);
         for signed in view_changes {
             verifier().verify(ShardId(0).replica(signed.signature.seat), signed.clone()).unwrap();
         }
         assert!(
-            view_changes.iter().filter(|signed| signed.statement == holding(decision)).count() >= 3
+            view_changes.iter().filter(|signed| signed.statement == holding(decision)).count() >= 2
         );
     }
 }
@@ -279,7 +286,7 @@ fn forge_sends_its_peers_forwarded_parts_and_lawful_transactions_in_a_members_na
     let (mut forwarded, mut forged, mut evidence) = (0, 0, 0);
     for (_, message) in vote_on_many(&mut liar(LiarKind::Forge), NOW, Commit) {
         match message {
-            Message::Request(Request::Prepare { header, part }) => {
+            Message::Request(Request::Prepare { header, part, .. }) => {
                 assert!(header.author() == AUTHOR && header.names(ShardId(0), &part));
                 assert_eq!(part.check(&charter(), &header, ShardId(0)), Ok(()));
                 *if real.contains(&header) { &mut forwarded } else { &mut forged } += 1;

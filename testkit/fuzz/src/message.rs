@@ -25,7 +25,11 @@ pub fn run(input: &[u8]) -> bool {
 fn check_request(request: Request) {
     match request {
         Request::Read { query, .. } => _ = query.target.shard(charter()),
-        Request::Prepare { header, part } => check_part(&header, &part),
+        Request::Prepare { header, part, .. } => check_part(&header, &part),
+        Request::Appeal { header, appeal } => {
+            let appealed = with_verifier(|verifier| appeal.verify(&header, ShardId(0), verifier));
+            assert!(appealed.is_err() || header == *payment_header(), "a forged appeal");
+        }
         Request::Log { header, justification } => {
             justification.certificates(&header);
             _ = with_verifier(|verifier| justification.verify(&header, verifier));

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{Amendment, Epoch, Proof, Proposal, ShardProof, Terms};
 
-use crate::{INSURER, TS, charter, key, votes};
+use crate::{INSURER, TS, charter, confirmations, key, votes};
 
 /// The next version's terms, with the least notice at [`TS`]. Seat 3 of shard 1 has the key "heir".
 pub fn next_terms() -> Terms {
@@ -19,10 +19,11 @@ pub fn proposal(terms: Terms) -> Proposal {
     proposal
 }
 
-/// As if every replica had voted for it at [`TS`].
+/// As if it had been committed at [`TS`].
 pub fn amendment(proposal: Proposal) -> Amendment {
     let header = proposal.submission(INSURER, TS).header;
-    let voted = |shard| ShardProof::Votes(votes(&header, shard, Commit, 6));
+    let voted = |shard| ShardProof::Votes(votes(&header, shard, Commit, 4));
     let shards = header.shards().map(voted).collect();
-    Amendment { proposal, proof: Proof { header, shards, finality: None } }
+    let finality = Some(confirmations(&header, 0, Commit, 4));
+    Amendment { proposal, proof: Proof { header, shards, finality } }
 }

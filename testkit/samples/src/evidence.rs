@@ -4,7 +4,7 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Certificate, Contradiction, Decision, Digest, Evidence, Hasher, Header, Justification,
     Position, Proof, Reason, Receipt, Relayed, ReplicaId, Reply, Seal, SealedIds, ShardId,
-    ShardProof, Signed, Statement, TransactionId, View,
+    ShardProof, Signed, Statement, TransactionId, View, Votes,
 };
 
 use crate::{TS, charter, mac_keys, payment, replica, signer};
@@ -15,7 +15,7 @@ pub fn signed(replica: ReplicaId, statement: Statement) -> Signed {
     signer(replica).sign([statement].into_iter().chain(others).collect()).remove(0)
 }
 
-/// A vote, an ack or an outcome about `header`, as `replica` would send it.
+/// A vote, a confirmation or an outcome about `header`, as `replica` would send it.
 pub fn reply(
     replica: ReplicaId,
     header: &Header,
@@ -38,7 +38,7 @@ pub fn relayed(
 ) -> Relayed {
     let place = header.replicas().position(|replica| replica == recipient).expect("it is touched");
     let mac = |signer| (signer, mac_keys(signer).macs(header, &statement)[place]);
-    Relayed { statement, macs: signers.into_iter().map(mac).collect() }
+    Relayed { statement, macs: signers.into_iter().map(mac).collect(), slow: Vec::new() }
 }
 
 /// The signatures of the shard's first `signers` seats.
@@ -46,13 +46,26 @@ pub fn certificate(shard: ShardId, statement: Statement, signers: usize) -> Cert
     shard.replicas().take(signers).map(|replica| signed(replica, statement).signature).collect()
 }
 
-pub fn votes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Certificate {
-    certificate(shard, Statement::Vote { stamp: header.stamp(), decision }, signers)
+pub fn votes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Votes {
+    certificate(shard, Statement::Vote { stamp: header.stamp(), decision }, signers).into()
 }
 
-pub fn acks(header: &Header, view: View, decision: Decision, signers: usize) -> Evidence {
-    let ack = Statement::Ack { stamp: header.stamp(), view, decision };
-    Evidence::Slow { view, decision, acks: certificate(header.log_shard(), ack, signers) }
+/// First votes from the shard's first seats, and slow votes from the `slow` seats after those.
+pub fn mixed_votes(
+    header: &Header,
+    shard: ShardId,
+    decision: Decision,
+    first: usize,
+    slow: usize,
+) -> Votes {
+    let slow_vote = Statement::SlowVote { stamp: header.stamp() };
+    let slow = certificate(shard, slow_vote, first + slow).0.split_off(first);
+    Votes { slow: Certificate(slow), ..votes(header, shard, decision, first) }
+}
+
+pub fn confirmations(header: &Header, view: View, decision: Decision, signers: usize) -> Evidence {
+    let said = Statement::Confirm { stamp: header.stamp(), view, decision };
+    Evidence::Slow { view, decision, confirmations: certificate(header.log_shard(), said, signers) }
 }
 
 pub fn outcomes(header: &Header, shard: ShardId, decision: Decision, signers: usize) -> Evidence {
@@ -85,22 +98,24 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
     let voted = |signers| all_votes(signers).map(ShardProof::Votes).collect::<Vec<_>>();
     let sealed = |shard| ShardProof::Receipt(receipt(header, ShardId(shard), Commit));
     let proof = |shards, finality| Proof { header: header.clone(), shards, finality };
-    let mut acked = voted(4);
-    acked[usize::from(header.log_shard().0)] = ShardProof::Acked;
-    let unanimity = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
+    let mut confirmed = voted(4);
+    confirmed[usize::from(header.log_shard().0)] = ShardProof::Confirmed;
+    let five_votes = Evidence::Fast(Justification::Commit(all_votes(5).collect()));
     let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
     let committed = Statement::Outcome { stamp: header.stamp(), decision: Commit };
     let told =
         vec![voted(4).remove(0), ShardProof::Outcomes(certificate(ShardId(1), committed, 4))];
+    let late = header.shards().map(|it| ShardProof::Votes(mixed_votes(header, it, Commit, 3, 1)));
     vec![
-        ("unanimous", proof(voted(6), None)),
-        ("fast", proof(voted(4), Some(unanimity))),
-        ("slow", proof(voted(4), Some(acks(header, 2, Commit, 5)))),
+        ("five-votes", proof(voted(5), None)),
+        ("fast", proof(voted(4), Some(five_votes))),
+        ("slow", proof(voted(4), Some(confirmations(header, 2, Commit, 4)))),
         ("vouched", proof(voted(5), Some(outcomes(header, ShardId(0), Commit, 2)))),
         ("sealed", proof(voted(4), Some(seal))),
         ("mixed", proof(vec![voted(4).remove(0), sealed(1)], None)),
         ("receipts", proof(vec![sealed(0), sealed(1)], None)),
-        ("acked", proof(acked, Some(acks(header, 0, Commit, 5)))),
-        ("outcomes", proof(told, Some(acks(header, 0, Commit, 5)))),
+        ("confirmed", proof(confirmed, Some(confirmations(header, 0, Commit, 4)))),
+        ("late", proof(late.collect(), Some(confirmations(header, 0, Commit, 4)))),
+        ("outcomes", proof(told, Some(confirmations(header, 0, Commit, 4)))),
     ]
 }

@@ -12,6 +12,7 @@ pub use consortium::{
     HOSPITAL, INSURER, TS, build, charter, key, mac_keys, payment, replica, signer, terms, verifier,
 };
 pub use evidence::{
-    acks, certificate, contradiction, outcomes, proofs, receipt, relayed, reply, signed, votes,
+    certificate, confirmations, contradiction, mixed_votes, outcomes, proofs, receipt, relayed,
+    reply, signed, votes,
 };
 pub use messages::messages;

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, AuditAnswer, AuditQuery, Beacon, Change, Check, Digest, Entry, Epoch, Evidence,
+    Answer, Appeal, AuditAnswer, AuditQuery, Beacon, Change, Check, Digest, Entry, Epoch, Evidence,
     FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification, KeyRange,
-    Listed, Message, Page, PageQuery, Part, Peer, Phase, Place, Position, Query, Reason, Refusal,
-    Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement, Subject, Tallies,
-    Target, Version, Violation, Walk, Welcome,
+    LastViews, Listed, Message, Page, PageQuery, Part, Past, Peer, Phase, Place, Position, Query,
+    Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement,
+    Subject, Tallies, Target, Version, Violation, Walk, Welcome,
 };
 
 use crate::{
-    TS, acks, amendment, contradiction, mac_keys, next_terms, outcomes, payment, proposal, receipt,
-    relayed, replica, reply, signed, votes,
+    TS, amendment, confirmations, contradiction, mac_keys, mixed_votes, next_terms, outcomes,
+    payment, proposal, receipt, relayed, replica, reply, signed, votes,
 };
 
 const POSITION: Position = Position { started: TS, sequence: 9 };
@@ -67,7 +67,9 @@ fn requests() -> Named<Request> {
     let relay =
         |statement| relayed(header, statement, log_shard.replicas(), replica(log_shard.0, 0));
     let objections = relay(Statement::Vote { stamp, decision: Abort });
-    let evidence = relay(Statement::Ack { stamp, view: 0, decision: Commit });
+    let evidence = relay(Statement::Confirm { stamp, view: 0, decision: Commit });
+    let commits = mixed_votes(header, shard, Commit, 2, 1);
+    let appeal = Appeal { commits, aborts: votes(header, shard, Abort, 1).first };
     let from = Place { epoch: Epoch(1), after: Some("note/r0/m0/1".into()) };
     let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
     let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
@@ -79,12 +81,13 @@ fn requests() -> Named<Request> {
         ("read-changes", read(Target::Changes(Box::new(feed)), None)),
         ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
-        ("prepare", Request::Prepare { header: header.clone(), part: part() }),
+        ("prepare", Request::Prepare { header: header.clone(), part: part(), slow: false }),
+        ("appeal", Request::Appeal { header: header.clone(), appeal }),
         ("withdraw", Request::Withdraw { header: header.clone() }),
         ("inquire", Request::Inquire { header: header.clone() }),
-        ("log", Request::Log { header: header.clone(), justification: abort(2) }),
-        ("decide-fast", decide(Evidence::Fast(abort(4)))),
-        ("decide-slow", decide(acks(header, 0, Commit, 5))),
+        ("log", Request::Log { header: header.clone(), justification: abort(3) }),
+        ("decide-fast", decide(Evidence::Fast(abort(5)))),
+        ("decide-slow", decide(confirmations(header, 0, Commit, 4))),
         ("decide-vouched", decide(outcomes(header, shard, Abort, 2))),
         ("decide-sealed", decide(Evidence::Sealed(receipt(header, shard, Abort)))),
         ("find-header", Request::FindHeader { tag: 2, stamp: header.stamp() }),
@@ -118,6 +121,7 @@ fn replies() -> Named<Reply> {
         applied: Epoch(1),
         transactions: 5,
         undecided: 6,
+        stranded: vec![header.clone()],
         fence: TS,
         verifications: 7,
         events: vec![("sealed".into(), 8)],
@@ -132,6 +136,7 @@ fn replies() -> Named<Reply> {
         ("parked", Reply::Parked { tag: 1 }),
         ("checked", Reply::Checked { tag: 1, round: 1, finding: Finding::Stale, newest: TS }),
         ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
+        ("slow-vote", reply(replica(0, 1), header, Statement::SlowVote { stamp }, None)),
         ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
         ("header", Reply::Header { tag: 2, header: header.clone() }),
@@ -149,13 +154,26 @@ fn replies() -> Named<Reply> {
 fn on_transactions() -> Named<Peer> {
     let stamp = header().stamp();
     let outcome = said(Statement::Outcome { stamp, decision: Commit });
-    let change = said(Statement::ViewChange { stamp, view: 1, decision: Commit });
+    let ack = said(Statement::Ack { stamp, view: 0, decision: Commit });
+    let past = Past { acked: LastViews::default().with(0, Commit), ..Past::default() };
+    let change = said(Statement::ViewChange { stamp, view: 1, past });
     vec![
         ("fetch", Peer::Fetch { stamp, with_part: true }),
         ("outcome", Peer::Outcome { header: header(), outcome }),
         ("part", Peer::Part { header: header(), part: part() }),
+        ("want-writers", Peer::WantWriters { stamp, before: stamp }),
+        ("writers", Peer::Writers { stamp, writers: vec![stamp] }),
+        ("ack", Peer::Ack { header: header(), signed: ack }),
         ("fallback", Peer::Fallback { header: header(), signed: change.clone() }),
-        ("propose", Peer::Propose { header: header(), view: 1, view_changes: vec![change] }),
+        (
+            "propose",
+            Peer::Propose {
+                header: header(),
+                view: 1,
+                decision: Commit,
+                view_changes: vec![change],
+            },
+        ),
     ]
 }
 
@@ -190,7 +208,14 @@ fn on_restarts() -> Named<Peer> {
         charter: 1,
         seal: None,
     };
-    let beacon = Beacon { clock: TS, sealed: Epoch(3), applied: Epoch(2), oldest: Epoch(1) };
+    let beacon = Beacon {
+        clock: TS,
+        sealed: Epoch(3),
+        applied: Epoch(2),
+        oldest: Epoch(1),
+        settled: Epoch(3),
+        votes_after: TS,
+    };
     let hand_over = HandOver {
         fence: TS,
         after: None,

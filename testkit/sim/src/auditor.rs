@@ -7,26 +7,30 @@ mod charters;
 mod feed;
 mod locality;
 mod replay;
+mod ties;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Charter, Contradiction, Decision, Digest, Epoch, Header, Part, ReplicaId, Report, SealedIds,
-    ShardId, Signed, Stamp, Statement, Timestamp,
+    Charter, Contradiction, Decision, Digest, Epoch, Header, Part, Past, ReplicaId, Report,
+    SealedIds, ShardId, Signed, Stamp, Statement, Timestamp, View, VoteKind,
 };
 
 use crate::trace;
 pub use locality::check_locality;
 use replay::Observations;
 pub use replay::covered;
+pub use ties::Excuse;
 
 // The quorums of `docs/protocol.md`, written out again so that a wrong one in the code shows.
-const FAST_COMMIT: u32 = 6;
-const FAST_ABORT: u32 = 4;
+const FAST_COMMIT: u32 = 5;
+const FAST_ABORT: u32 = 5;
 const JUSTIFIES_COMMIT: u32 = 4;
 const JUSTIFIES_ABORT: u32 = 2;
-const DECIDING_ACKS: u32 = 5;
+const NOT_FAST: u32 = 3;
+const CONFIRMING_ACKS: u32 = 4;
+const DECIDING_CONFIRMATIONS: u32 = 4;
 const SEALING_REPORTS: u32 = 4;
 
 /// A bit for each seat of a shard.
@@ -42,7 +46,7 @@ pub struct Case {
     pub parts: BTreeMap<ShardId, Arc<Part>>,
     /// When anyone first sent it.
     pub began: Timestamp,
-    /// The outcome that its votes or acks make final, and since when.
+    /// The outcome that its votes or confirmations make final, and since when.
     pub decided: Option<(Decision, Timestamp)>,
     said: Vec<(ReplicaId, Signed)>,
 }
@@ -133,7 +137,7 @@ impl Auditor {
 
     fn said(&mut self, signer: ReplicaId, signed: &Signed, now: Timestamp) -> bool {
         let (statement, honest) = (signed.statement, !self.is_faulty(signer));
-        let (stamp, decision) = statement.about().expect("it is about a transaction");
+        let stamp = statement.stamp().expect("it is about a transaction");
         let Some(case) = self.cases.get_mut(&stamp) else {
             assert!(!honest, "{signer} signed {statement:?}, which no one had asked about");
             return false;
@@ -151,45 +155,73 @@ impl Auditor {
         }
         case.said.push((signer, signed.clone()));
         if honest {
-            let case = &self.cases[&stamp];
-            let founded = match statement {
-                Statement::Outcome { .. } => self.outcome(&case.header) == Some(decision),
-                Statement::Vote { .. } => case.header.touches(signer.shard),
-                _ => case.header.log_shard() == signer.shard && self.justified(case, decision),
-            };
+            let founded = self.is_founded(&self.cases[&stamp], signer, statement);
             assert!(founded, "{signer} had no grounds to sign: {}", trace::statement(&statement));
             self.judge(stamp, now);
         }
         true
     }
 
-    /// How many of a shard's replicas have signed `statement`, or would.
-    fn support(&self, case: &Case, shard: ShardId, statement: Statement) -> u32 {
-        let said = case.said.iter();
-        let signers = said.filter(|(by, said)| by.shard == shard && said.statement == statement);
-        signers.fold(self.shard(shard).faulty, |seats, (by, _)| seats | seat_of(*by)).count_ones()
-    }
-
-    fn has_votes(&self, case: &Case, decision: Decision, commits: u32, aborts: u32) -> bool {
-        let vote = Statement::Vote { stamp: case.header.stamp(), decision };
-        let mut votes = case.header.shards().map(|shard| self.support(case, shard, vote));
-        match decision {
-            Decision::Commit => votes.all(|count| count >= commits),
-            Decision::Abort => votes.any(|count| count >= aborts),
+    /// Whether an honest replica could have had reason to sign this.
+    fn is_founded(&self, case: &Case, signer: ReplicaId, statement: Statement) -> bool {
+        match statement {
+            Statement::Outcome { decision, .. } => self.outcome(&case.header) == Some(decision),
+            Statement::Vote { .. } | Statement::SlowVote { .. } => {
+                case.header.touches(signer.shard)
+            }
+            _ if case.header.log_shard() != signer.shard => false,
+            Statement::Ack { decision, .. } => self.justified(case, decision),
+            Statement::Confirm { stamp, view, decision } => {
+                let ack = Statement::Ack { stamp, view, decision };
+                self.support(case, signer.shard, &[ack]) >= CONFIRMING_ACKS
+            }
+            Statement::ViewChange { view, past, .. } => case.is_owned_up_to(signer, view, past),
+            Statement::Report(_) | Statement::Position(_) => false,
         }
     }
 
+    /// How many of a shard's replicas have signed any of `statements`, or would.
+    fn support(&self, case: &Case, shard: ShardId, statements: &[Statement]) -> u32 {
+        let said = case.statements();
+        let signers = said.filter(|(by, said)| by.shard == shard && statements.contains(said));
+        signers.fold(self.shard(shard).faulty, |seats, (by, _)| seats | seat_of(by)).count_ones()
+    }
+
+    /// For each touched shard, how many have cast any of `kinds`.
+    fn votes(&self, case: &Case, kinds: &[VoteKind]) -> Vec<u32> {
+        let counts = |kind: &&VoteKind| **kind != VoteKind::Slow || !case.header.changes_charter();
+        let votes = kinds.iter().filter(counts).map(|it| it.statement(case.header.stamp()));
+        let votes = Vec::from_iter(votes);
+        case.header.shards().map(|shard| self.support(case, shard, &votes)).collect()
+    }
+
     fn justified(&self, case: &Case, decision: Decision) -> bool {
-        self.has_votes(case, decision, JUSTIFIES_COMMIT, JUSTIFIES_ABORT)
-            || self.outcome(&case.header) == Some(decision)
+        let votes = |kinds: &[VoteKind]| self.votes(case, kinds).into_iter();
+        let is_backed = match decision {
+            Decision::Commit => {
+                votes(&[VoteKind::Fast, VoteKind::Slow]).all(|n| n >= JUSTIFIES_COMMIT)
+            }
+            Decision::Abort if case.header.changes_charter() => {
+                votes(&[VoteKind::Abort]).any(|n| n > 0)
+            }
+            Decision::Abort => votes(&[VoteKind::Abort])
+                .zip(votes(&[VoteKind::Abort, VoteKind::Slow]))
+                .any(|(aborts, not_fast)| aborts >= JUSTIFIES_ABORT && not_fast >= NOT_FAST),
+        };
+        is_backed || self.outcome(&case.header) == Some(decision)
     }
 
     fn is_final(&self, case: &Case, decision: Decision) -> bool {
-        let decides = |(by, said): &(ReplicaId, Signed)| {
-            matches!(said.statement, Statement::Ack { decision: acked, .. } if acked == decision)
-                && self.support(case, by.shard, said.statement) >= DECIDING_ACKS
+        let mut votes = self.votes(case, &[VoteKind::first(decision)]).into_iter();
+        let is_fast = match decision {
+            Decision::Commit => votes.all(|n| n >= FAST_COMMIT) && !case.header.changes_charter(),
+            Decision::Abort => votes.any(|n| n >= FAST_ABORT),
         };
-        self.has_votes(case, decision, FAST_COMMIT, FAST_ABORT) || case.said.iter().any(decides)
+        let decides = |(by, said): (ReplicaId, &Statement)| {
+            matches!(said, Statement::Confirm { decision: confirmed, .. } if *confirmed == decision)
+                && self.support(case, by.shard, &[*said]) >= DECIDING_CONFIRMATIONS
+        };
+        is_fast || case.statements().any(decides)
     }
 
     fn judge(&mut self, stamp: Stamp, now: Timestamp) {
@@ -278,6 +310,19 @@ impl Auditor {
 }
 
 impl Case {
+    /// Whether a view change tells of all that its signer acked and confirmed before that view.
+    fn is_owned_up_to(&self, signer: ReplicaId, entered: View, past: Past) -> bool {
+        self.statements().filter(|(by, _)| *by == signer).all(|(_, said)| match *said {
+            Statement::Ack { view, decision, .. } if view < entered => {
+                past.acked.of(decision) >= Some(view)
+            }
+            Statement::Confirm { view, decision, .. } if view < entered => {
+                past.confirmed.of(decision) >= Some(view)
+            }
+            _ => true,
+        })
+    }
+
     pub fn is_committed(&self) -> bool {
         matches!(self.decided, Some((Decision::Commit, _)))
     }

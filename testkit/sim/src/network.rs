@@ -53,6 +53,7 @@ pub(crate) fn signed_in(message: &Message) -> Option<&Signed> {
             Peer::Position(signed)
             | Peer::Report(signed)
             | Peer::Outcome { outcome: signed, .. }
+            | Peer::Ack { signed, .. }
             | Peer::Fallback { signed, .. } => Some(signed),
             _ => None,
         },

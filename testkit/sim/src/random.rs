@@ -5,6 +5,7 @@ mod charters;
 mod errands;
 mod faults;
 mod mutate;
+mod outage;
 mod paths;
 mod plan;
 mod plots;
@@ -23,6 +24,7 @@ use errands::Errand;
 use faults::DiskTrouble;
 pub use paths::Coverage;
 use paths::Path;
+pub use plan::OUTAGES_FROM;
 use plan::{Plan, Traitor};
 use plots::Move;
 pub use sweep::{Failure, Sweep, sweep};
@@ -53,6 +55,7 @@ enum Action {
     Scheme(Option<ReplicaId>),
     Plot(Move),
     Fault,
+    PutOut(ReplicaId),
     Amend,
     /// A write by the member that a change may expel.
     Lodge,
@@ -142,12 +145,23 @@ impl Run {
         let Plan { storm, bursts, faults, schemes, .. } = self.plan;
         // A fair run is held to a deadline, so its work waits for the first boot.
         self.run_agenda(if self.plan.is_fair { ms(1_000) } else { ms(100) });
+        if !self.plan.out.is_empty() {
+            // A start takes four peers, which a liar and an outage would not leave.
+            let charter = self.world.charter().clone();
+            let is_up =
+                |world: &World, it| world.is_faulty(it) || world.phase(it) == Some(Phase::Serving);
+            self.world.run_until(|world| charter.replicas().all(|it| is_up(world, it)));
+        }
         let actions = (0..bursts).map(|_| Action::Burst);
         let actions = actions.chain((0..FEED_READS).map(|_| Action::ReadFeed));
         let actions = actions.chain((0..faults).map(|_| Action::Fault));
         for action in actions.chain((0..schemes).map(|_| Action::Scheme(None))) {
             let delay = self.dice.up_to(storm);
             self.schedule(delay, action);
+        }
+        for victim in self.plan.out.clone() {
+            let delay = self.dice.up_to(storm);
+            self.schedule(delay, Action::PutOut(victim));
         }
         self.schedule_changes();
         if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
@@ -180,6 +194,7 @@ impl Run {
             Action::Scheme(victim) => self.scheme(victim),
             Action::Plot(next) => self.make_move(next),
             Action::Fault => self.strike(),
+            Action::PutOut(victim) => self.put_out(victim),
             Action::Amend => self.amend(),
             Action::Lodge => self.lodge(),
             Action::Interrupt(replica) => self.interrupt(replica),
@@ -197,6 +212,9 @@ impl Run {
         self.agenda.clear();
         self.world.set_weather(Weather { loss: 0.0, strays: 0.0, ..self.plan.weather });
         self.world.heal();
+        if !self.plan.out.is_empty() {
+            self.carry_on_with_four();
+        }
         let mut reformed = Vec::new();
         for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
             // A stale disk beside a traitor is two faults, so progress waits for the traitor.
@@ -210,11 +228,11 @@ impl Run {
                 self.world.set_clock(replica, 0);
             }
         }
-        while !self.tickets.is_empty() {
-            self.run_agenda(ms(50));
-        }
-        if reformed.into_iter().any(|traitor| self.cannot_reform(traitor)) {
+        self.finish_errands();
+        if reformed.iter().any(|traitor| self.cannot_reform(*traitor)) {
             self.coverage.add(Path::TwoFaultsForGood);
+        } else if reformed.iter().any(|traitor| self.has_tied_for_good(*traitor)) {
+            self.coverage.add(Path::TieForGood);
         } else {
             self.straddle_replacement();
             self.world.settle();
@@ -225,6 +243,12 @@ impl Run {
             }
         }
         self.world.auditor.replay();
+    }
+
+    fn finish_errands(&mut self) {
+        while !self.tickets.is_empty() {
+            self.run_agenda(ms(50));
+        }
     }
 
     /// A traitor that has signed a position beyond its own log has made its own disk stale, and

@@ -49,8 +49,12 @@ pub fn statement(statement: &Statement) -> String {
         Statement::Ack { stamp: of, view, decision } => {
             format!("ack {decision:?} in view {view} {}", stamp(of))
         }
-        Statement::ViewChange { stamp: of, view, decision } => {
-            format!("view change to {view} with {decision:?} {}", stamp(of))
+        Statement::SlowVote { stamp: of } => format!("slow vote {}", stamp(of)),
+        Statement::Confirm { stamp: of, view, decision } => {
+            format!("confirm {decision:?} in view {view} {}", stamp(of))
+        }
+        Statement::ViewChange { stamp: of, view, past } => {
+            format!("view change to {view} after {past:?} {}", stamp(of))
         }
         Statement::Report(report) => {
             format!("report of epoch {}: {} ids, {:?}", report.epoch, report.count, report.digest())
@@ -60,16 +64,18 @@ pub fn statement(statement: &Statement) -> String {
 }
 
 fn relayed(relayed: &Relayed) -> String {
-    let signers: Vec<String> = relayed.macs.iter().map(|(signer, _)| signer.to_string()).collect();
+    let signers: Vec<String> =
+        relayed.macs.iter().chain(&relayed.slow).map(|(signer, _)| signer.to_string()).collect();
     format!("{} under the MACs of {}", statement(&relayed.statement), signers.join(" "))
 }
 
 fn request(request: &Request) -> String {
     match request {
-        Request::Prepare { header: of, part } => {
+        Request::Prepare { header: of, part, .. } => {
             format!("prepare {} {}", header(of), in_detail(&(&part.items, &part.scans)))
         }
         Request::Withdraw { header: of } => format!("withdraw {}", header(of)),
+        Request::Appeal { header: of, .. } => format!("appeal {}", header(of)),
         Request::Inquire { header: of } => format!("inquire {}", header(of)),
         Request::Log { header: of, justification } => {
             format!("log {:?} {}", justification.decision(), header(of))
@@ -108,14 +114,16 @@ fn peer(peer: &Peer) -> String {
         Peer::Position(signed)
         | Peer::Report(signed)
         | Peer::Outcome { outcome: signed, .. }
+        | Peer::Ack { signed, .. }
         | Peer::Fallback { signed, .. } => format!("tells {}", statement(&signed.statement)),
         Peer::Witnessed(at) => format!("witnessed {}+{}", time(at.started), at.sequence),
         Peer::Beacon(beacon) => format!(
-            "beacon at {}: sealed {}, applied {}, oldest {}",
+            "beacon at {}: sealed {}, applied {}, oldest {}, settled {}",
             time(beacon.clock),
             beacon.sealed,
             beacon.applied,
-            beacon.oldest
+            beacon.oldest,
+            beacon.settled
         ),
         Peer::Welcome(welcome) => format!(
             "welcome at {}: {:?}, stale {}, seal {:?}",
@@ -127,7 +135,9 @@ fn peer(peer: &Peer) -> String {
         Peer::Seal(seal) => format!("seal: {}", statement(&Statement::Report(seal.report))),
         Peer::Fetch { stamp: of, with_part } => format!("fetch {}, part {with_part}", stamp(*of)),
         Peer::Part { header: of, .. } => format!("part {}", header(of)),
-        Peer::Propose { header: of, view, .. } => format!("propose view {view} {}", header(of)),
+        Peer::Propose { header: of, view, decision, .. } => {
+            format!("propose {decision:?} in view {view} {}", header(of))
+        }
         Peer::Listing { epoch, committed, more } => {
             let ids: Vec<_> = committed.iter().map(|header| header.id().0).collect();
             format!("listing of epoch {epoch}: {ids:?}, more {more}")

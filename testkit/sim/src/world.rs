@@ -65,6 +65,8 @@ impl World {
         let mut world = World::booting(setup);
         let replicas: Vec<ReplicaId> = world.charter.replicas().collect();
         world.run_until(|world| replicas.iter().all(|id| world.phase(*id) == Some(Phase::Serving)));
+        // Until they have heard that of each other, they would vote slow.
+        world.run_for(Duration::from_millis(5));
         world
     }
 
@@ -233,7 +235,7 @@ impl World {
             let counts_in = |chain: &Charter| {
                 chain.at(signed.statement.time(chain)).replica(id).key == mac_keys.public()
             };
-            let is_void = signed.statement.about().is_some()
+            let is_void = signed.statement.stamp().is_some()
                 && counts_in(&self.nodes[index].charter)
                 && !counts_in(&self.charter);
             if previous.replace(signed.statement) != Some(signed.statement) && !is_void {

@@ -389,7 +389,7 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
     world.run_for(begins.since(world.now()) - ms(1_050));
     for replica in cast() {
         let (header, part) = (header.clone(), parts[0].1.clone());
-        world.send(raw(AUTHOR), replica, Request::Prepare { header, part });
+        world.send(raw(AUTHOR), replica, Request::Prepare { header, part, slow: false });
     }
     world.run_until(|world| world.vote(slow, &header) == Some(Commit));
     world.pause(slow);

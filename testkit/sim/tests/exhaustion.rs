@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Certificate, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item, Justification, Key,
-    KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal, ReplicaId, Reply, Request,
-    Scan, SealedIds, ShardId, Signed, Statement, Submission, Target, Timestamp, Value, Version,
-    Write, limits,
+    Appeal, Certificate, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
+    Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
+    ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signed, Statement, Submission, Target,
+    Timestamp, Value, Version, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw, replica};
@@ -55,7 +55,7 @@ fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
 }
 
 fn prepare(Submission { header, mut parts }: Submission) -> Request {
-    Request::Prepare { header, part: parts.remove(0).1 }
+    Request::Prepare { header, part: parts.remove(0).1, slow: false }
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_part_is_charged_for_the_memory_that_it_takes() {
     let requests = (0..20).map(|number| {
         let ts = header.ts() + ms(number);
         let header = Header::new((consortium, 1), HOSTILE, ts, digests.clone(), header.shared());
-        Request::Prepare { header, part: part.clone() }
+        Request::Prepare { header, part: part.clone(), slow: false }
     });
     assert!(turned_away(&mut world, requests.collect()) >= 17);
     world.settle();
@@ -187,7 +187,8 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
         if headers.len() % 250 == 249 {
             world.run_for(ms(2));
         }
-        let request = Request::Prepare { header: header.clone(), part: parts.remove(1).1 };
+        let request =
+            Request::Prepare { header: header.clone(), part: parts.remove(1).1, slow: false };
         ShardId(1).replicas().for_each(|voter| world.send(raw(HOSTILE), voter, request.clone()));
         headers.push(header);
     }
@@ -202,7 +203,7 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
     }
     let justify = |header: Header| {
         let votes = Certificate::from_iter(votes[&header.stamp()].iter().cloned());
-        (header, Justification::Abort { shard: ShardId(1), votes })
+        (header, Justification::Abort { shard: ShardId(1), votes: votes.into() })
     };
     headers.into_iter().map(justify).collect()
 }
@@ -242,7 +243,7 @@ fn good_signatures_in_requests_that_are_refused_buy_only_so_many_verifications()
     };
     let signatures: Vec<_> = (0..6_000).map(|sequence| sign(sequence).signature).collect();
     for votes in signatures.chunks(6).map(|six| Certificate(six.to_vec())) {
-        let justification = Justification::Abort { shard: ShardId(0), votes };
+        let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
         world.send(raw(HOSTILE), victim, Request::Log { header: header.clone(), justification });
     }
     world.run_for(ms(20));
@@ -325,15 +326,19 @@ fn forged_evidence_buys_only_so_many_verifications() {
         signed.signature.seat = replica(0, seat).seat;
         signed
     };
-    let votes: Certificate = (2..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
-    let justification = Justification::Abort { shard: ShardId(0), votes };
+    let votes: Certificate = (1..6).map(|seat| forge(Decision::Abort, seat).signature).collect();
+    let commits: Certificate = (2..5).map(|seat| forge(Decision::Commit, seat).signature).collect();
+    let appeal = Appeal { commits: commits.into(), aborts: votes.clone() };
+    let justification = Justification::Abort { shard: ShardId(0), votes: votes.into() };
     let (first, second) = (forge(Decision::Commit, 2), forge(Decision::Abort, 2));
     let forgeries = [
         Request::Log { header: header.clone(), justification: justification.clone() },
-        Request::Decide { header, evidence: Evidence::Fast(justification) },
+        Request::Decide { header: header.clone(), evidence: Evidence::Fast(justification) },
         Request::Accuse(Box::new(Contradiction { shard: ShardId(0), first, second })),
+        Request::Appeal { header, appeal },
     ];
-    for (member, forgery) in (0..).map(MemberId).zip(forgeries) {
+    let members = [0, 1, 2].map(MemberId).into_iter().chain([HOSTILE]);
+    for (member, forgery) in members.zip(forgeries) {
         let before = world.health(victim).verifications;
         (0..2_000).for_each(|_| world.send(raw(member), victim, forgery.clone()));
         world.run_for(ms(20));

@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Justification, Kind, MemberId, Peer, Query, Refusal, Reply, Request,
-    ShardId, Statement, TableTerms, Target, Write,
+    Decision, Draft, Header, Kind, MemberId, Peer, Query, Refusal, Reply, Request, ShardId,
+    TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};
@@ -61,8 +61,7 @@ fn asking_twice_for_an_ack_that_is_on_its_way_starts_no_talk() {
     let submission = world.put(AUTHOR, "rec/r0/g/x", "saved");
     let header = &submission.header;
     world.prepare(&submission, SHARD.replicas());
-    let vote = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
-    let justification = Justification::Commit(vec![world.certificate(SHARD, vote)]);
+    let justification = world.justification(header, SHARD, Decision::Commit);
     for _ in 0..2 {
         let log = Request::Log { header: header.clone(), justification: justification.clone() };
         SHARD.replicas().for_each(|replica| world.send(raw(AUTHOR), replica, log.clone()));

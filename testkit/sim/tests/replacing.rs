@@ -81,9 +81,10 @@ fn nor_one_that_the_four_who_stay_cannot_even_justify_whichever_key_it_falls_to(
         run_to(&mut world, begins + ms(sent));
         let ts = Timestamp(begins.0.saturating_add_signed(dated_us));
         let stalled = deletion(&mut world, &[KEY], ts);
-        let [_, _, three @ .., _] = cast(0);
-        world.prepare(&stalled, three);
-        assert!(three.iter().all(|voter| world.vote(*voter, &stalled.header) == Some(Commit)));
+        // A tie: two fast votes, and two aborts once the grace is over.
+        let [_, _, two @ .., _, _] = cast(0);
+        world.prepare(&stalled, two);
+        assert!(two.iter().all(|voter| world.vote(*voter, &stalled.header) == Some(Commit)));
         assert_goes_on(&mut world, &stalled.header);
         assert_eq!(world.outcome(&stalled.header), Some(Abort));
     }

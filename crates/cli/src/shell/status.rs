@@ -71,7 +71,7 @@ fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
         _ if status.replicas().all(|replica| replica.health.is_none()) => {
             "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."
         }
-        _ => "A shard needs 5 of its 6 replicas. The charter says who runs each.",
+        _ => "A shard needs 4 of its 6 replicas. The charter says who runs each.",
     };
     let lost = lost.map(|shard| format!("shard {} has no quorum", shard.shard.0));
     let troubles: Vec<_> = lost.into_iter().chain(stopped.map(|it| it.to_string())).collect();

@@ -25,7 +25,7 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
     ];
     for (id, shard_proof, signatures) in proof.quorums() {
         let did = match shard_proof {
-            ShardProof::Acked => "acked its commit".to_owned(),
+            ShardProof::Confirmed => "confirmed its commit".to_owned(),
             ShardProof::Votes(_) => "voted to commit it".to_owned(),
             ShardProof::Outcomes(_) => "saw its commit made final".to_owned(),
             ShardProof::Receipt(receipt) => {
@@ -35,7 +35,7 @@ pub fn proof(chain: &Charter, proof: &Verified<Proof>) -> Vec<String> {
         lines.push(format!(
             "  In {}, {} {did}.",
             shard(charter, id),
-            signers(charter, id, signatures)
+            signers(charter, id, &signatures)
         ));
     }
     lines.push(format!("It is final because {}.", finality(charter, proof)));
@@ -62,9 +62,12 @@ fn finality(charter: &Charter, proof: &Proof) -> String {
     let has_receipt = proof.shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
     match &proof.finality {
         None if has_receipt => "a seal holds only committed transactions".into(),
-        None | Some(Evidence::Fast(_)) => "every replica of every shard voted to commit it".into(),
-        Some(Evidence::Slow { view, acks, .. }) => {
-            format!("{} acked the commit in view {view}", by(proof.header.log_shard(), acks))
+        None | Some(Evidence::Fast(_)) => "five replicas of every shard voted to commit it".into(),
+        Some(Evidence::Slow { view, confirmations, .. }) => {
+            format!(
+                "{} confirmed the commit in view {view}",
+                by(proof.header.log_shard(), confirmations)
+            )
         }
         Some(Evidence::Vouched { shard, outcomes, .. }) => {
             format!("{} saw the commit made final", by(*shard, outcomes))

@@ -321,8 +321,8 @@ async fn a_call_that_needs_a_shard_without_a_quorum_lets_the_others_through() {
     let mut cluster = start(2);
     let client = cluster.client(0).await;
     client.warm_up().await.unwrap();
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that it is held, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that it is held, the client has seen the three connections close.
     let line = Line::held(&client).await;
     let mut calls = line.counters(3).await;
     let brief = Options { timeout: Duration::from_secs(5), ..batched() };

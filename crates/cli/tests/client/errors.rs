@@ -132,8 +132,8 @@ async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() 
     let mut cluster = start(2);
     let client = cluster.client(0).await;
     client.warm_up().await.unwrap();
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that this is saved, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that this is saved, the client has seen the three connections close.
     put(&client, "rec/r0/g/x", "before").await;
 
     let both = |transaction: &Transaction| {
@@ -145,7 +145,7 @@ async fn a_shard_without_its_quorum_is_refused_up_front_and_holds_up_no_other() 
     assert_eq!(error, Error::Unavailable(Outage::NoQuorum(ShardId(1))));
     assert_eq!(read(&client, "rec/r0/g/x").await.as_deref(), Some("before"));
 
-    cluster.restart(replica(1, 0)).unwrap();
+    (0..2).for_each(|seat| cluster.restart(replica(1, seat)).unwrap());
     write(&client, patient(), both).await.unwrap();
 }
 
@@ -154,8 +154,8 @@ async fn a_missing_quorum_is_waited_for_without_running_the_closure_again_and_ag
     let mut cluster = start(2);
     let client = cluster.client(0).await;
     client.warm_up().await.unwrap();
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that this is saved, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that this is saved, the client has seen the three connections close.
     put(&client, "rec/r0/g/x", "before").await;
 
     let mut attempts = 0;
@@ -177,8 +177,8 @@ async fn the_first_in_line_for_a_record_waits_out_its_shards_outage_for_all() {
     let mut cluster = start(2);
     let client = cluster.client(0).await;
     put(&client, "rec/r1/g/x", "before").await;
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that this is saved, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that this is saved, the client has seen the three connections close.
     put(&client, "rec/r0/g/x", "before").await;
 
     let update = |transaction: Transaction| async move {
@@ -190,7 +190,7 @@ async fn the_first_in_line_for_a_record_waits_out_its_shards_outage_for_all() {
         let brief = Options { timeout: Duration::from_secs(2), ..Options::default() };
         let error = client.transact_with(brief, update).await.unwrap_err();
         assert_eq!(error, Error::Unavailable(Outage::NoQuorum(ShardId(1))));
-        cluster.restart(replica(1, 0)).unwrap();
+        (0..2).for_each(|seat| cluster.restart(replica(1, seat)).unwrap());
     };
     let (saved, ()) =
         tokio::join!(biased; join_all((0..100).map(|_| run(&client, update))), outage);
@@ -283,8 +283,8 @@ async fn an_outage_after_a_conflict_is_waited_out_for_as_long_as_any_other() {
     let mut cluster = start(2);
     let (client, rival) = (cluster.client(0).await, &cluster.client(1).await);
     client.warm_up().await.unwrap();
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that this is saved, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that this is saved, the client has seen the three connections close.
     put(&client, "rec/r0/g/x", "before").await;
 
     let work = |transaction: Transaction| async move {
@@ -307,8 +307,8 @@ async fn a_remembered_record_cannot_keep_sending_a_transaction_to_a_shard_that_i
     let mut cluster = start(2);
     let (client, operator) = (cluster.client(0).await, cluster.client(1).await);
     client.warm_up().await.unwrap();
-    cluster.kill_together(&[replica(1, 0), replica(1, 1)]).unwrap();
-    // By the time that this is saved, the client has seen the two connections close.
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(1, seat))).unwrap();
+    // By the time that this is saved, the client has seen the three connections close.
     put(&client, "rec/r0/g/route", "rec/r1/g/inbox").await;
     put(&operator, "rec/r0/g/route", "rec/r0/g/inbox").await;
 

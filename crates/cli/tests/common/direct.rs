@@ -112,14 +112,23 @@ impl Direct {
     /// Gets the vote of every replica of `shards`, and then does nothing about them, like an author
     /// that has crashed.
     pub fn prepare(&mut self, submission: &Submission, shards: &[ShardId]) -> Vec<Decision> {
+        self.prepare_at(submission, |replica| shards.contains(&replica.shard))
+    }
+
+    pub fn prepare_at(
+        &mut self,
+        submission: &Submission,
+        chosen: impl Fn(ReplicaId) -> bool,
+    ) -> Vec<Decision> {
         let header = &submission.header;
-        let parts = submission.parts.iter().filter(|(shard, _)| shards.contains(shard));
-        let requests = parts.flat_map(|(shard, part)| {
-            let request = Request::Prepare { header: header.clone(), part: part.clone() };
+        let requests = submission.parts.iter().flat_map(|(shard, part)| {
+            let request =
+                Request::Prepare { header: header.clone(), part: part.clone(), slow: false };
             shard.replicas().map(move |replica| (replica, request.clone()))
         });
-        self.ask(requests, |reply| match reply {
+        self.ask(requests.filter(|(replica, _)| chosen(*replica)), |reply| match reply {
             Reply::Signed { signed, .. } => match signed.statement {
+                Statement::SlowVote { stamp } if stamp == header.stamp() => Some(Decision::Commit),
                 Statement::Vote { stamp, decision } if stamp == header.stamp() => Some(decision),
                 _ => None,
             },

@@ -165,6 +165,6 @@ fn status_counts_faults_and_keeps_evidence_that_verifies() {
 
     desk.cluster.kill(replica(1, 4)).unwrap();
     shows(&desk, 1, &["5 of 6", "over its limit", "s1-4 is down"]);
-    desk.cluster.kill(replica(1, 5)).unwrap();
+    desk.cluster.kill_together(&[replica(1, 5), replica(1, 0)]).unwrap();
     desk.fails("status", 6, "has no quorum");
 }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{ReplicaId, Request, Timestamp};
+use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
+use ledgerline_protocol::{ReplicaId, Request, Timestamp, VoteKind};
 
-use super::{COMMIT_VOTE, Coordinator, Participant};
+use super::{Coordinator, Participant};
 use crate::context::Context;
 
 /// A larger part that has met with silence is more likely on its way than lost, so it is not sent
@@ -18,6 +18,15 @@ const THOROUGH_RETRY: u32 = 2;
 
 /// Keeps a request that is meant for just after the grace from arriving just before.
 const GRACE_MARGIN: Duration = Duration::from_millis(2);
+
+impl Participant {
+    /// Whether more abort votes could leave two against two fast ones, with no fifth to be had.
+    fn may_tie(&self, context: &Context) -> bool {
+        let poll = self.tally.poll();
+        context.scores.lacks_a_fifth(self.tally.shard)
+            && (poll.commits(), poll.count(&[VoteKind::Fast])) == (VOUCH, VOUCH)
+    }
+}
 
 impl Coordinator {
     pub(super) fn start(&mut self, context: &mut Context) {
@@ -32,7 +41,7 @@ impl Coordinator {
             for replica in participant.asked() {
                 let header = self.header.clone();
                 match participant.part.clone() {
-                    Some(part) => context.send(replica, Request::Prepare { header, part }),
+                    Some(part) => context.send_part(replica, header, part),
                     None => context.send(replica, Request::Inquire { header }),
                 }
             }
@@ -86,17 +95,17 @@ impl Coordinator {
                 .iter()
                 .for_each(|participant| self.ask_for_votes(participant, context));
             self.ask_those_passed_over(context);
-            self.ask_for_acks(context);
+            self.ask_for_confirmations(context);
         }
         self.retry_later(context);
     }
 
     /// The others have not been enough, or not soon enough.
     fn ask_those_passed_over(&mut self, context: &mut Context) {
-        for Participant { tally, part, seats } in &mut self.participants {
+        for Participant { tally, part, seats, .. } in &mut self.participants {
             for (replica, heard) in tally.shard.replicas().zip(seats) {
                 if let (true, Some(part)) = (std::mem::take(&mut heard.passed_over), part.clone()) {
-                    context.send(replica, Request::Prepare { header: self.header.clone(), part });
+                    context.send_part(replica, self.header.clone(), part);
                 }
             }
         }
@@ -104,9 +113,10 @@ impl Coordinator {
 
     fn ask_for_votes(&self, participant: &Participant, context: &mut Context) {
         let thorough = self.retries >= THOROUGH_RETRY;
-        if !thorough && participant.tally.count(COMMIT_VOTE) >= OVERLAP {
+        if !thorough && participant.tally.poll().commits() >= OVERLAP {
             return;
         }
+        let may_withdraw = context.now >= self.withdraws_at() && !participant.may_tie(context);
         for replica in participant.asked() {
             let heard = &participant.seats[replica.seat.index()];
             let lacks_vote = participant.tally.lacks_vote(replica.seat);
@@ -116,12 +126,12 @@ impl Coordinator {
                 Some(_) => context.now < self.grace_ends,
                 None => part.bytes() <= RESENT_PART_BYTES,
             });
-            if lacks_vote && heard.blocked && context.now >= self.withdraws_at() {
+            if lacks_vote && heard.blocked && may_withdraw {
                 context.send(replica, Request::Withdraw { header: self.header.clone() });
             }
             let header = self.header.clone();
             match part {
-                Some(part) => context.send(replica, Request::Prepare { header, part }),
+                Some(part) => context.send_part(replica, header, part),
                 None if lacks_vote || thorough => {
                     context.send(replica, Request::Inquire { header })
                 }
@@ -133,17 +143,17 @@ impl Coordinator {
         }
     }
 
-    /// Asking a replica that has acked is the hint that starts the fallback.
-    fn ask_for_acks(&self, context: &mut Context) {
+    /// One that has confirmed is asked again too, once it may have moved on to another view.
+    fn ask_for_confirmations(&self, context: &mut Context) {
         let Some(justification) = &self.justification else { return };
         let tally = &self.participants[self.log_place].tally;
-        let split = tally.acks().any(|ack| (ack.1, ack.2) != (0, justification.decision()));
+        let confirmations = tally.confirmations();
         for replica in tally.shard.replicas() {
-            let acked = tally.acks().any(|(seat, ..)| seat == replica.seat);
-            if !acked {
+            let has_confirmed = confirmations.get(replica.seat).is_some();
+            if !has_confirmed {
                 context.scores.missed(replica, context.now);
             }
-            if !acked || split || self.retries >= THOROUGH_RETRY {
+            if !has_confirmed || self.retries >= THOROUGH_RETRY {
                 let (header, justification) = (self.header.clone(), justification.clone());
                 context.send(replica, Request::Log { header, justification });
             }

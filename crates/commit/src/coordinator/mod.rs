@@ -11,17 +11,18 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Decision, Evidence, Header, Justification, Mac, Part, Party, Proof, Reason, Refusal, ReplicaId,
-    Reply, Request, Seat, ShardId, ShardProof, Signed, Timestamp, Timing, Verified, Verifier,
+    Reply, Request, ShardId, ShardProof, Signed, Strength, Timestamp, Timing, Verified, Verifier,
+    VoteKind,
 };
 
 use self::plan::{Basis, Plan};
 use crate::Done;
 use crate::context::{Context, vouched};
-use crate::shard_tally::{ShardTally, Word};
+use crate::peer_scores::Service;
+use crate::shard_tally::{Quorum, ShardTally, Word};
 
-const COMMIT_VOTE: Word = Word::Vote(Decision::Commit);
-const ABORT_VOTE: Word = Word::Vote(Decision::Abort);
-const COMMITTED: Word = Word::Outcome(Decision::Commit);
+const ABORT_VOTE: Word = Word::Vote(VoteKind::Abort);
+const ONE_ABORT: Quorum = Quorum::Of(ABORT_VOTE, 1);
 
 /// How far to take a transaction that turns out to have committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ struct Participant {
     /// Only the author has it.
     part: Option<Arc<Part>>,
     seats: [Heard; REPLICAS],
+    /// It has been shown its split votes since the last retry.
+    appealed: bool,
 }
 
 impl Participant {
@@ -47,17 +50,28 @@ impl Participant {
     }
 
     /// What a proof is to show that a quorum of this shard said. Its votes, if there are enough.
-    fn proving_word(&self) -> Word {
-        if self.tally.count(COMMIT_VOTE) >= OVERLAP { COMMIT_VOTE } else { COMMITTED }
+    fn proving_quorum(&self) -> Quorum {
+        match self.tally.poll().commits() >= OVERLAP {
+            true => Quorum::Votes(Decision::Commit, Strength::Justified),
+            false => Quorum::Of(Word::Outcome(Decision::Commit), OVERLAP),
+        }
+    }
+
+    fn has_proving_quorum(&self) -> bool {
+        self.tally.poll().commits().max(self.tally.count(Word::Outcome(Decision::Commit)))
+            >= OVERLAP
     }
 
     fn share_of_proof(&mut self, verifier: &mut Verifier) -> Option<ShardProof> {
         if let Some((_, receipt)) = self.tally.receipt() {
             return Some(ShardProof::Receipt(Box::new(receipt.clone())));
         }
-        let word = self.proving_word();
-        let share = if word == COMMITTED { ShardProof::Outcomes } else { ShardProof::Votes };
-        self.tally.certify(word, OVERLAP, verifier).map(share)
+        let quorum = self.proving_quorum();
+        let signatures = self.tally.certify(quorum, verifier)?;
+        Some(match quorum {
+            Quorum::Of(..) => ShardProof::Outcomes(signatures.first),
+            _ => ShardProof::Votes(signatures),
+        })
     }
 
     /// How many replicas have said that they could not vote at once.
@@ -93,16 +107,17 @@ pub(crate) struct Coordinator {
     /// How far our clock may be ahead of the replicas'.
     skew: Duration,
     participants: Vec<Participant>,
-    /// The log shard's place in `sides`.
+    /// The log shard's place in `participants`.
     log_place: usize,
     /// When the replicas could first have acted on it.
     started: Option<Timestamp>,
     deadline: Timestamp,
     retries: u32,
     retry_at: Timestamp,
-    /// The decision that the votes seem to justify, and until when something better is waited for.
-    patience: Option<(Decision, Timestamp)>,
-    /// What the log shard has been asked to ack, and when it first was.
+    /// The decision that the votes seem to justify, or none if they call for an appeal, and until when
+    /// something better is waited for.
+    patience: Option<(Option<Decision>, Timestamp)>,
+    /// What the log shard has been asked to decide, and when it first was.
     logged: Option<Basis>,
     logged_at: Option<Timestamp>,
     /// The same in signatures, which are verified only if MACs have not done the job.
@@ -124,9 +139,10 @@ impl Coordinator {
         let is_author = !parts.is_empty();
         let mut parts = parts.into_iter();
         let participant = |shard| Participant {
-            tally: ShardTally::new(shard, header.stamp()),
+            tally: ShardTally::new(shard, header.clone()),
             part: parts.next(),
             seats: Default::default(),
+            appealed: false,
         };
         Coordinator {
             goal,
@@ -187,10 +203,10 @@ impl Coordinator {
         context: &mut Context,
     ) {
         let Some(word) = Word::of(signed.statement, self.header.stamp()) else { return };
-        let is_stray_ack = matches!(word, Word::Ack(..)) && place != self.log_place;
+        let is_stray = matches!(word, Word::Confirm(..)) && place != self.log_place;
         let macs_due =
             if matches!(word, Word::Outcome(_)) { 0 } else { self.participants.len() * REPLICAS };
-        if signed.signature.seat != from.seat || is_stray_ack || macs.len() != macs_due {
+        if signed.signature.seat != from.seat || is_stray || macs.len() != macs_due {
             return;
         }
         let suspect = context.verifier.distrusts(Party::Replica(from))
@@ -232,12 +248,15 @@ impl Coordinator {
         }
         if self.is_of_known_charter(context) {
             for participant in &mut self.participants {
-                participant.tally.check_receipts(&self.header, context.verifier);
+                participant.tally.check_receipts(context.verifier);
             }
         }
         let retry = context.now >= self.retry_at;
         if retry {
-            self.participants.iter_mut().for_each(|participant| participant.tally.forgive());
+            for participant in &mut self.participants {
+                participant.tally.forgive();
+                participant.appealed = false;
+            }
         }
         self.fall_back_on_signatures(retry, context);
         // Each pass either discards a seat's signatures or moves on for good, so this ends.
@@ -245,6 +264,7 @@ impl Coordinator {
             self.expect_for(plan, context);
             context.verifier.verify_expected();
             match plan {
+                Plan::Appeal(place) => self.appeal(place, context),
                 Plan::Log(basis) => self.log(basis, context),
                 Plan::Decide(ground) => self.decide(ground, context),
                 Plan::Prove => match self.prove(context) {
@@ -299,12 +319,11 @@ impl Coordinator {
     /// Whether `side` has what the goal needs from it.
     fn can_prove(&self, participant: &Participant) -> bool {
         participant.tally.receipt().is_some()
-            || self.is_proven_by_acks(participant)
-            || (self.goal == Goal::Proof
-                && participant.tally.count(participant.proving_word()) >= OVERLAP)
+            || self.has_confirmed(participant)
+            || (self.goal == Goal::Proof && participant.has_proving_quorum())
     }
 
-    fn is_proven_by_acks(&self, participant: &Participant) -> bool {
+    fn has_confirmed(&self, participant: &Participant) -> bool {
         self.goal == Goal::Proof
             && participant.tally.shard == self.header.log_shard()
             && matches!(self.outcome, Some((_, Evidence::Slow { .. })))
@@ -317,10 +336,11 @@ impl Coordinator {
             let shards = votes.iter().cloned().map(ShardProof::Votes).collect();
             return Some(Proof { header, shards, finality: None });
         }
-        let acked =
-            self.is_proven_by_acks(&self.participants[self.log_place]).then_some(self.log_place);
-        let share = |(place, participant): (usize, &mut Participant)| match acked == Some(place) {
-            true => Some(ShardProof::Acked),
+        let confirmed =
+            self.has_confirmed(&self.participants[self.log_place]).then_some(self.log_place);
+        let share = |(place, participant): (usize, &mut Participant)| match confirmed == Some(place)
+        {
+            true => Some(ShardProof::Confirmed),
             false => participant.share_of_proof(context.verifier),
         };
         // Every shard is tried, so that all their liars are found out at once.
@@ -330,7 +350,7 @@ impl Coordinator {
         Some(Proof {
             header,
             shards,
-            finality: (acked.is_some() || !sealed).then(|| evidence.clone()),
+            finality: (confirmed.is_some() || !sealed).then(|| evidence.clone()),
         })
     }
 
@@ -356,7 +376,7 @@ impl Coordinator {
         let was_blocked =
             self.participants.iter().any(|participant| participant.obstructed() >= VOUCH);
         let held_up = !is_direct || met_outage || was_blocked;
-        // An ack waits for no other transaction, as a vote may.
+        // A confirmation waits for no other transaction, as a vote may.
         let waits = match self.logged_at {
             Some(at) if is_direct && !met_outage => {
                 vec![(self.header.log_shard(), self.decided_at.since(at))]
@@ -379,25 +399,18 @@ impl Coordinator {
         Some((participant.tally.shard, enough_at.since(self.started?)))
     }
 
-    /// A vote that is still missing was slower than the slow path, so it counts as late.
+    /// A vote that is still missing was slower than the slow path, if that was taken.
     fn judge_voters(&self, context: &mut Context) {
-        if !self.is_author {
-            return;
-        }
-        let until = self.patience.map_or(context.now, |(_, until)| until);
-        for participant in &self.participants {
-            for (seat, heard) in Seat::all().zip(&participant.seats) {
-                if heard.passed_over {
-                    continue;
-                }
-                let (replica, is_good) = (
-                    participant.tally.shard.replica(seat),
-                    participant.tally.says(seat, COMMIT_VOTE),
-                );
-                context
-                    .scores
-                    .voted(replica, is_good && heard.voted_at.is_some_and(|at| at <= until));
-                context.scores.served(replica, is_good, context.now);
+        for participant in self.participants.iter().filter(|_| self.is_author) {
+            for replica in participant.asked() {
+                let is_missing = participant.seats[replica.seat.index()].voted_at.is_none();
+                let service = match participant.tally.voted_commit(replica.seat) {
+                    true => Service::Good,
+                    false if is_missing && self.was_fast() => Service::Awaited(self.header.id()),
+                    false if is_missing => Service::Missing,
+                    false => Service::Lapsed,
+                };
+                context.scores.served(replica, service, context.now);
             }
         }
     }

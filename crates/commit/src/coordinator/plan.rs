@@ -1,17 +1,20 @@
-//! Choosing what to do next from what replicas claim, and then verifying just enough to do it.
+//! Choosing what to do next from what replicas seem to have said, and then verifying just enough to
+//! do it.
 
-use ledgerline_protocol::quorum::{FAST, JUSTIFYING, OVERLAP, RESPONSIVE, VOUCH, VoteQuorum};
-use ledgerline_protocol::{Decision, Evidence, Justification, Seat, Verifier, View};
+use ledgerline_protocol::quorum::{APPEAL, OVERLAP, VOUCH};
+use ledgerline_protocol::{
+    Decision, Evidence, Justification, Poll, Seat, Strength, Timestamp, Verifier, View, VoteKind,
+};
 
-use super::{ABORT_VOTE, COMMIT_VOTE, Coordinator, Goal, Participant};
+use super::{ABORT_VOTE, Coordinator, Goal, ONE_ABORT, Participant};
 use crate::context::Context;
 use crate::peer_scores::PeerScores;
-use crate::shard_tally::Word;
-
-const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
+use crate::shard_tally::{Quorum, Word};
 
 #[derive(Clone, Copy)]
 pub(super) enum Plan {
+    /// To the participant at this place.
+    Appeal(usize),
     Log(Basis),
     Decide(Ground),
     Prove,
@@ -21,7 +24,7 @@ pub(super) enum Plan {
 #[derive(Clone, Copy)]
 pub(super) enum Basis {
     Commit,
-    Abort { participant: usize },
+    Abort { place: usize },
 }
 
 impl Basis {
@@ -38,21 +41,27 @@ impl Basis {
 pub(super) enum Ground {
     Fast(Basis),
     Slow { view: View, decision: Decision },
-    Vouched { participant: usize, decision: Decision },
-    Sealed { participant: usize },
+    Vouched { place: usize, decision: Decision },
+    Sealed { place: usize },
 }
 
 impl Participant {
-    /// The votes for `word` that are here, or are likely to be soon.
-    fn hopes_for(&self, word: Word, scores: &PeerScores) -> usize {
-        let is_due = |seat: &Seat| {
+    /// The replicas whose first votes are likely to be here soon.
+    fn due(&self, scores: &PeerScores) -> impl Iterator<Item = Seat> {
+        Seat::all().filter(|seat| {
             let heard = &self.seats[seat.index()];
             self.tally.lacks_vote(*seat)
                 && !heard.passed_over
                 && heard.refusal.is_none()
                 && scores.is_prompt(self.tally.shard.replica(*seat))
-        };
-        self.tally.count(word) + Seat::all().filter(is_due).count()
+        })
+    }
+
+    /// The poll as it would be if all that are due voted for `decision`.
+    fn at_best(&self, decision: Decision, scores: &PeerScores) -> Poll {
+        let mut poll = self.tally.poll();
+        self.due(scores).for_each(|seat| poll.add(seat, VoteKind::first(decision)));
+        poll
     }
 }
 
@@ -60,100 +69,102 @@ impl Coordinator {
     pub(super) fn plan(&mut self, context: &Context) -> Option<Plan> {
         match self.outcome {
             _ if !self.is_of_known_charter(context) => None,
-            None => self
-                .ground()
-                .map(Plan::Decide)
-                .or_else(|| self.ready_to_log(context).map(Plan::Log)),
-            Some((Decision::Commit, _)) if self.goal != Goal::Outcome => self
-                .participants
-                .iter()
-                .all(|participant| self.can_prove(participant))
-                .then_some(Plan::Prove),
+            None => self.ground().map(Plan::Decide).or_else(|| self.next_round(context)),
+            Some((Decision::Commit, _)) if self.goal != Goal::Outcome => {
+                self.participants.iter().all(|it| self.can_prove(it)).then_some(Plan::Prove)
+            }
             Some(_) => None,
         }
     }
 
     fn ground(&self) -> Option<Ground> {
-        for (participant, Participant { tally, .. }) in self.participants.iter().enumerate() {
+        for (place, Participant { tally, .. }) in self.participants.iter().enumerate() {
             if tally.receipt().is_some() {
-                return Some(Ground::Sealed { participant });
+                return Some(Ground::Sealed { place });
             }
             let is_vouched = |decision: &Decision| tally.count(Word::Outcome(*decision)) >= VOUCH;
-            if let Some(decision) = DECISIONS.into_iter().find(is_vouched) {
-                return Some(Ground::Vouched { participant, decision });
+            if let Some(decision) = Decision::BOTH.into_iter().find(is_vouched) {
+                return Some(Ground::Vouched { place, decision });
             }
         }
-        if let Some(basis) = DECISIONS.into_iter().find_map(|decision| self.basis(decision, FAST)) {
+        if let Some(basis) = self.basis(Strength::Final) {
             return Some(Ground::Fast(basis));
         }
-        let log = &self.participants[self.log_place].tally;
-        log.acks()
-            .find(|(_, view, decision)| log.count(Word::Ack(*view, *decision)) >= RESPONSIVE)
-            .map(|(_, view, decision)| Ground::Slow { view, decision })
+        let confirmations = self.participants[self.log_place].tally.confirmations();
+        confirmations.agreed_by(OVERLAP).map(|&(view, decision)| Ground::Slow { view, decision })
     }
 
-    fn basis(&self, decision: Decision, quorum: VoteQuorum) -> Option<Basis> {
-        let holds = |basis: &Basis| self.has_votes(*basis, quorum);
-        match decision {
-            Decision::Commit => Some(Basis::Commit).filter(holds),
-            Decision::Abort => (0..self.participants.len())
-                .map(|participant| Basis::Abort { participant })
-                .find(holds),
-        }
+    /// Where the votes support both decisions, it is commit.
+    fn basis(&self, strength: Strength) -> Option<Basis> {
+        let aborts = (0..self.participants.len()).map(|place| Basis::Abort { place });
+        [Basis::Commit].into_iter().chain(aborts).find(|basis| self.has_votes(*basis, strength))
     }
 
-    pub(super) fn has_votes(&self, basis: Basis, quorum: VoteQuorum) -> bool {
-        let vote = Word::Vote(basis.decision());
-        self.voters(basis)
-            .iter()
-            .all(|participant| participant.tally.count(vote) >= quorum.of(basis.decision()))
+    pub(super) fn has_votes(&self, basis: Basis, strength: Strength) -> bool {
+        self.voters(basis).iter().all(|it| it.tally.poll().supports(basis.decision(), strength))
     }
 
-    /// The decision to show the log shard now, if any. It is chosen once, since showing both would
-    /// split the acks.
-    fn ready_to_log(&mut self, context: &Context) -> Option<Basis> {
+    /// The round that has to follow votes which decide nothing, if it is time for it. A decision is
+    /// chosen once, since showing the log shard both would split its acks.
+    fn next_round(&mut self, context: &Context) -> Option<Plan> {
         if self.logged.is_some() {
             return None;
         }
-        let may_abort = self.is_author || context.now >= self.grace_ends;
-        let basis = match (
-            self.basis(Decision::Commit, JUSTIFYING),
-            self.basis(Decision::Abort, JUSTIFYING),
-        ) {
-            (Some(_), Some(abort)) if may_abort && self.acks_favour_abort() => abort,
-            (commit, abort) => commit.or(abort)?,
+        let (plan, hopes_for_better) = match self.basis(Strength::Justified) {
+            Some(basis) => (Plan::Log(basis), self.hopes_for_better(basis, context.scores)),
+            None => {
+                let place = self.split()?;
+                (Plan::Appeal(place), self.participants[place].due(context.scores).count() > 0)
+            }
+        };
+        let aim = match plan {
+            Plan::Log(basis) => Some(basis.decision()),
+            _ => None,
         };
         let until = match self.patience {
-            Some((decision, until)) if decision == basis.decision() => until,
+            Some((earlier, until)) if earlier == aim => until,
             _ => context.now + context.scores.patience(self.header.log_shard()),
         };
-        self.patience = Some((basis.decision(), until));
-        let is_allowed = may_abort || basis.decision() == Decision::Commit;
-        let has_waited = context.now >= until || !self.hopes_for_better(basis, context.scores);
-        (is_allowed && has_waited).then_some(basis)
+        self.patience = Some((aim, until));
+        let has_waited = context.now >= until || !hopes_for_better;
+        (has_waited && self.is_allowed(plan, context.now)).then_some(plan)
     }
 
-    /// Whether someone has already got further with abort than commit can now catch up with.
-    fn acks_favour_abort(&self) -> bool {
-        let acks = self.participants[self.log_place].tally.acks();
-        acks.filter(|(_, _, decision)| *decision == Decision::Abort).count() >= VOUCH
+    /// A participant that needs a late vote, and has not been asked for one. An appeal aborts rivals,
+    /// so there is none while some other shard's votes are still far from a commit.
+    fn split(&self) -> Option<usize> {
+        let is_split = |participant: &Participant| {
+            let poll = participant.tally.poll();
+            !participant.appealed && poll.makes_appeal() && poll.commits() < OVERLAP
+        };
+        let is_near = self.participants.iter().all(|it| it.tally.poll().commits() >= APPEAL);
+        self.participants.iter().position(is_split).filter(|_| is_near)
+    }
+
+    fn is_allowed(&self, plan: Plan, now: Timestamp) -> bool {
+        match plan {
+            Plan::Log(Basis::Commit) => true,
+            // One vote justifies the abort of a change to the charter, and it may be the liar's.
+            Plan::Log(Basis::Abort { place })
+                if self.participants[place].tally.count(ABORT_VOTE) < VOUCH =>
+            {
+                now >= self.grace_ends
+            }
+            _ => self.is_author || now >= self.grace_ends,
+        }
     }
 
     /// Whether votes that are due could open the fast path, or turn an abort into a commit.
     fn hopes_for_better(&self, basis: Basis, scores: &PeerScores) -> bool {
-        let everywhere = |votes| {
-            self.participants
-                .iter()
-                .all(|participant| participant.hopes_for(COMMIT_VOTE, scores) >= votes)
+        let supports = |decision, strength| {
+            let participants = self.participants.iter();
+            participants.map(move |it| it.at_best(decision, scores).supports(decision, strength))
         };
         match basis {
-            Basis::Commit => everywhere(FAST.commits),
+            Basis::Commit => supports(Decision::Commit, Strength::Final).all(|does| does),
             Basis::Abort { .. } => {
-                everywhere(JUSTIFYING.commits)
-                    || self
-                        .participants
-                        .iter()
-                        .any(|participant| participant.hopes_for(ABORT_VOTE, scores) >= FAST.aborts)
+                supports(Decision::Commit, Strength::Justified).all(|does| does)
+                    || supports(Decision::Abort, Strength::Final).any(|does| does)
             }
         }
     }
@@ -161,39 +172,39 @@ impl Coordinator {
     /// Queues the signatures that `plan` needs. Those of the proof go with the evidence, so that a
     /// transaction takes one batch.
     pub(super) fn expect_for(&self, plan: Plan, context: &mut Context) {
-        let mut expect = |participant: &Participant, word, size| {
+        let mut expect = |participant: &Participant, quorum| {
             if participant.tally.receipt().is_none() {
-                participant.tally.expect(word, size, context.verifier);
+                participant.tally.expect(quorum, context.verifier);
             }
         };
         match plan {
             Plan::Log(_) | Plan::Decide(Ground::Sealed { .. }) => {}
+            Plan::Appeal(place) => {
+                expect(&self.participants[place], Quorum::Commits);
+                expect(&self.participants[place], ONE_ABORT);
+            }
             Plan::Decide(Ground::Fast(basis)) => {
                 for participant in self.voters(basis) {
-                    expect(participant, Word::Vote(basis.decision()), FAST.of(basis.decision()));
+                    expect(participant, Quorum::Votes(basis.decision(), Strength::Final));
                 }
             }
             Plan::Decide(Ground::Slow { view, decision }) => {
                 let needs_proof = decision == Decision::Commit && self.goal == Goal::Proof;
                 for (place, participant) in self.participants.iter().enumerate() {
                     if place == self.log_place {
-                        expect(participant, Word::Ack(view, decision), RESPONSIVE);
+                        expect(participant, Quorum::Of(Word::Confirm(view, decision), OVERLAP));
                     } else if needs_proof {
-                        expect(participant, COMMIT_VOTE, OVERLAP);
+                        expect(participant, participant.proving_quorum());
                     }
                 }
             }
-            Plan::Decide(Ground::Vouched { participant, decision }) => {
-                expect(&self.participants[participant], Word::Outcome(decision), VOUCH);
+            Plan::Decide(Ground::Vouched { place, decision }) => {
+                expect(&self.participants[place], Quorum::Of(Word::Outcome(decision), VOUCH));
             }
             Plan::Prove if self.was_fast() => {}
             Plan::Prove => {
-                for participant in self
-                    .participants
-                    .iter()
-                    .filter(|participant| !self.is_proven_by_acks(participant))
-                {
-                    expect(participant, participant.proving_word(), OVERLAP);
+                for participant in self.participants.iter().filter(|it| !self.has_confirmed(it)) {
+                    expect(participant, participant.proving_quorum());
                 }
             }
         }
@@ -203,29 +214,25 @@ impl Coordinator {
     pub(super) fn voters(&self, basis: Basis) -> &[Participant] {
         match basis {
             Basis::Commit => &self.participants,
-            Basis::Abort { participant } => &self.participants[participant..=participant],
+            Basis::Abort { place } => &self.participants[place..=place],
         }
     }
 
     pub(super) fn justify(
         &mut self,
         basis: Basis,
-        quorum: VoteQuorum,
+        strength: Strength,
         verifier: &mut Verifier,
     ) -> Option<Justification> {
-        let mut certify = |participant: &mut Participant| {
-            participant.tally.certify(
-                Word::Vote(basis.decision()),
-                quorum.of(basis.decision()),
-                verifier,
-            )
-        };
+        let quorum = Quorum::Votes(basis.decision(), strength);
+        let mut certify =
+            |participant: &mut Participant| participant.tally.certify(quorum, verifier);
         Some(match basis {
             Basis::Commit => Justification::Commit(
                 self.participants.iter_mut().map(certify).collect::<Option<_>>()?,
             ),
-            Basis::Abort { participant } => {
-                let participant = &mut self.participants[participant];
+            Basis::Abort { place } => {
+                let participant = &mut self.participants[place];
                 Justification::Abort {
                     shard: participant.tally.shard,
                     votes: certify(participant)?,
@@ -241,20 +248,22 @@ impl Coordinator {
     ) -> Option<(Decision, Evidence)> {
         Some(match ground {
             Ground::Fast(basis) => {
-                (basis.decision(), Evidence::Fast(self.justify(basis, FAST, verifier)?))
+                (basis.decision(), Evidence::Fast(self.justify(basis, Strength::Final, verifier)?))
             }
             Ground::Slow { view, decision } => {
                 let tally = &mut self.participants[self.log_place].tally;
-                let acks = tally.certify(Word::Ack(view, decision), RESPONSIVE, verifier)?;
-                (decision, Evidence::Slow { view, decision, acks })
+                let quorum = Quorum::Of(Word::Confirm(view, decision), OVERLAP);
+                let confirmations = tally.certify(quorum, verifier)?.first;
+                (decision, Evidence::Slow { view, decision, confirmations })
             }
-            Ground::Vouched { participant, decision } => {
-                let tally = &mut self.participants[participant].tally;
-                let outcomes = tally.certify(Word::Outcome(decision), VOUCH, verifier)?;
+            Ground::Vouched { place, decision } => {
+                let tally = &mut self.participants[place].tally;
+                let quorum = Quorum::Of(Word::Outcome(decision), VOUCH);
+                let outcomes = tally.certify(quorum, verifier)?.first;
                 (decision, Evidence::Vouched { shard: tally.shard, decision, outcomes })
             }
-            Ground::Sealed { participant } => {
-                let (decision, receipt) = self.participants[participant].tally.receipt()?;
+            Ground::Sealed { place } => {
+                let (decision, receipt) = self.participants[place].tally.receipt()?;
                 (decision, Evidence::Sealed(Box::new(receipt.clone())))
             }
         })

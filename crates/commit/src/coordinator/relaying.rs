@@ -1,12 +1,12 @@
 //! Showing replicas what others have said: under MACs at first, and in signatures where those fail.
 
-use ledgerline_protocol::quorum::{JUSTIFYING, REPLICAS};
-use ledgerline_protocol::{Decision, Evidence, Relayed, Request};
+use ledgerline_protocol::quorum::REPLICAS;
+use ledgerline_protocol::{Appeal, Decision, Evidence, Relayed, Request, Strength, VoteKind};
 
 use super::plan::{Basis, Ground};
-use super::{Coordinator, Heard, Participant};
+use super::{Coordinator, Heard, ONE_ABORT, Participant};
 use crate::context::Context;
-use crate::shard_tally::Word;
+use crate::shard_tally::{Quorum, Word};
 
 impl Heard {
     fn is_owed_signatures(&self) -> bool {
@@ -15,23 +15,43 @@ impl Heard {
 }
 
 impl Coordinator {
-    /// What `sides` have said of `word`, for the recipient at this place among our replicas.
+    /// What `participants` have said of `word`, for the recipient at this place among our replicas.
     fn relayed(&self, participants: &[Participant], word: Word, recipient: usize) -> Relayed {
-        let mut macs = Vec::with_capacity(participants.len() * REPLICAS);
-        macs.extend(
-            participants.iter().flat_map(|participant| participant.tally.macs(word, recipient)),
-        );
-        macs.sort_unstable_by_key(|(signer, _)| *signer);
-        Relayed { statement: word.statement(self.header.stamp()), macs }
+        let macs_on = |word| {
+            let macs = participants.iter().flat_map(|it| it.tally.macs(word, recipient));
+            let mut macs = Vec::from_iter(macs);
+            macs.sort_unstable_by_key(|(signer, _)| *signer);
+            macs
+        };
+        let slow = match word {
+            Word::Vote(_) => macs_on(Word::Vote(VoteKind::Slow)),
+            _ => Vec::new(),
+        };
+        Relayed { statement: word.statement(self.header.stamp()), macs: macs_on(word), slow }
     }
 
-    /// Asks the log shard for its acks. It checks the votes itself, so we verify nothing yet.
-    /// No one is passed over here: five must ack, and one of the other five may be the liar.
+    /// Asks the log shard to decide. It checks the votes itself, so we verify nothing yet.
+    /// No one is passed over here: of the other five, one may be the liar and one may be out.
     pub(super) fn relay_votes(&self, basis: Basis, context: &mut Context) {
+        let vote = Word::Vote(VoteKind::first(basis.decision()));
         for replica in self.header.log_shard().replicas() {
             let recipient = self.log_place * REPLICAS + replica.seat.index();
-            let votes = self.relayed(self.voters(basis), Word::Vote(basis.decision()), recipient);
+            let votes = self.relayed(self.voters(basis), vote, recipient);
             context.send(replica, Request::LogRelayed { header: self.header.clone(), votes });
+        }
+    }
+
+    /// Shows a shard its own split votes. That is rare enough to be done in signatures.
+    pub(super) fn appeal(&mut self, place: usize, context: &mut Context) {
+        let participant = &mut self.participants[place];
+        let mut certify = |quorum| participant.tally.certify(quorum, context.verifier);
+        let Some(commits) = certify(Quorum::Commits) else { return };
+        let Some(aborts) = certify(ONE_ABORT) else { return };
+        participant.appealed = true;
+        let appeal = Appeal { commits, aborts: aborts.first };
+        for replica in participant.asked() {
+            let (header, appeal) = (self.header.clone(), appeal.clone());
+            context.send(replica, Request::Appeal { header, appeal });
         }
     }
 
@@ -45,17 +65,11 @@ impl Coordinator {
             return;
         };
         // Each failure discards a seat's signatures, and the rest may still be enough.
-        while self.justification.is_none() && self.has_votes(basis, JUSTIFYING) {
-            let decision = basis.decision();
-            for participant in self.voters(basis) {
-                participant.tally.expect(
-                    Word::Vote(decision),
-                    JUSTIFYING.of(decision),
-                    context.verifier,
-                );
-            }
+        while self.justification.is_none() && self.has_votes(basis, Strength::Justified) {
+            let quorum = Quorum::Votes(basis.decision(), Strength::Justified);
+            self.voters(basis).iter().for_each(|it| it.tally.expect(quorum, context.verifier));
             context.verifier.verify_expected();
-            self.justification = self.justify(basis, JUSTIFYING, context.verifier);
+            self.justification = self.justify(basis, Strength::Justified, context.verifier);
         }
         let seats = &mut self.participants[self.log_place].seats;
         for (replica, heard) in self.header.log_shard().replicas().zip(seats) {
@@ -81,10 +95,12 @@ impl Coordinator {
         context: &mut Context,
     ) {
         let said = match ground {
-            Ground::Fast(basis) => Some((self.voters(basis), Word::Vote(basis.decision()))),
+            Ground::Fast(basis) => {
+                Some((self.voters(basis), Word::Vote(VoteKind::first(decision))))
+            }
             Ground::Slow { view, decision } => Some((
                 &self.participants[self.log_place..=self.log_place],
-                Word::Ack(view, decision),
+                Word::Confirm(view, decision),
             )),
             Ground::Vouched { .. } | Ground::Sealed { .. } => None,
         };

@@ -10,14 +10,14 @@ use crate::script::*;
 const DENIED: Reason = Reason::Denied(Violation::MayNotWrite);
 
 #[test]
-fn four_abort_votes_of_one_shard_abort_on_the_fast_path() {
+fn five_abort_votes_of_one_shard_abort_on_the_fast_path() {
     let mut script = Script::author();
     script.aborts(0, &[0, 1], DENIED);
-    script.aborts(1, &[0, 1, 2], Reason::StaleRead);
+    script.aborts(1, &FOUR, Reason::StaleRead);
     script.step();
     assert_eq!(script.done, []);
 
-    script.aborts(1, &[3], Reason::StaleRead);
+    script.aborts(1, &[4], Reason::StaleRead);
     script.step();
     assert_eq!(script.announced(), Some((Abort, Path::Fast)));
     assert_eq!(script.done, [Done::Aborted { reason: Some(DENIED), refusal: None }]);
@@ -28,7 +28,7 @@ fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
     let mut script = Script::author();
     script.aborts(0, &[5], DENIED);
     script.aborts(1, &[5], DENIED);
-    script.aborts(0, &[0, 1, 2], Reason::Overtaken);
+    script.aborts(0, &FOUR, Reason::Overtaken);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
 }
@@ -45,10 +45,11 @@ fn two_abort_votes_do_not_prevent_a_commit_that_comes_soon() {
 }
 
 #[test]
-fn two_abort_votes_abort_if_commit_does_not_come_soon() {
+fn two_aborts_and_a_slow_vote_abort_if_commit_does_not_come_soon() {
     let mut script = Script::author();
     script.aborts(0, &[4, 5], Reason::Overtaken);
-    script.commits(0, &[0, 1, 2]);
+    script.commits(0, &[0, 1]);
+    script.commits_slowly(0, &[2]);
     script.commits(1, &ALL);
     script.run(30);
     assert_eq!(script.logged(), Some(Abort));
@@ -56,7 +57,7 @@ fn two_abort_votes_abort_if_commit_does_not_come_soon() {
     script.commits(0, &[3]);
     script.run(500);
     assert_eq!((script.logged(), &script.done), (Some(Abort), &vec![]));
-    script.acks(&FIVE, 0, Abort);
+    script.confirms(&FIVE, 0, Abort);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
 }
@@ -100,7 +101,7 @@ fn throttling_is_reported_although_a_liar_supplied_the_second_abort_vote() {
     script.refuse(0, &[0, 1], Refusal::Throttled);
     script.aborts(0, &[0], Reason::Throttled);
     script.aborts(0, &[5], Reason::Overtaken);
-    script.acks(&FIVE, 0, Abort);
+    script.confirms(&FIVE, 0, Abort);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Throttled), refusal: None }]);
 }
@@ -109,7 +110,7 @@ fn throttling_is_reported_although_a_liar_supplied_the_second_abort_vote() {
 fn an_abort_that_is_only_justified_is_reported_as_unknown() {
     let mut script = Script::author();
     script.aborts(1 - script.log_shard(), &[0, 1, 2], Reason::StaleRead);
-    script.acks(&[0, 1, 2, 3], 0, Abort);
+    script.confirms(&[0, 1, 2], 0, Abort);
     script.run(TIMEOUT_MS);
     assert_eq!(script.logged(), Some(Abort));
     assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);

@@ -9,12 +9,12 @@ use ledgerline_samples::{INSURER, build, mac_keys, replica, reply, verifier};
 
 use crate::script::*;
 
-/// Takes the transaction through the slow path, with seat 5 of shard 0 silent.
-fn commit_without_one(script: &mut Script) {
-    script.commits(0, &FIVE);
+/// Takes the transaction through the slow path, with two seats of shard 0 silent.
+fn commit_without_two(script: &mut Script) {
+    script.commits(0, &FOUR);
     script.commits(1, &ALL);
     script.run(30);
-    script.acks(&FIVE, 0, Commit);
+    script.confirms(&FIVE, 0, Commit);
     script.step();
 }
 
@@ -23,16 +23,16 @@ fn each_shard_is_sent_its_own_part_and_no_other() {
     let script = Script::author();
     assert_eq!(script.sent.len(), 12);
     for (to, request) in &script.sent {
-        let Request::Prepare { header, part } = request else { panic!("{request:?}") };
+        let Request::Prepare { header, part, .. } = request else { panic!("{request:?}") };
         assert!(header.names(to.shard, part));
     }
 }
 
 #[test]
-fn every_vote_commits_on_the_fast_path() {
+fn five_votes_of_every_shard_commit_on_the_fast_path() {
     let mut script = Script::author();
     script.commits(0, &ALL);
-    script.commits(1, &FIVE);
+    script.commits(1, &FOUR);
     script.step();
     assert_eq!(script.verifier.verifications(), 0, "nothing is verified before it is needed");
     script.commits(1, &[5]);
@@ -41,80 +41,85 @@ fn every_vote_commits_on_the_fast_path() {
     assert!(script.saved().1);
     assert_eq!(script.announced(), Some((Commit, Path::Fast)));
     assert_eq!(script.logged(), None);
-    assert_eq!(script.verifier.verifications(), 12);
+    assert_eq!(script.verifier.verifications(), 10);
 }
 
 #[test]
 fn the_slow_path_verifies_and_sends_no_more_than_it_needs() {
     let mut script = Script::author();
-    commit_without_one(&mut script);
+    commit_without_two(&mut script);
 
     let (proof, fast) = script.saved();
     assert!(!fast);
     let log = usize::from(script.log_shard());
-    assert_eq!(proof.shards[log], ShardProof::Acked);
-    assert!(matches!(&proof.shards[1 - log], ShardProof::Votes(votes) if votes.0.len() == 4));
-    assert!(matches!(&proof.finality, Some(Evidence::Slow { acks, .. }) if acks.0.len() == 5));
+    assert_eq!(proof.shards[log], ShardProof::Confirmed);
+    assert!(matches!(&proof.shards[1 - log], ShardProof::Votes(votes) if votes.first.0.len() == 4));
+    assert!(
+        matches!(&proof.finality, Some(Evidence::Slow { confirmations: it, .. }) if it.0.len() == 4)
+    );
     assert_eq!(script.announced(), Some((Commit, Path::Slow)));
-    assert_eq!(script.verifier.verifications(), 4 + 5);
+    assert_eq!(script.verifier.verifications(), 4 + 4);
 }
 
 #[test]
-fn a_silent_replica_is_waited_for_once_and_again_only_after_it_has_been_prompt() {
+fn a_fifth_vote_is_waited_for_until_it_has_lapsed_twice_and_again_once_it_has_come() {
     let waits = |script: &mut Script| {
+        script.run(60);
         script.commit_another();
-        script.commits(0, &FIVE);
+        script.commits(0, &FOUR);
         script.commits(1, &ALL);
         script.step();
         script.logged().is_none()
     };
     let mut script = Script::author();
-    commit_without_one(&mut script);
-    for _ in 0..4 {
-        assert!(!waits(&mut script));
-        script.commits(0, &[5]);
-        script.step();
-        assert!(script.saved().1, "a late vote still opens the fast path");
-    }
+    commit_without_two(&mut script);
+    assert!(waits(&mut script));
+    commit_without_two(&mut script);
+    assert!(!waits(&mut script));
+    script.commits(0, &[4]);
+    script.step();
+    assert!(script.saved().1, "a fifth vote still opens the fast path");
     assert!(waits(&mut script));
 }
 
 #[test]
-fn one_abort_vote_starts_the_slow_path_at_once() {
+fn the_slow_path_starts_as_soon_as_five_fast_votes_cannot_be_had() {
     let mut script = Script::author();
     script.aborts(0, &[5], Reason::StaleRead);
     script.commits(0, &[0, 1, 2, 3]);
     script.commits(1, &[0, 1, 2, 3]);
     script.step();
+    assert_eq!(script.logged(), None);
+    script.commits_slowly(0, &[4]);
+    script.step();
     assert_eq!(script.logged(), Some(Commit));
 }
 
 #[test]
-fn acks_decide_only_if_five_of_the_log_shard_match_in_one_view() {
+fn confirmations_decide_only_if_four_of_the_log_shard_match_in_one_view() {
     let mut script = Script::author();
-    script.commits(0, &FIVE);
-    script.commits(1, &FIVE);
-    script.acks(&[0, 1, 2, 3], 0, Commit);
-    script.acks(&[4], 1, Commit);
-    script.acks(&[5], 0, Abort);
-    let stray = Statement::Ack { stamp: script.header.stamp(), view: 0, decision: Commit };
-    script.sign(1 - script.log_shard(), &ALL, stray);
+    script.commits(0, &FOUR);
+    script.commits(1, &FOUR);
+    script.confirms(&[0, 1, 2], 0, Commit);
+    script.confirms(&[4], 1, Commit);
+    script.confirms(&[5], 0, Abort);
+    let (stamp, view, decision) = (script.header.stamp(), 0, Commit);
+    script.sign(1 - script.log_shard(), &ALL, Statement::Confirm { stamp, view, decision });
+    script.sign(script.log_shard(), &ALL, Statement::Ack { stamp, view, decision });
     script.run(50);
     assert_eq!((script.announced(), &script.done), (None, &vec![]));
 
-    script.acks(&[0, 1, 2, 5], 1, Commit);
+    script.confirms(&[0, 1, 5], 1, Commit);
     script.step();
     assert!(matches!(script.saved().0.finality, Some(Evidence::Slow { view: 1, .. })));
 }
 
 #[test]
-fn split_acks_are_asked_about_until_the_replicas_have_settled_them() {
+fn the_log_shard_is_asked_again_until_it_has_decided() {
     let mut script = Script::author();
-    script.commits(0, &FIVE);
-    script.commits(1, &FIVE);
+    script.commits(0, &FOUR);
+    script.commits(1, &FOUR);
     script.run(30);
-    script.acks(&[0, 1, 2], 0, Commit);
-    script.acks(&[3, 4, 5], 0, Abort);
     script.clear();
     script.run(150);
     assert_eq!(script.asked(script.log_shard(), is_log), ALL);
@@ -152,15 +157,16 @@ fn attack_29_a_bad_signature_is_dropped_and_spoils_no_later_batch() {
     for round in 0..3 {
         let before = script.verifier.verifications();
         script.forge(0, 5, script.vote(Commit));
-        script.commits(0, &FIVE);
+        script.commits(0, &FOUR);
+        script.aborts(0, &[4], Reason::Overtaken);
         script.commits(1, &ALL);
         script.step();
         assert_eq!(script.logged(), Some(Commit));
-        script.acks(&FIVE, 0, Commit);
+        script.confirms(&FIVE, 0, Commit);
         script.step();
         assert!(!script.saved().1);
         if round > 0 {
-            assert_eq!(script.verifier.verifications() - before, 4 + 5);
+            assert_eq!(script.verifier.verifications() - before, 4 + 4);
         }
         script.commit_another();
     }

@@ -14,10 +14,10 @@ fn anyone_may_commit_within_the_grace() {
         (script.asked(0, is_inquire), script.asked(1, is_inquire)),
         (ALL.into(), ALL.into())
     );
-    script.commits(0, &FIVE);
+    script.commits(0, &FOUR);
     script.commits(1, &FIVE);
     script.run(30);
-    script.acks(&FIVE, 0, Commit);
+    script.confirms(&FIVE, 0, Commit);
     script.step();
     assert_eq!((script.logged(), script.announced().unwrap().0), (Some(Commit), Commit));
     assert!(matches!(script.done[..], [Done::Committed { proof: None, fast: false, .. }]));
@@ -47,18 +47,6 @@ fn replicas_without_the_part_are_asked_again_as_the_grace_ends() {
     script.clear();
     script.run(5);
     assert_eq!(script.asked(1, is_inquire), ALL);
-}
-
-#[test]
-fn a_finisher_joins_an_abort_that_is_already_being_acked() {
-    let mut script = Script::finisher(Goal::Outcome);
-    script.run(300);
-    script.commits(0, &[0, 1, 2, 3]);
-    script.aborts(0, &[4, 5], Reason::Overtaken);
-    script.commits(1, &ALL);
-    script.acks(&[0, 1, 2], 0, Abort);
-    script.run(30);
-    assert_eq!(script.logged(), Some(Abort));
 }
 
 #[test]

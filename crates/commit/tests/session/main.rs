@@ -1,6 +1,7 @@
 //! Scripts that play the replicas against one session.
 
 mod aborting;
+mod appealing;
 mod checking;
 mod committing;
 mod finishing;

@@ -12,8 +12,6 @@ const APART_MS: u64 = 60;
 fn save(script: &mut Script, voters: &[u64]) {
     script.commits(0, voters);
     script.commits(1, &ALL);
-    script.run(30);
-    script.acks(&FIVE, 0, Commit);
     script.run(APART_MS);
     script.saved();
     script.commit_another();
@@ -22,6 +20,8 @@ fn save(script: &mut Script, voters: &[u64]) {
 /// Has just begun a transaction without seat 5 of shard 0.
 fn passing_over() -> Script {
     let mut script = Script::author();
+    // Its vote may yet come, so a lapse counts only when the next transaction is saved.
+    save(&mut script, &FIVE);
     save(&mut script, &FIVE);
     assert_eq!(script.asked(0, is_prepare), ALL, "one lapse is forgiven");
     save(&mut script, &FIVE);
@@ -38,12 +38,9 @@ fn it_is_asked_for_no_vote_and_gets_its_own_part_with_the_outcome() {
     script.commits(0, &FIVE);
     script.commits(1, &ALL);
     script.step();
-    script.acks(&FIVE, 0, Commit);
-    script.step();
 
-    assert_eq!(script.announced(), Some((Commit, Path::Slow)));
+    assert_eq!(script.announced(), Some((Commit, Path::Fast)));
     assert_eq!(script.asked(0, is_prepare), FIVE);
-    assert_eq!(script.asked(script.log_shard(), is_log), ALL);
     assert_eq!(script.asked(1, is_prepare), ALL);
     let brought = Vec::from_iter(script.sent.iter().filter(|(_, request)| brings_part(request)));
     let [(to, Request::DecideRelayed { header, part: Some(part), .. })] = brought[..] else {
@@ -55,7 +52,7 @@ fn it_is_asked_for_no_vote_and_gets_its_own_part_with_the_outcome() {
 #[test]
 fn it_gets_no_part_of_a_transaction_that_aborts() {
     let mut script = passing_over();
-    script.aborts(0, &[0, 1, 2, 3], Reason::StaleRead);
+    script.aborts(0, &FIVE, Reason::StaleRead);
     script.step();
     assert_eq!(script.announced(), Some((Abort, Path::Fast)));
     assert_eq!(script.asked(0, brings_part), []);
@@ -72,16 +69,31 @@ fn it_is_asked_after_all_if_the_others_are_not_enough() {
     assert_eq!(script.asked(0, is_prepare), [4, 5]);
 
     script.commits(0, &[5]);
-    script.step();
+    script.run(50);
     assert_eq!(script.logged(), Some(Commit));
 }
 
 #[test]
-fn no_one_is_passed_over_while_another_is_away() {
+fn while_another_is_away_no_one_is_passed_over_and_slow_votes_are_asked_for() {
     let mut script = passing_over();
     script.session.connected(ledgerline_samples::replica(0, 2), false);
     script.commit_another();
-    assert_eq!(script.asked(0, is_prepare), ALL);
+    let is_slow = |request: &Request| matches!(request, Request::Prepare { slow: true, .. });
+    assert_eq!([0, 1].map(|shard| script.asked(shard, is_slow)), [ALL.to_vec(), vec![]]);
+}
+
+#[test]
+fn one_that_is_merely_the_sixth_to_answer_is_not_passed_over() {
+    let mut script = Script::author();
+    for _ in 0..10 {
+        script.commits(0, &FIVE);
+        script.commits(1, &ALL);
+        script.run(1);
+        script.commits(0, &[5]);
+        script.run(APART_MS);
+        script.commit_another();
+        assert_eq!(script.asked(0, is_prepare), ALL);
+    }
 }
 
 #[test]
@@ -90,7 +102,7 @@ fn lapses_in_one_hiccup_count_once() {
     for _ in 0..10 {
         script.commits(0, &FIVE);
         script.commits(1, &FIVE);
-        script.acks(&FIVE, 0, Commit);
+        script.confirms(&FIVE, 0, Commit);
         script.step();
         script.saved();
         script.commit_another();
@@ -102,14 +114,13 @@ fn lapses_in_one_hiccup_count_once() {
 fn one_that_mends_is_found_out_by_a_trial() {
     let mut script = passing_over();
     let mut asked_it = Vec::new();
-    for _ in 0..40 {
+    for _ in 0..100 {
         let asked = script.asked(0, is_prepare);
         asked_it.push(asked == ALL);
         save(&mut script, &asked);
     }
     let trial = asked_it.iter().position(|asked| *asked).unwrap();
-    assert!(
-        (8..16).contains(&trial) && asked_it[trial..].iter().all(|asked| *asked),
-        "{asked_it:?}"
-    );
+    // Its three lapses take five good votes to make up for.
+    let mended = trial + 4 * 16;
+    assert!((8..16).contains(&trial) && asked_it[mended..].iter().all(|it| *it), "{asked_it:?}");
 }

@@ -31,6 +31,7 @@ fn answer_probes(script: &mut Script, seats: &[u64], phase: Phase) {
         applied,
         transactions,
         undecided,
+        stranded: Vec::new(),
         verifications,
         events,
         contradictions,
@@ -39,15 +40,15 @@ fn answer_probes(script: &mut Script, seats: &[u64], phase: Phase) {
 }
 
 #[test]
-fn a_shard_with_two_replicas_down_is_unreachable_until_one_is_serving() {
+fn a_shard_with_three_replicas_down_is_unreachable_until_one_is_serving() {
     let mut script = Script::idle();
-    script.session.connected(replica(0, 4), false);
+    [3, 4].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
     assert!(reachable(&mut script));
     script.session.connected(replica(0, 5), false);
     assert!(!reachable(&mut script));
 
     script.run(1);
-    assert_eq!(script.asked(0, is_probe), [4, 5]);
+    assert_eq!(script.asked(0, is_probe), [3, 4, 5]);
     answer_probes(&mut script, &[4], Phase::Starting);
     assert!(!reachable(&mut script));
     answer_probes(&mut script, &[4], Phase::Serving);
@@ -57,18 +58,18 @@ fn a_shard_with_two_replicas_down_is_unreachable_until_one_is_serving() {
 #[test]
 fn any_number_can_wait_for_a_quorum_on_one_round_of_probes() {
     let mut script = Script::idle();
-    [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
+    [3, 4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
     script.session.await_quorum(ShardId(0), script.now + ms(100));
     for _ in 0..100 {
         script.session.await_quorum(ShardId(0), script.deadline());
     }
     script.run(200);
-    assert_eq!((script.sent.len(), &script.done[..]), (2, &[Done::Quorum(false)][..]));
+    assert_eq!((script.sent.len(), &script.done[..]), (3, &[Done::Quorum(false)][..]));
 
     script.run(3_000);
     script.clear();
     script.run(250);
-    assert_eq!(script.asked(0, is_probe), [4, 5]);
+    assert_eq!(script.asked(0, is_probe), [3, 4, 5]);
     answer_probes(&mut script, &[4], Phase::Serving);
     script.run(25);
     assert_eq!(script.done, vec![Done::Quorum(true); 100]);
@@ -133,7 +134,7 @@ fn a_commit_says_if_an_outage_or_a_rival_held_it_up_but_not_on_one_replicas_word
     assert!(is_held_up(&blocked_at(&[3, 4])));
     assert!(is_held_up(&|script| {
         script.run(500);
-        [4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
+        [3, 4, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
         assert!(!reachable(script));
     }));
 }
@@ -155,18 +156,20 @@ fn a_commit_says_how_long_it_waited_for_each_shard() {
         assert_eq!(waits(&mut script), [0, 1].map(took));
     }
 
-    // Its votes waited for a rival, which tells nothing of the load, but its acks cannot have.
+    // Its votes waited for a rival, which tells nothing of the load, but its confirmations cannot have.
     let mut script = Script::author();
     let (id, by) = (script.header.id(), script.header.clone());
     script.say(0, &ALL, |_| Reply::Blocked { id, by: by.clone() });
     script.run(500);
-    (0..2).for_each(|shard| script.commits(shard, &ALL[..5]));
-    while script.logged().is_none() {
-        script.run(1);
+    (0..2).for_each(|shard| script.commits(shard, &FOUR));
+    for _ in 0..100 {
+        if script.logged().is_none() {
+            script.run(1);
+        }
     }
     script.run(40);
-    script.acks(&ALL[..5], 0, Decision::Commit);
-    let [(shard, took)] = waits(&mut script)[..] else { panic!("not only the acks") };
+    script.confirms(&ALL[..5], 0, Decision::Commit);
+    let [(shard, took)] = waits(&mut script)[..] else { panic!("not only the log shard") };
     assert!(shard == ShardId(script.log_shard()) && (ms(40)..=ms(41)).contains(&took), "{took:?}");
 }
 
@@ -196,9 +199,9 @@ fn a_liar_cannot_make_its_shard_seem_slow() {
 #[test]
 fn a_later_view_is_not_taken_for_load() {
     let mut script = Script::author();
-    (0..2).for_each(|shard| script.commits(shard, &ALL[..5]));
+    (0..2).for_each(|shard| script.commits(shard, &FOUR));
     script.run(500);
-    script.acks(&ALL[..5], 1, Decision::Commit);
+    script.confirms(&ALL[..5], 1, Decision::Commit);
     assert_eq!(waits(&mut script), []);
 }
 
@@ -206,7 +209,7 @@ fn a_later_view_is_not_taken_for_load() {
 fn a_replica_that_has_yet_to_reach_a_seal_is_not_taken_to_be_out_of_service() {
     let is_reachable_after_refusing = |query: &Query, has_ended: bool| {
         let mut script = Script::idle();
-        script.session.connected(replica(0, 5), false);
+        [3, 5].into_iter().for_each(|seat| script.session.connected(replica(0, seat), false));
         let tag = script.session.read(query.clone(), Breadth::Wide, script.deadline());
         script.step();
         if has_ended {

@@ -28,10 +28,10 @@ impl Script {
     }
 }
 
-/// Has relayed five commit votes from each shard.
+/// Has relayed four commit votes from one shard, and five from the other.
 fn logging() -> Script {
     let mut script = Script::author();
-    script.commits(0, &FIVE);
+    script.commits(0, &FOUR);
     script.commits(1, &FIVE);
     script.run(30);
     script
@@ -50,21 +50,20 @@ fn votes_are_relayed_unverified_and_shown_in_signatures_once_to_whoever_complain
 }
 
 #[test]
-fn a_replica_that_has_not_acked_is_sent_signatures_even_if_its_complaint_was_lost() {
+fn a_replica_that_has_not_confirmed_is_sent_signatures_even_if_its_complaint_was_lost() {
     let mut script = logging();
-    script.acks(&[0, 1, 2, 3], 0, Commit);
+    script.confirms(&[0, 1, 2], 0, Commit);
     script.run(150);
-    assert_eq!(script.asked(script.log_shard(), is_signed_log), [4, 5]);
+    assert_eq!(script.asked(script.log_shard(), is_signed_log), [3, 4, 5]);
     assert_eq!(script.logged(), Some(Commit));
 }
 
-/// Relaying them again would look like a split to those that have acked, and start the fallback.
 #[test]
 fn a_bad_signature_among_enough_good_ones_does_not_have_the_votes_relayed_again() {
     let mut script = Script::author();
     script.forge(0, 0, script.vote(Commit));
     script.commits(0, &[1, 2, 3, 4]);
-    script.commits(1, &FIVE);
+    script.commits(1, &FOUR);
     script.run(30);
     script.clear();
     script.complain(script.log_shard(), &[0], replica(1, 1));
@@ -76,7 +75,8 @@ fn a_bad_signature_among_enough_good_ones_does_not_have_the_votes_relayed_again(
 fn a_decision_that_rested_on_a_bad_signature_is_chosen_anew() {
     let mut script = Script::author();
     script.forge(0, 0, script.vote(Commit));
-    script.commits(0, &[1, 2, 3]);
+    script.commits(0, &[1, 2]);
+    script.commits_slowly(0, &[3]);
     script.aborts(0, &[4, 5], Reason::Overtaken);
     script.commits(1, &ALL);
     script.step();
@@ -103,7 +103,9 @@ fn an_outcome_is_shown_in_signatures_once_to_whoever_complains_after_the_task_is
 fn a_signer_is_shunned_on_the_word_of_two_replicas_of_one_shard_and_only_for_a_while() {
     let counts = |script: &mut Script| {
         script.commit_another();
-        script.commit_fast();
+        script.commits(0, &FIVE);
+        script.commits(1, &ALL);
+        script.step();
         !script.done.is_empty()
     };
     let (mut script, signer) = (Script::author(), replica(0, 3));
@@ -114,7 +116,8 @@ fn a_signer_is_shunned_on_the_word_of_two_replicas_of_one_shard_and_only_for_a_w
 
     script.complain(1, &[2], signer);
     assert!(!counts(&mut script));
-    assert_eq!(script.logged(), Some(Commit), "the other five are enough");
+    script.run(50);
+    assert_eq!(script.logged(), Some(Commit), "the other four are enough");
     script.run(61_000);
     assert!(counts(&mut script));
 }

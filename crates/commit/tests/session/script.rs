@@ -12,6 +12,7 @@ use ledgerline_samples::{
 };
 
 pub const ALL: [u64; 6] = [0, 1, 2, 3, 4, 5];
+pub const FOUR: [u64; 4] = [0, 1, 2, 3];
 pub const FIVE: [u64; 5] = [0, 1, 2, 3, 4];
 pub const TIMEOUT_MS: u64 = 5_000;
 
@@ -43,7 +44,7 @@ pub struct Script {
     pub session: Session,
     pub verifier: Verifier,
     pub now: Timestamp,
-    /// The transaction that votes and acks are about. It touches shards 0 and 1.
+    /// The transaction that votes are about. It touches shards 0 and 1.
     pub header: Header,
     /// Since the last [`clear`](Self::clear).
     pub sent: Vec<(ReplicaId, Request)>,
@@ -144,6 +145,10 @@ impl Script {
         self.sign(shard, seats, self.vote(Decision::Commit));
     }
 
+    pub fn commits_slowly(&mut self, shard: u16, seats: &[u64]) {
+        self.sign(shard, seats, Statement::SlowVote { stamp: self.header.stamp() });
+    }
+
     pub fn aborts(&mut self, shard: u16, seats: &[u64], reason: Reason) {
         let (header, vote) = (self.header.clone(), self.vote(Decision::Abort));
         self.say(shard, seats, |from| reply(from, &header, vote, Some(reason)));
@@ -153,9 +158,9 @@ impl Script {
         self.header.log_shard().0
     }
 
-    pub fn acks(&mut self, seats: &[u64], view: View, decision: Decision) {
-        let ack = Statement::Ack { stamp: self.header.stamp(), view, decision };
-        self.sign(self.log_shard(), seats, ack);
+    pub fn confirms(&mut self, seats: &[u64], view: View, decision: Decision) {
+        let said = Statement::Confirm { stamp: self.header.stamp(), view, decision };
+        self.sign(self.log_shard(), seats, said);
     }
 
     pub fn outcomes(&mut self, shard: u16, seats: &[u64], decision: Decision) {
@@ -240,6 +245,10 @@ pub fn is_prepare(request: &Request) -> bool {
 
 pub fn is_inquire(request: &Request) -> bool {
     matches!(request, Request::Inquire { .. })
+}
+
+pub fn is_appeal(request: &Request) -> bool {
+    matches!(request, Request::Appeal { .. })
 }
 
 pub fn is_log(request: &Request) -> bool {

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use ledgerline_protocol::Decision::{self, Abort, Commit};
 use ledgerline_protocol::Invalid::{self, Mismatch, NotFinal, Quorum, Signature};
 use ledgerline_protocol::{
-    Certificate, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header,
-    Justification, Proof, ShardId, ShardProof, Statement, Submission, Verifier, decode, encode,
+    Appeal, Certificate, Charter, ConsortiumId, Contradiction, Digest, Epoch, Evidence, Header,
+    Justification, LastViews, Past, Proof, ShardId, ShardProof, Statement, Submission, Verifier,
+    Votes, decode, encode,
 };
 use ledgerline_samples::{
-    HOSPITAL, TS, acks, certificate, charter, contradiction, outcomes, payment, proofs, receipt,
-    replica, signed, terms, verifier, votes,
+    HOSPITAL, TS, certificate, charter, confirmations, contradiction, mixed_votes, next_terms,
+    outcomes, payment, proofs, proposal, receipt, replica, signed, terms, verifier, votes,
 };
 
 const FIRST: ShardId = ShardId(0);
@@ -40,7 +41,7 @@ fn check(evidence: Evidence, expected: Result<Decision, Invalid>) {
     assert_eq!(evidence.verify(&header(), &mut verifier()).map(|it| it.decision()), expected);
 }
 
-/// Changes a proof of 4 votes from each shard and 5 acks.
+/// Changes a proof of 4 votes from each shard and 4 confirmations.
 #[track_caller]
 fn check_proof(change: impl FnOnce(&mut Proof), expected: Invalid) {
     let (_, mut proof) = proofs().into_iter().find(|(name, _)| *name == "slow").unwrap();
@@ -50,13 +51,13 @@ fn check_proof(change: impl FnOnce(&mut Proof), expected: Invalid) {
 
 /// Puts these votes in place of the first shard's.
 #[track_caller]
-fn check_votes(votes: Certificate, expected: Invalid) {
-    check_proof(|proof| proof.shards[0] = ShardProof::Votes(votes), expected);
+fn check_votes(votes: impl Into<Votes>, expected: Invalid) {
+    check_proof(|proof| proof.shards[0] = ShardProof::Votes(votes.into()), expected);
 }
 
 /// Three good votes, and a fourth that is this replica's signature on this statement.
 fn three_and(shard: u16, seat: u64, statement: Statement) -> Certificate {
-    let mut votes = votes(&header(), FIRST, Commit, 3);
+    let mut votes = votes(&header(), FIRST, Commit, 3).first;
     votes.0.push(signed(replica(shard, seat), statement).signature);
     votes
 }
@@ -66,8 +67,8 @@ fn a_decision_is_justified_by_exactly_enough_votes() {
     for (justification, expected) in [
         (commits([4, 4]), Ok(Commit)),
         (commits([6, 3]), Err(Quorum)),
-        (aborts(SECOND, 2), Ok(Abort)),
-        (aborts(SECOND, 1), Err(Quorum)),
+        (aborts(SECOND, 3), Ok(Abort)),
+        (aborts(SECOND, 2), Err(Quorum)),
         (aborts(UNTOUCHED, 6), Err(Mismatch)),
         (Justification::Commit(vec![votes(&header(), FIRST, Commit, 6)]), Err(Mismatch)),
     ] {
@@ -78,13 +79,13 @@ fn a_decision_is_justified_by_exactly_enough_votes() {
 
 #[test]
 fn a_decision_is_final_on_exactly_enough_signatures() {
-    check(Evidence::Fast(commits([6, 6])), Ok(Commit));
-    check(Evidence::Fast(commits([6, 5])), Err(Quorum));
-    check(Evidence::Fast(aborts(FIRST, 4)), Ok(Abort));
-    check(Evidence::Fast(aborts(FIRST, 3)), Err(Quorum));
+    check(Evidence::Fast(commits([5, 5])), Ok(Commit));
+    check(Evidence::Fast(commits([6, 4])), Err(Quorum));
+    check(Evidence::Fast(aborts(FIRST, 5)), Ok(Abort));
+    check(Evidence::Fast(aborts(FIRST, 4)), Err(Quorum));
     for decision in [Commit, Abort] {
-        check(acks(&header(), 1, decision, 5), Ok(decision));
-        check(acks(&header(), 1, decision, 4), Err(Quorum));
+        check(confirmations(&header(), 1, decision, 4), Ok(decision));
+        check(confirmations(&header(), 1, decision, 3), Err(Quorum));
         check(outcomes(&header(), SECOND, decision, 2), Ok(decision));
         check(outcomes(&header(), SECOND, decision, 1), Err(Quorum));
         let mut receipt = receipt(&header(), SECOND, decision);
@@ -92,6 +93,66 @@ fn a_decision_is_final_on_exactly_enough_signatures() {
         receipt.seal.signatures.0.pop();
         check(Evidence::Sealed(receipt), Err(Quorum));
     }
+}
+
+/// What one shard's first and slow votes justify, and what they make final.
+fn shown(header: &Header, decision: Decision, votes: Votes) -> [bool; 2] {
+    let justification = match decision {
+        Commit => Justification::Commit(vec![votes]),
+        Abort => Justification::Abort { shard: FIRST, votes },
+    };
+    let justified = justification.verify(header, &mut verifier()).is_ok();
+    [justified, Evidence::Fast(justification).verify(header, &mut verifier()).is_ok()]
+}
+
+#[test]
+fn slow_votes_help_to_justify_either_decision_and_make_neither_final() {
+    let header = &header_for(&[0]);
+    for (decision, first, slow, expected) in [
+        (Commit, 3, 1, [true, false]),
+        (Commit, 0, 4, [true, false]),
+        (Commit, 4, 2, [true, false]),
+        (Commit, 2, 1, [false, false]),
+        (Abort, 2, 1, [true, false]),
+        (Abort, 4, 2, [true, false]),
+        (Abort, 1, 5, [false, false]),
+    ] {
+        let votes = mixed_votes(header, FIRST, decision, first, slow);
+        assert_eq!(shown(header, decision, votes), expected, "{decision:?} {first} {slow}");
+    }
+    // A replica that voted abort and then late is one replica.
+    let late = mixed_votes(header, FIRST, Abort, 0, 2).slow;
+    let votes = Votes { slow: late, ..votes(header, FIRST, Abort, 2) };
+    assert_eq!(shown(header, Abort, votes), [false, false]);
+}
+
+#[test]
+fn a_change_to_the_charter_has_no_fast_commit_no_slow_vote_and_no_appeal() {
+    let nets = proposal(next_terms()).submission(HOSPITAL, TS).header.shared();
+    let parts = vec![(FIRST, Digest::default())];
+    let header = &Header::new(charter().name_at(TS), HOSPITAL, TS, parts, nets);
+    assert_eq!(shown(header, Commit, votes(header, FIRST, Commit, 6)), [true, false]);
+    assert_eq!(shown(header, Commit, mixed_votes(header, FIRST, Commit, 3, 3)), [false, false]);
+    assert_eq!(shown(header, Abort, votes(header, FIRST, Abort, 1)), [true, false]);
+    assert_eq!(appeal(header, 3, 0, 1).verify(header, FIRST, &mut verifier()), Err(Quorum));
+}
+
+fn appeal(header: &Header, fast: usize, slow: usize, aborts: usize) -> Appeal {
+    let commits = mixed_votes(header, FIRST, Commit, fast, slow);
+    Appeal { commits, aborts: votes(header, FIRST, Abort, aborts).first }
+}
+
+#[test]
+fn an_appeal_is_three_commit_votes_and_an_abort_of_the_shard_that_is_shown_it() {
+    let header = &header();
+    let verify = |appeal: Appeal, shard| appeal.verify(header, shard, &mut verifier());
+    let appealed = verify(appeal(header, 2, 1, 1), FIRST).unwrap();
+    assert!(
+        appealed.stands(|seat| seat.index() != 3) && !appealed.stands(|seat| seat.index() != 2)
+    );
+    assert_eq!(verify(appeal(header, 2, 0, 3), FIRST), Err(Quorum));
+    assert_eq!(verify(appeal(header, 3, 0, 0), FIRST), Err(Quorum));
+    assert_eq!(verify(appeal(header, 3, 0, 1), SECOND), Err(Signature));
 }
 
 #[test]
@@ -112,12 +173,12 @@ fn a_proof_needs_a_quorum_from_every_shard_and_finality() {
     check_proof(|proof| proof.shards[0] = sealed(SECOND, Commit), Mismatch);
     check_proof(|proof| proof.shards[0] = sealed(FIRST, Abort), Mismatch);
     check_proof(|proof| proof.finality = None, NotFinal);
-    check_proof(|proof| proof.finality = Some(acks(header, 0, Abort, 5)), NotFinal);
-    let nearly_unanimous = |proof: &mut Proof| {
-        let shards = [votes(header, FIRST, Commit, 5), votes(header, SECOND, Commit, 6)];
+    check_proof(|proof| proof.finality = Some(confirmations(header, 0, Abort, 5)), NotFinal);
+    let nearly_fast = |proof: &mut Proof| {
+        let shards = [votes(header, FIRST, Commit, 4), votes(header, SECOND, Commit, 6)];
         (proof.shards, proof.finality) = (shards.map(ShardProof::Votes).into(), None);
     };
-    check_proof(nearly_unanimous, NotFinal);
+    check_proof(nearly_fast, NotFinal);
 }
 
 #[test]
@@ -129,11 +190,11 @@ fn outcomes_stand_in_for_a_shards_votes_only_as_its_own_quorum_for_commit() {
     check_proof(|proof| proof.shards[0] = saw(FIRST, Commit, 3), Quorum);
     check_proof(|proof| proof.shards[0] = saw(FIRST, Abort, 4), Invalid::Signature);
     check_proof(|proof| proof.shards[0] = saw(SECOND, Commit, 4), Invalid::Signature);
-    let as_if_unanimous = |proof: &mut Proof| {
+    let as_if_fast = |proof: &mut Proof| {
         (proof.shards, proof.finality) =
             (vec![saw(FIRST, Commit, 6), saw(SECOND, Commit, 6)], None);
     };
-    check_proof(as_if_unanimous, NotFinal);
+    check_proof(as_if_fast, NotFinal);
 }
 
 #[test]
@@ -158,16 +219,16 @@ fn attack_05_a_certificate_cannot_mix_shards_transactions_or_statements() {
 }
 
 #[test]
-fn attack_05_acks_must_be_of_one_view_and_from_the_log_shard() {
+fn attack_05_confirmations_must_be_of_one_view_and_from_the_log_shard() {
     let (stamp, log_shard) = (header().stamp(), header().log_shard());
-    let ack = |view| Statement::Ack { stamp, view, decision: Abort };
-    let slow = |acks| Evidence::Slow { view: 1, decision: Abort, acks };
-    let mut mixed = certificate(log_shard, ack(1), 4);
-    mixed.0.push(signed(replica(log_shard.0, 4), ack(2)).signature);
+    let confirm = |view| Statement::Confirm { stamp, view, decision: Abort };
+    let slow = |confirmations| Evidence::Slow { view: 1, decision: Abort, confirmations };
+    let mut mixed = certificate(log_shard, confirm(1), 3);
+    mixed.0.push(signed(replica(log_shard.0, 4), confirm(2)).signature);
     check(slow(mixed), Err(Signature));
-    check(slow(certificate(ShardId(1 - log_shard.0), ack(1), 5)), Err(Signature));
-    let change = Statement::ViewChange { stamp, view: 1, decision: Abort };
-    check(slow(certificate(log_shard, change, 5)), Err(Signature));
+    check(slow(certificate(ShardId(1 - log_shard.0), confirm(1), 5)), Err(Signature));
+    let ack = Statement::Ack { stamp, view: 1, decision: Abort };
+    check(slow(certificate(log_shard, ack, 6)), Err(Signature));
 }
 
 #[test]
@@ -183,7 +244,7 @@ fn attack_05_nothing_carries_over_to_another_consortium_with_the_same_keys() {
 
 #[test]
 fn attack_24_a_header_cannot_name_a_log_shard_that_does_not_exist() {
-    let evidence = acks(&header(), 0, Abort, 5);
+    let evidence = confirmations(&header(), 0, Abort, 5);
     for shards in [&[][..], &[3], &[0, 3], &[3, 0], &[0, u16::MAX, 1]] {
         let header = header_for(shards);
         assert_eq!(header.check(charter()), Err(Invalid::Header));
@@ -201,11 +262,20 @@ fn only_two_answers_to_one_question_by_one_replica_are_a_contradiction() {
     let (stamp, other) = (header().stamp(), header_for(&[0]).stamp());
     let vote = |stamp, decision| Statement::Vote { stamp, decision };
     let ack = |view, decision| Statement::Ack { stamp, view, decision };
-    let change = |view, decision| Statement::ViewChange { stamp, view, decision };
+    let confirm = |view, decision| Statement::Confirm { stamp, view, decision };
+    let change = |view, decision| {
+        let past = Past { acked: LastViews::default().with(0, decision), ..Past::default() };
+        Statement::ViewChange { stamp, view, past }
+    };
+    let slow = Statement::SlowVote { stamp };
     let outcome = |decision| Statement::Outcome { stamp, decision };
     for (first, second, second_signer, expected) in [
         (ack(1, Commit), ack(1, Abort), replica(0, 0), Ok(())),
         (change(1, Commit), change(1, Abort), replica(0, 0), Ok(())),
+        (confirm(1, Commit), confirm(1, Abort), replica(0, 0), Ok(())),
+        (vote(stamp, Commit), slow, replica(0, 0), Ok(())),
+        (vote(stamp, Abort), slow, replica(0, 0), Err(Mismatch)),
+        (ack(1, Commit), confirm(1, Abort), replica(0, 0), Err(Mismatch)),
         (outcome(Commit), outcome(Abort), replica(0, 0), Ok(())),
         (ack(1, Commit), ack(1, Commit), replica(0, 0), Err(Mismatch)),
         (ack(1, Commit), ack(2, Abort), replica(0, 0), Err(Mismatch)),

@@ -1,4 +1,4 @@
-//! Votes and acks under MACs, and the proof in which acks stand for the log shard.
+//! Votes and confirmations under MACs, and the proof in which confirmations stand for the log shard.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     ShardId, ShardProof, Statement, decode, encode,
 };
 use ledgerline_samples::{
-    acks, mac_keys, outcomes, payment, proofs, relayed, replica, terms, verifier,
+    confirmations, mac_keys, outcomes, payment, proofs, relayed, replica, terms, verifier,
 };
 
 use crate::evidence::check_every_byte;
@@ -25,8 +25,8 @@ fn vote(decision: Decision) -> Statement {
     Statement::Vote { stamp: header().stamp(), decision }
 }
 
-fn ack(decision: Decision) -> Statement {
-    Statement::Ack { stamp: header().stamp(), view: 1, decision }
+fn confirmation(decision: Decision) -> Statement {
+    Statement::Confirm { stamp: header().stamp(), view: 1, decision }
 }
 
 /// The MACs of so many seats of each of the two shards.
@@ -50,27 +50,40 @@ fn macs_need_exactly_the_quorums_that_signatures_do() {
     let log_side = usize::from(header().log_shard().0);
     for counts in (0..=6).flat_map(|first| (0..=6).map(move |second| [first, second])) {
         let (least, most) = (counts[0].min(counts[1]), counts[0].max(counts[1]));
-        let commit = ((least >= 4).then_some(Commit), (least == 6).then_some(Commit));
+        let commit = ((least >= 4).then_some(Commit), (least >= 5).then_some(Commit));
         assert_eq!(shows(&from(vote(Commit), counts)), commit, "{counts:?}");
-        let abort = ((most >= 2).then_some(Abort), (most >= 4).then_some(Abort));
+        let abort = ((most >= 3).then_some(Abort), (most >= 5).then_some(Abort));
         assert_eq!(shows(&from(vote(Abort), counts)), abort, "{counts:?}");
         for decision in [Commit, Abort] {
-            let acked = (None, (counts[log_side] >= 5).then_some(decision));
-            assert_eq!(shows(&from(ack(decision), counts)), acked, "{counts:?}");
+            let confirmed = (None, (counts[log_side] >= 4).then_some(decision));
+            assert_eq!(shows(&from(confirmation(decision), counts)), confirmed, "{counts:?}");
         }
     }
 }
 
 #[test]
-fn only_votes_and_acks_about_this_transaction_count() {
+fn slow_votes_count_under_macs_as_they_do_in_signatures() {
+    let slow = from(Statement::SlowVote { stamp: header().stamp() }, [6, 6]).macs;
+    let with = |decision, first: [usize; 2], slow: &[_]| {
+        shows(&Relayed { slow: slow.to_vec(), ..from(vote(decision), first) })
+    };
+    assert_eq!(with(Commit, [3, 5], &slow[3..6]), (Some(Commit), None));
+    assert_eq!(with(Commit, [3, 5], &slow[..3]), NOTHING);
+    assert_eq!(with(Abort, [2, 0], &slow[2..3]), (Some(Abort), None));
+    assert_eq!(with(Abort, [2, 1], &slow[6..]), NOTHING);
+}
+
+#[test]
+fn only_votes_and_confirmations_about_this_transaction_count() {
     let (stamp, decision) = (header().stamp(), Commit);
     let mut other = stamp;
     other.ts.0 += 1;
     for statement in [
         Statement::Outcome { stamp, decision },
-        Statement::ViewChange { stamp, view: 1, decision },
+        Statement::Ack { stamp, view: 1, decision },
+        Statement::SlowVote { stamp },
         Statement::Vote { stamp: other, decision },
-        Statement::Ack { stamp: other, view: 0, decision },
+        Statement::Confirm { stamp: other, view: 0, decision },
     ] {
         assert_eq!(shows(&from(statement, [6, 6])), NOTHING, "{statement:?}");
     }
@@ -96,14 +109,18 @@ fn a_mac_convinces_only_its_recipient_and_cannot_be_reflected() {
     assert_eq!(shows(&relayed(&header, vote(Commit), header.replicas(), replica(0, 3))), NOTHING);
 
     let own = mac_keys(me()).macs(&header, &vote(Commit));
-    let reflected = Relayed { statement: vote(Commit), macs: header.replicas().zip(own).collect() };
+    let reflected = Relayed {
+        statement: vote(Commit),
+        macs: header.replicas().zip(own).collect(),
+        slow: vec![],
+    };
     let others = Garbled(header.replicas().filter(|signer| *signer != me()).collect());
     assert_eq!(reflected.justifies(&header, mac_keys(me())), Err(others));
 }
 
 #[test]
 fn a_bad_mac_is_named_and_does_not_spoil_the_good_ones() {
-    let mut votes = from(vote(Commit), [6, 6]);
+    let mut votes = from(vote(Commit), [6, 5]);
     votes.macs[7].1 = from(vote(Abort), [6, 6]).macs[7].1;
     assert_eq!(shows(&votes), (Some(Commit), None));
     let complaint = votes.decides(&header(), mac_keys(me())).err();
@@ -145,19 +162,19 @@ fn keys_come_from_the_exchange_secret_and_not_from_the_signing_key() {
 }
 
 #[test]
-fn acks_stand_only_for_the_log_shard_and_only_if_they_commit() {
-    let (_, acked) = proofs().into_iter().find(|(name, _)| *name == "acked").unwrap();
+fn confirmations_stand_only_for_the_log_shard_and_only_if_they_commit() {
+    let (_, confirmed) = proofs().into_iter().find(|(name, _)| *name == "confirmed").unwrap();
     let verify = |proof: Proof| proof.verify(&mut verifier()).err();
-    let with = |finality| verify(Proof { finality, ..acked.clone() });
+    let with = |finality| verify(Proof { finality, ..confirmed.clone() });
     let header = header();
-    assert_eq!(with(Some(acks(&header, 3, Commit, 5))), None);
-    assert_eq!(with(Some(acks(&header, 0, Commit, 4))), Some(Invalid::Quorum));
-    assert_eq!(with(Some(acks(&header, 0, Abort, 5))), Some(Invalid::NotFinal));
+    assert_eq!(with(Some(confirmations(&header, 3, Commit, 4))), None);
+    assert_eq!(with(Some(confirmations(&header, 0, Commit, 3))), Some(Invalid::Quorum));
+    assert_eq!(with(Some(confirmations(&header, 0, Abort, 5))), Some(Invalid::NotFinal));
     assert_eq!(
         with(Some(outcomes(&header, header.log_shard(), Commit, 6))),
         Some(Invalid::Mismatch)
     );
     assert_eq!(with(None), Some(Invalid::Mismatch));
-    let everywhere = Proof { shards: vec![ShardProof::Acked; 2], ..acked.clone() };
+    let everywhere = Proof { shards: vec![ShardProof::Confirmed; 2], ..confirmed.clone() };
     assert_eq!(verify(everywhere), Some(Invalid::Mismatch));
 }

@@ -10,7 +10,8 @@ mod tests {
 
     use ledgerline_protocol::Decision::{Abort, Commit};
     use ledgerline_protocol::{
-        Digest, Epoch, Key, Position, Reason, Seat, Selection, ShardId, Statement, Write, encode,
+        Digest, Epoch, Key, LastViews, Past, Position, Reason, Seat, Selection, ShardId, Statement,
+        Write, encode,
     };
     use ledgerline_samples::{TS, contradiction, payment, receipt, replica, signed};
 
@@ -36,16 +37,20 @@ mod tests {
         hard.marked_through = TS;
         let peer = replica(0, 1);
         hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
+        hard.reported = Epoch(1);
+        hard.handed_over.insert(peer.seat, TS);
         let (stamp, outcomes) = (header.stamp(), Seat::all().map(|seat| (seat, Commit)).collect());
         let committed = Decided::by_vouching(stamp, &outcomes).unwrap();
         let (name, fact) = (Name::Header(header.clone()), Fact::vote(Ballot::echo(committed)));
-        let view_change = Statement::ViewChange { stamp, view: 2, decision: Commit };
+        let past = Past { acked: LastViews::default().with(1, Commit), ..Past::default() };
+        let view_change = Statement::ViewChange { stamp, view: 2, past };
         let changes = (0..5).map(|seat| signed(replica(0, seat), view_change)).collect();
-        let proposal = Proposal::check(stamp, 2, changes, |_| true).unwrap();
+        let proposal = Proposal::check(stamp, (2, Commit), changes, |_| true).unwrap();
         let view = ViewState::accept(Some(ViewState::first(Abort)), proposal);
         vec![
             ("commit-vote", WalRecord::Transaction { name, part: Some(part), fact }),
             ("abort-vote", later(Fact::vote(Ballot::abort(Reason::Throttled)))),
+            ("slow-vote", later(Fact::vote(Ballot::echo(committed).slowed()))),
             ("handed-over", later(Fact::HANDED_OVER)),
             ("view", later(Fact::view(view))),
             ("outcome", later(Fact::outcome(committed))),

@@ -150,17 +150,20 @@ impl<S: Store + ?Sized> Context<S> {
     }
 
     pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {
-        let (decision, reason) = vote.into_parts();
-        let statement = Statement::Vote { stamp: header.stamp(), decision };
+        let (kind, reason) = vote.into_parts();
+        let statement = kind.statement(header.stamp());
         let macs = self.mac_keys.macs(header, &statement);
         self.effects.reply_signed(to, statement, reason, macs);
     }
 
-    /// Sends an ack or an outcome, if there is one.
+    /// Sends a confirmation or an outcome, if there is one.
     pub fn send_statement(&mut self, to: Address, header: &Header, statement: Option<Statement>) {
         let Some(statement) = statement else { return };
-        let is_ack = matches!(statement, Statement::Ack { .. });
-        let macs = if is_ack { self.mac_keys.macs(header, &statement) } else { Vec::new() };
+        let macs = if statement.is_relayed() {
+            self.mac_keys.macs(header, &statement)
+        } else {
+            Vec::new()
+        };
         self.effects.reply_signed(to, statement, None, macs);
     }
 }

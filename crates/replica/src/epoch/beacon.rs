@@ -1,11 +1,31 @@
 //! Telling peers how far we have got, and passing on the seals that they lack.
 
-use ledgerline_protocol::{Beacon, Peer, ReplicaId};
+use ledgerline_protocol::{Beacon, Epoch, Peer, Phase, ReplicaId, Timestamp};
 
 use super::Epochs;
 use crate::context::Context;
+use crate::safety::sign_gate::Stage;
+use crate::txn::Transactions;
+
+/// What peers' reports and votes depend on, and so hear of without waiting for a heartbeat.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Standing {
+    pub settled: Epoch,
+    /// Our fence, while we serve.
+    votes_after: Option<Timestamp>,
+}
 
 impl Epochs {
+    pub fn announce_changes(&mut self, cx: &mut Context, txns: &Transactions) {
+        // Before its hand-over, a stale replica does not know what it holds.
+        let settled = if cx.gate.stage() == Stage::Running { txns.settled(cx) } else { Epoch(0) };
+        let votes_after = (cx.phase() == Phase::Serving).then_some(cx.gate.hard_state().fence);
+        let standing = Standing { settled, votes_after };
+        if std::mem::replace(&mut self.standing, standing) != standing {
+            self.send_beacons(cx);
+        }
+    }
+
     /// Peers begin copies, and prune, on the strength of a beacon, and can take back neither. So it
     /// waits for the sync, and claims only what the log and the store could then rebuild.
     pub fn send_beacons(&self, cx: &mut Context) {
@@ -18,6 +38,8 @@ impl Epochs {
             sealed: self.newest_seal(cx).map(|seal| seal.report.epoch).unwrap_or_default(),
             applied,
             oldest: cx.ledger.metadata().oldest,
+            settled: self.standing.settled,
+            votes_after: self.standing.votes_after.unwrap_or(Timestamp::NEVER),
         };
         for peer in cx.me.peers() {
             cx.effects.tell_after_sync(peer, Peer::Beacon(beacon));
@@ -25,7 +47,7 @@ impl Epochs {
     }
 
     pub fn on_beacon(&self, cx: &mut Context, peer: ReplicaId, beacon: Beacon) {
-        cx.peers.hear_beacon(peer.seat, beacon);
+        cx.peers.hear_beacon(peer.seat, beacon, cx.now);
         cx.hear_clock(peer, beacon.clock);
         let newest = self.newest_seal(cx).filter(|seal| seal.report.epoch > beacon.sealed).cloned();
         let next = beacon.applied + 1;

@@ -144,6 +144,7 @@ impl Epochs {
             }
         }
         self.reports.run = self.run_from(cx, txns, report);
+        cx.gate.note_reported(self.reports.run.last().unwrap_or(&report).epoch);
         for statement in self.reports.run.iter().copied().map(Statement::Report) {
             cx.effects.tell_signed(cx.me.shard.replicas(), statement, Peer::Report);
         }
@@ -153,6 +154,7 @@ impl Epochs {
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.
     fn run_from(&self, cx: &Context, txns: &Transactions, first: Report) -> Vec<Report> {
         let last = seal_rules::run_limit(&cx.gate, &cx.charter, first.epoch);
+        let last = last.min(self.needs_no_late_vote(cx).max(cx.sealed()));
         if first.count > 0 || last <= first.epoch || !self.peers_keep_up(cx) {
             return vec![first];
         }
@@ -167,7 +169,8 @@ impl Epochs {
         seal_rules::empty_after(first).take_while(|report| report.epoch < end).collect()
     }
 
-    /// Four replicas can seal, but it takes five to commit, so the four must not run away.
+    /// Four can seal with the liar among them, and must not run away from the honest one that they
+    /// would need if it fell silent.
     fn peers_keep_up(&self, cx: &Context) -> bool {
         let is_near = |peer: &ReplicaId| {
             let reported = self.reports.reported[peer.seat];
@@ -188,9 +191,16 @@ impl Epochs {
                 .is_some_and(|seal| seal_rules::is_proved_by(if_empty(), seal.report))
     }
 
+    fn needs_no_late_vote(&self, cx: &Context) -> Epoch {
+        let mut settled = cx.peers.settled();
+        settled.insert(cx.me.seat, self.standing.settled);
+        seal_rules::needs_no_late_vote(&settled)
+    }
+
     fn may_report(&mut self, cx: &mut Context, txns: &Transactions, epoch: Epoch) -> bool {
         let first_unsettled = txns.unsettled().first().map(|first| cx.epoch_of(*first));
-        let is_ripe = seal_rules::may_report(&cx.gate, &cx.charter, epoch, first_unsettled);
+        let is_ripe = seal_rules::may_report(&cx.gate, &cx.charter, epoch, first_unsettled)
+            && epoch <= self.needs_no_late_vote(cx);
         // Until a copy is durable, a power loss could leave a seal that no two replicas can serve.
         cx.gate.stage() == Stage::Running
             && (is_ripe || self.is_in_a_gap(cx, epoch))

@@ -22,6 +22,18 @@ macro_rules! events {
 events! {
     VotedCommit "voted_commit",
     VotedAbort "voted_abort",
+    /// Cast a first commit vote as a slow one, since only four replicas seemed to be voting.
+    VotedSlow "voted_slow",
+    /// Was shown votes that justify neither decision.
+    Appealed "appealed",
+    /// Voted commit after an appeal, having voted abort.
+    VotedLate "voted_late",
+    /// Asked its peers for the commits that it lacks for a late vote.
+    WritersAsked "writers_asked",
+    /// Voted abort on a transaction that conflicts with an appealed one.
+    Displaced "displaced",
+    /// A transaction was still undecided here, or lacked its part, when its epoch closed.
+    UnsettledAtClose "unsettled_at_close",
     /// A transaction waited for an earlier one.
     Waited "waited",
     /// Its author gave up waiting.

@@ -77,6 +77,7 @@ pub(crate) fn on_want_hand_over(
     if !able {
         return;
     }
+    cx.gate.note_handed_over(peer.seat, fence);
     let start = cx.stamps(sealed, sealed).end.max(after.map(Stamp::next).unwrap_or_default());
     let end = Stamp { ts: fence + Duration::from_micros(1), id: TransactionId::default() };
     let (listed, work_bytes, more) = list_held(cx, txns, start, end.max(start));

@@ -99,8 +99,10 @@ impl<S: Store> Replica<S> {
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
-            Request::Prepare { header, part } => {
-                self.guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part))
+            Request::Prepare { header, part, slow } => self
+                .guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part, slow)),
+            Request::Appeal { header, appeal } => {
+                self.guarded(from, &header, |txns, cx| txns.on_appeal(cx, from, &header, &appeal))
             }
             Request::Inquire { header } => {
                 self.guarded(from, &header, |txns, cx| txns.on_inquire(cx, from, &header))
@@ -200,9 +202,12 @@ impl<S: Store> Replica<S> {
             Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
             Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
             Peer::Part { header, part } => txns.on_part(cx, &header, part),
+            Peer::WantWriters { stamp, before } => txns.on_want_writers(cx, peer, stamp, before),
+            Peer::Writers { stamp, writers } => txns.on_writers(cx, peer, stamp, writers),
+            Peer::Ack { header, signed } => txns.on_ack(cx, peer, &header, signed),
             Peer::Fallback { header, signed } => txns.on_fallback(cx, peer, &header, signed),
-            Peer::Propose { header, view, view_changes } => {
-                txns.on_proposal(cx, peer, &header, view, view_changes);
+            Peer::Propose { header, view, decision, view_changes } => {
+                txns.on_proposal(cx, peer, &header, (view, decision), view_changes);
             }
             Peer::Report(signed) => epochs.on_report(cx, txns, peer, signed),
             Peer::Seal(seal) => drop(epochs.offer_seal(cx, txns, seal)),

@@ -98,6 +98,7 @@ impl<S: Store> Replica<S> {
         lifecycle.review_doubt(cx, txns);
 
         // What has to wait until all else is settled.
+        epochs.announce_changes(cx, txns);
         epochs.report(cx, txns);
         txns.spill(cx);
         syncer.scrub(cx);
@@ -171,6 +172,7 @@ impl<S: Store> Replica<S> {
             fence: cx.gate.hard_state().fence,
             transactions: self.txns.len() as u64,
             undecided: self.txns.unsettled().len() as u64,
+            stranded: self.txns.stranded(cx),
             verifications: cx.verifier.verifications(),
             events: Event::ALL.iter().map(event).collect(),
             contradictions: equivocation::kept(cx),

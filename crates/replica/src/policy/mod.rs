@@ -18,7 +18,7 @@ mod window;
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Decision, Header, MemberId, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
 };
@@ -61,6 +61,8 @@ pub(crate) struct Tab {
     is_in_the_way: bool,
     /// The replicas which told our finisher that its part has not come.
     lacked_by: Vec<ReplicaId>,
+    /// Those that still lacked it when its grace was over.
+    abandoned_by: Vec<ReplicaId>,
     is_stuck: bool,
 }
 
@@ -74,9 +76,10 @@ impl Tab {
         self.prepared_at = Some(now);
     }
 
-    pub fn lacked_by(&mut self, witness: ReplicaId) {
-        if !self.lacked_by.contains(&witness) {
-            self.lacked_by.push(witness);
+    pub fn lacked_by(&mut self, witness: ReplicaId, past_grace: bool) {
+        let witnesses = if past_grace { &mut self.abandoned_by } else { &mut self.lacked_by };
+        if !witnesses.contains(&witness) {
+            witnesses.push(witness);
         }
     }
 
@@ -90,10 +93,13 @@ impl Tab {
     }
 
     /// Whether so many replicas of a shard lacked its part that no one could commit it. Fewer prove
-    /// nothing: one may be lying, and an honest author passes one over.
+    /// nothing within the grace: one may be lying, and until then an honest author passes one over.
     fn was_withheld(&self) -> bool {
-        let of = |shard| self.lacked_by.iter().filter(|it| it.shard == shard).count();
-        self.lacked_by.iter().any(|witness| REPLICAS - of(witness.shard) < OVERLAP)
+        let most = |all: &[ReplicaId]| {
+            let of_shard = |one: &ReplicaId| all.iter().filter(|it| it.shard == one.shard).count();
+            all.iter().map(of_shard).max().unwrap_or(0)
+        };
+        REPLICAS - most(&self.lacked_by) < OVERLAP || most(&self.abandoned_by) >= VOUCH
     }
 }
 

@@ -54,7 +54,7 @@ fn keys_needed<'a>(cx: &Context, sender: Party, message: &'a Message) -> Vec<&'a
                 |key: &&Key| check_right(cx, member, &Target::Key((*key).clone())).is_ok();
             check.reads.iter().map(|read| &read.key).filter(may_read).collect()
         }
-        Request::Prepare { header, part }
+        Request::Prepare { header, part, .. }
             if header.author() == member
                 && cx.may_speak_on(header)
                 && part.charter_record().is_none()

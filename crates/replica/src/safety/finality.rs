@@ -32,8 +32,8 @@ impl Decided {
         }
     }
 
-    /// We are of its log shard, and have heard the acks ourselves.
-    pub fn by_acks(stamp: Stamp, heard: &Heard) -> Option<Decided> {
+    /// We are of its log shard, and have heard the confirmations ourselves.
+    pub fn by_confirmations(stamp: Stamp, heard: &Heard) -> Option<Decided> {
         heard.decided().map(|decision| Decided { stamp, decision })
     }
 

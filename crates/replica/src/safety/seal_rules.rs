@@ -3,6 +3,9 @@
 //!
 //! Every commit has 4 voters, who share an honest replica with the 4 reporters of a seal. That
 //! replica knew the outcome when it reported. So a seal is exactly what committed, with no consensus.
+//!
+//! A report ends its signer's late votes in that epoch. So that it does not end one that is needed, a
+//! replica reports only once 4 have nothing undecided there: never while 3 honest ones hold anything.
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
@@ -26,6 +29,17 @@ pub(crate) fn may_report(
         && epoch <= gate.hard_state().closed
         && !gate.is_fenced(charter.end_of(epoch - 1))
         && first_unsettled.is_none_or(|first| first > epoch)
+}
+
+/// The last epoch that we have closed, and through which we hold nothing unsettled.
+pub(crate) fn settled(gate: &Gate, first_unsettled: Option<Epoch>) -> Epoch {
+    let closed = gate.hard_state().closed;
+    first_unsettled.map_or(closed, |first| closed.min(first - 1))
+}
+
+/// The last epoch in which no late vote can be needed any more, by what each replica has `settled`.
+pub(crate) fn needs_no_late_vote(settled: &Tally<Epoch>) -> Epoch {
+    settled.reached_by(OVERLAP).unwrap_or_default()
 }
 
 /// The last epoch that a run of empty reports from `first` may reach, if they are all settled.
@@ -81,6 +95,16 @@ mod tests {
         ] {
             let first_unsettled = first_unsettled.map(Epoch);
             assert_eq!(may_report(&gate, charter(), Epoch(epoch), first_unsettled), may, "{epoch}");
+        }
+    }
+
+    #[test]
+    fn late_votes_may_be_needed_while_three_replicas_are_unsettled() {
+        for (settled, expected) in
+            [(&[9, 9, 9, 4, 4, 4][..], 4), (&[9, 9, 9], 0), (&[9, 8, 9, 9], 8)]
+        {
+            let settled = Seat::all().zip(settled.iter().map(|epoch| Epoch(*epoch))).collect();
+            assert_eq!(needs_no_late_vote(&settled), Epoch(expected));
         }
     }
 

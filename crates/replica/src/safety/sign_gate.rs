@@ -32,8 +32,10 @@ const MARKS_COVERED_AHEAD: Duration = Duration::from_millis(100);
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HardState {
     pub position: Position,
-    /// It will never again vote commit in this epoch, or before.
+    /// It will never again cast a first vote to commit in this epoch, or before.
     pub closed: Epoch,
+    /// It has reported on this epoch, and so will cast no late vote there either.
+    pub reported: Epoch,
     /// It has seen this epoch's seal, and so may have pruned its votes up to here.
     pub sealed: Epoch,
     /// It signs nothing about this time, or before.
@@ -44,6 +46,8 @@ pub(crate) struct HardState {
     pub stale: bool,
     /// Each peer's newest position.
     pub witnessed: Tally<Signed>,
+    /// The latest fence for which it has given each peer a hand-over.
+    pub handed_over: Tally<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -196,6 +200,18 @@ impl Gate {
     pub fn cover_mark(&mut self, at: Timestamp) {
         if at > self.hard.marked_through {
             self.change().marked_through = at + MARKS_COVERED_AHEAD;
+        }
+    }
+
+    pub fn note_reported(&mut self, epoch: Epoch) {
+        if epoch > self.hard.reported {
+            self.change().reported = epoch;
+        }
+    }
+
+    pub fn note_handed_over(&mut self, peer: Seat, fence: Timestamp) {
+        if self.hard.handed_over.get(peer) < Some(&fence) {
+            self.change().handed_over.insert(peer, fence);
         }
     }
 

@@ -1,5 +1,5 @@
-//! **Invariant: a replica never changes its vote on a transaction, its ack within a view, or an
-//! outcome that it has learned. And it keeps its locks from a commit vote until the outcome.**
+//! **Invariant: a replica never changes its first vote on a transaction, what it has said in a view,
+//! or an outcome that it has learned. Only an abort vote is followed by a late one. And it keeps its locks from a commit vote until the outcome.**
 //!
 //! Each change is a [`Fact`], which is logged before anything that follows from it is signed. The same
 //! [`TxnState::absorb`] acts on it live and in replay, so a restart keeps the invariant too.
@@ -9,7 +9,7 @@ use ledgerline_protocol::Decision;
 
 use super::finality::Decided;
 use super::view_change::ViewState;
-use super::vote_rules::{Ballot, Lock, Vote};
+use super::vote_rules::{Ballot, LateBallot, Lock, Vote};
 
 /// One step in a transaction's life at this replica.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,7 @@ enum Step {
     HandedOver,
     View(ViewState),
     Outcome(Decision),
+    VotedLate,
 }
 
 impl Fact {
@@ -29,6 +30,10 @@ impl Fact {
 
     pub fn vote(ballot: Ballot) -> Fact {
         Fact(Step::Voted(ballot.vote()))
+    }
+
+    pub fn late_vote(_: LateBallot) -> Fact {
+        Fact(Step::VotedLate)
     }
 
     pub fn view(view: ViewState) -> Fact {
@@ -45,7 +50,11 @@ impl Fact {
 
     /// Whether it locks the transaction's keys, so that replaying it takes the part.
     pub fn needs_part(self) -> bool {
-        self.is_commit() || matches!(self.0, Step::Voted(Vote::Commit) | Step::HandedOver)
+        self.is_commit()
+            || matches!(
+                self.0,
+                Step::Voted(Vote::Commit | Vote::Slow) | Step::VotedLate | Step::HandedOver
+            )
     }
 }
 
@@ -53,6 +62,7 @@ impl Fact {
 #[derive(Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TxnState {
     vote: Option<Vote>,
+    voted_late: bool,
     handed_over: bool,
     view: Option<ViewState>,
     outcome: Option<Decision>,
@@ -61,6 +71,15 @@ pub(crate) struct TxnState {
 impl TxnState {
     pub fn vote(&self) -> Option<Vote> {
         self.vote
+    }
+
+    pub fn has_voted_abort(&self) -> bool {
+        matches!(self.vote, Some(Vote::Abort(_)))
+    }
+
+    /// Whether a commit vote follows our abort. Once the commit is final, that is safe in any case.
+    pub fn has_late_vote(&self) -> bool {
+        self.voted_late || (self.has_voted_abort() && self.outcome == Some(Decision::Commit))
     }
 
     pub fn is_handed_over(&self) -> bool {
@@ -83,6 +102,7 @@ impl TxnState {
     pub fn admits(&self, fact: Fact) -> bool {
         match fact.0 {
             Step::Voted(vote) => self.vote.is_none_or(|cast| cast == vote),
+            Step::VotedLate => self.has_voted_abort(),
             Step::HandedOver => true,
             Step::View(next) => self.view.is_none_or(|view| view.may_become(next)),
             Step::Outcome(decision) => self.outcome.is_none_or(|known| known == decision),
@@ -93,6 +113,7 @@ impl TxnState {
         assert!(self.admits(fact), "{fact:?} contradicts {self:?}");
         match fact.0 {
             Step::Voted(vote) => self.vote = Some(vote),
+            Step::VotedLate => self.voted_late = true,
             Step::HandedOver => self.handed_over = true,
             Step::View(view) => self.view = Some(view),
             Step::Outcome(decision) => self.outcome = Some(decision),
@@ -104,8 +125,8 @@ impl TxnState {
         match (self.outcome, self.vote) {
             (Some(Decision::Commit), _) => Some(Lock::Committed),
             (Some(Decision::Abort), _) => Some(Lock::None),
-            (None, _) if self.handed_over => Some(Lock::Prepared),
-            (None, Some(Vote::Commit)) => Some(Lock::Prepared),
+            (None, _) if self.handed_over || self.voted_late => Some(Lock::Prepared),
+            (None, Some(Vote::Commit | Vote::Slow)) => Some(Lock::Prepared),
             (None, Some(Vote::Abort(_))) => Some(Lock::None),
             (None, None) => None,
         }
@@ -134,6 +155,10 @@ mod tests {
         for (first, second, admitted) in [
             (YES, NO, false),
             (NO, YES, false),
+            (YES, Step::Voted(Vote::Slow), false),
+            (Step::Voted(Vote::Slow), YES, false),
+            (YES, Step::VotedLate, false),
+            (NO, Step::VotedLate, true),
             (YES, Step::Outcome(Abort), true),
             (NO, Step::Outcome(Commit), true),
             (Step::Outcome(Commit), Step::Outcome(Commit), true),
@@ -157,6 +182,8 @@ mod tests {
             (&[][..], None),
             (&[YES], Some(Lock::Prepared)),
             (&[NO], Some(Lock::None)),
+            (&[Step::Voted(Vote::Slow)], Some(Lock::Prepared)),
+            (&[NO, Step::VotedLate], Some(Lock::Prepared)),
             (&[Step::HandedOver, NO], Some(Lock::Prepared)),
             (&[YES, Step::View(ViewState::first(Abort))], Some(Lock::Prepared)),
             (&[YES, Step::Outcome(Abort)], Some(Lock::None)),

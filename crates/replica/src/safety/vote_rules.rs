@@ -5,26 +5,35 @@
 //! honest one. By this invariant it voted for the second only once the first was decided, and only
 //! if the second had seen the first's writes. So they are serializable, in the order of their stamps.
 //!
-//! A vote is cast with a [`Ballot`], and only this file can make one that says commit.
+//! A first vote is cast with a [`Ballot`] and a late one with a [`LateBallot`], and only this file can
+//! make one that says commit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Version,
+    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Version, VoteKind,
 };
 
 use super::finality::Decided;
+use super::sign_gate::HardState;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Vote {
     Commit,
     Abort(Reason),
+    /// To commit, but never as part of a fast commit.
+    Slow,
 }
 
 impl Vote {
-    pub fn into_parts(self) -> (Decision, Option<Reason>) {
+    pub fn decision(self) -> Decision {
+        if let Vote::Abort(_) = self { Decision::Abort } else { Decision::Commit }
+    }
+
+    pub fn into_parts(self) -> (VoteKind, Option<Reason>) {
         match self {
-            Vote::Commit => (Decision::Commit, None),
-            Vote::Abort(reason) => (Decision::Abort, Some(reason)),
+            Vote::Commit => (VoteKind::Fast, None),
+            Vote::Slow => (VoteKind::Slow, None),
+            Vote::Abort(reason) => (VoteKind::Abort, Some(reason)),
         }
     }
 }
@@ -45,6 +54,11 @@ impl Ballot {
             Decision::Commit => Ballot(Vote::Commit),
             Decision::Abort => Ballot::abort(Reason::Overtaken),
         }
+    }
+
+    /// A slow vote says less than a fast one, so it is safe wherever that is.
+    pub fn slowed(self) -> Ballot {
+        if self.0 == Vote::Commit { Ballot(Vote::Slow) } else { self }
     }
 
     pub fn vote(self) -> Vote {
@@ -155,10 +169,66 @@ pub(crate) fn rule(
     }
 }
 
+/// A commit vote that may follow our abort vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct LateBallot(());
+
+/// A part that may have a late vote, if rules 3 to 5 hold.
+pub(crate) struct AdmittedLate(());
+
+/// A late vote skips rule 2, and so needs two guards of its own in its place:
+///
+/// - We have not reported on its epoch. A seal's 4 reporters and a commit's 4 voters share an honest
+///   replica, which must have voted first.
+/// - Its appeal stands without the vote of any peer that we have given a hand-over for its time. So
+///   2 honest peers hold it, and one of them has listed it for that peer. This must hold now, and
+///   not only when the appeal came, since we may have handed over without it in between.
+pub(crate) fn admit_late(
+    charter: &Charter,
+    shard: ShardId,
+    hard: &HardState,
+    (header, part): (&Header, &Part),
+    appeal: &Appealed,
+) -> Option<AdmittedLate> {
+    let remembers = |seat| hard.handed_over.get(seat).is_none_or(|fence| header.ts() > *fence);
+    let is_admitted = charter.epoch_of(header.ts()) > hard.reported
+        && appeal.stands(remembers)
+        && part.check(charter, header, shard).is_ok();
+    is_admitted.then_some(AdmittedLate(()))
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum LateRuling {
+    Cast(LateBallot),
+    /// Earlier or later. If it is a later one that has committed, the wait never ends.
+    WaitFor(Stamp),
+    /// It may have read a write that we do not have.
+    Behind,
+    Never,
+}
+
+/// Rules 3 to 5 for a late vote. Rule 2 lets a replica give up the locks of commits in closed epochs,
+/// so `is_overtaken` must look among those too.
+pub(crate) fn rule_late(
+    _: AdmittedLate,
+    obstacle: Option<Obstacle>,
+    reads: impl FnOnce() -> Freshness,
+    is_overtaken: impl FnOnce() -> bool,
+) -> LateRuling {
+    if let Some(Obstacle::Earlier(rival) | Obstacle::Later(rival)) = obstacle {
+        return LateRuling::WaitFor(rival);
+    }
+    match reads() {
+        Freshness::Current if !is_overtaken() => LateRuling::Cast(LateBallot(())),
+        Freshness::Ahead(_) | Freshness::Different => LateRuling::Behind,
+        Freshness::Current | Freshness::Stale => LateRuling::Never,
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Digest, Timestamp};
-    use ledgerline_samples::{charter, payment};
+    use ledgerline_protocol::{Appeal, Digest, Seat, Timestamp};
+    use ledgerline_samples::{charter, payment, verifier, votes};
 
     use super::*;
 
@@ -214,6 +284,42 @@ mod tests {
             (later, Freshness::Current, Ruling::Overtaken(at(3))),
         ] {
             assert_eq!(rule(Admitted(()), obstacle, || reads), expected, "{obstacle:?}");
+        }
+    }
+
+    #[test]
+    fn a_late_vote_waits_for_any_rival_and_takes_current_reads() {
+        let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
+        for (obstacle, reads, is_overtaken, expected) in [
+            (None, Freshness::Current, false, LateRuling::Cast(LateBallot(()))),
+            (None, Freshness::Current, true, LateRuling::Never),
+            (None, Freshness::Stale, false, LateRuling::Never),
+            (None, Freshness::Ahead(at(1)), false, LateRuling::Behind),
+            (None, Freshness::Different, false, LateRuling::Behind),
+            (earlier, Freshness::Current, false, LateRuling::WaitFor(at(1))),
+            (later, Freshness::Current, false, LateRuling::WaitFor(at(3))),
+        ] {
+            assert_eq!(rule_late(AdmittedLate(()), obstacle, || reads, || is_overtaken), expected);
+        }
+    }
+
+    #[test]
+    fn there_is_no_late_vote_after_a_report_or_on_the_word_of_a_peer_that_has_forgotten() {
+        let (header, (shard, part)) = (&payment().header, &payment().parts[0]);
+        let (ts, epoch) = (header.ts(), charter().epoch_of(header.ts()));
+        let commits = votes(header, *shard, Decision::Commit, 3);
+        let appeal = Appeal { commits, aborts: votes(header, *shard, Decision::Abort, 1).first };
+        let appeal = appeal.verify(header, *shard, &mut verifier()).unwrap();
+        for (reported, (seat, fence), admitted) in [
+            (epoch - 1, (3, ts), true),
+            (epoch, (3, ts), false),
+            (epoch - 1, (2, ts), false),
+            (epoch - 1, (2, Timestamp(ts.0 - 1)), true),
+        ] {
+            let handed_over = [(Seat::wrapping(seat), fence)].into_iter().collect();
+            let hard = HardState { closed: epoch, reported, handed_over, ..HardState::default() };
+            let verdict = admit_late(charter(), *shard, &hard, (header, part), &appeal);
+            assert_eq!(verdict.is_some(), admitted, "{reported}, seat {seat}");
         }
     }
 

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use super::key_map::{Handle, KeyMap};
 use super::unsealed::Unsealed;
-use crate::safety::vote_rules::Lock;
+use crate::safety::vote_rules::{Lock, Obstacle, obstacle};
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
 const LOCK_WORK_BYTES: usize = 16;
@@ -173,6 +173,13 @@ impl Locks {
                 locks.inspect(|_| self.pass(1)).filter(|(range, ..)| range.contains(key.as_str()));
             covering.for_each(|(_, other, lock)| visit(*other, Access::Read, *lock));
         }
+    }
+
+    /// The worst of them for the voting rules.
+    pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
+        let mut worst = None;
+        self.conflicts(part, |other, _, lock| worst = worst.max(obstacle(stamp, other, lock)));
+        worst
     }
 
     fn pass(&self, locks: usize) {

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Charter, Cover, Entry, Epoch, Item, Key, KeyRange, Row, Seal, Selection, Stamp, Timestamp,
-    Version, Write, decode_stored, limits,
+    Charter, Cover, Entry, Epoch, Item, Key, KeyRange, Part, Row, Seal, Selection, Stamp,
+    Timestamp, Version, Write, decode_stored, limits,
 };
 
 use super::bloom::Bloom;
@@ -449,6 +449,22 @@ impl<S: Store + ?Sized> Ledger<S> {
                 found.push(Row { key, stamp, value });
             }
         }
+    }
+
+    /// The unsealed transactions that gave what `part` reads its present versions.
+    pub fn writers(&self, part: &Part) -> BTreeSet<Stamp> {
+        let read = part.items.iter().filter(|item| item.read.is_some());
+        let mut keys = Vec::from_iter(read.map(|item| item.key.clone()));
+        for mut rest in part.scans.iter().map(|scan| scan.range.clone()) {
+            while let next @ [.., last] = &self.next_keys(None, &rest)[..] {
+                rest.after = Some(last.clone());
+                keys.extend_from_slice(next);
+            }
+        }
+        let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
+        let bytes = keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES;
+        self.work_bytes.update(|work| work + bytes);
+        writes.into_iter().map(|(stamp, _)| stamp).collect()
     }
 
     /// The first keys in a range that have been written, whether or not they still exist.

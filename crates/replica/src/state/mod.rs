@@ -10,5 +10,5 @@ mod row_cache;
 pub(crate) mod schema;
 mod unsealed;
 
-pub(crate) use conflicts::Handles;
+pub(crate) use conflicts::{Handles, Locks};
 pub(crate) use ledger::Ledger;

@@ -14,7 +14,6 @@ use crate::io::Event;
 use crate::policy::{Ending, Work};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
-use crate::safety::view_change::ViewState;
 
 /// The two forms in which votes reach the log shard.
 pub(crate) enum Votes {
@@ -23,7 +22,7 @@ pub(crate) enum Votes {
 }
 
 /// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
-fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
+pub(super) fn reject_evidence(cx: &mut Context, from: Address) -> Refusal {
     cx.policy.spend(from.party(), Work::Forgery, 1, cx.now);
     Refusal::Invalid
 }
@@ -51,15 +50,15 @@ impl Transactions {
         let view = known.and_then(|known| known.state.view());
         cx.send_statement(from, header, outcome);
         if let Some(view) = view {
-            cx.send_statement(from, header, view.ack(stamp));
+            cx.send_statement(from, header, view.confirmation(stamp));
             if let Votes::Signed(second) = &votes
                 && let Some(first) = &self.table[&stamp].pending.justification
             {
                 equivocation::compare(cx, header, first, second);
             }
             if outcome.is_none() {
-                add_asker(&mut self.load_or_add(cx, header).pending.ack_askers, from);
-                self.suspect_split(cx, stamp);
+                add_asker(&mut self.load_or_add(cx, header).pending.confirmation_askers, from);
+                self.doubt(cx, stamp);
             }
             return Ok(());
         }
@@ -92,7 +91,7 @@ impl Transactions {
         if pending.justified.is_none() {
             (pending.justified, pending.justification) = (Some(justified), justification);
         }
-        add_asker(&mut pending.ack_askers, from);
+        add_asker(&mut pending.confirmation_askers, from);
         self.due.insert(stamp);
         Ok(())
     }
@@ -101,20 +100,9 @@ impl Transactions {
     pub(super) fn ack_if_justified(&mut self, cx: &mut Context, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         if let (None, Some(justified)) = (transaction.state.view(), transaction.pending.justified) {
-            self.take_view(cx, header, ViewState::first(justified.decision()));
+            self.ack(cx, header, justified.decision());
         }
-        self.advance_fallback(cx, header);
-    }
-
-    /// Records a new view state, and tells everyone who is waiting to hear of it.
-    pub(super) fn take_view(&mut self, cx: &mut Context, header: &Header, view: ViewState) {
-        self.record(cx, header, Fact::view(view));
-        if let Some(ack) = view.ack(header.stamp()) {
-            for asker in std::mem::take(&mut self.load_or_add(cx, header).pending.ack_askers) {
-                cx.send_statement(asker, header, Some(ack));
-            }
-        }
-        self.announce_view(cx, header.stamp());
+        self.advance_agreement(cx, header);
     }
 
     /// Whether votes for this transaction would be worth checking.
@@ -212,6 +200,8 @@ impl Transactions {
             cx.events.note(Event::Stalled);
         }
         self.stop_chasing(cx, stamp);
+        self.end_agreement(cx, stamp);
+        self.appeals.end(stamp);
         if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
             self.keep_part(cx, header, part);
         }
@@ -223,18 +213,18 @@ impl Transactions {
         }
         let (outcome, lacks_part) =
             (transaction.outcome_statement(), transaction.lacks_committed_part());
-        let Pending { vote_askers, ack_askers, justified, .. } =
+        let Pending { vote_askers, confirmation_askers, justified, .. } =
             std::mem::take(&mut transaction.pending);
         // A request that came in this tick is still owed its vote or its ack.
         transaction.pending.vote_askers = vote_askers.clone();
         if transaction.state.view().is_none() {
             transaction.pending.justified = justified;
-            transaction.pending.ack_askers = ack_askers.clone();
+            transaction.pending.confirmation_askers = confirmation_askers.clone();
         }
         if !vote_askers.is_empty() {
             self.due.insert(stamp);
         }
-        for asker in vote_askers.into_iter().chain(ack_askers) {
+        for asker in vote_askers.into_iter().chain(confirmation_askers) {
             cx.send_statement(asker, header, outcome);
         }
         if lacks_part {

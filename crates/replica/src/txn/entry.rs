@@ -19,7 +19,7 @@ use crate::state::Handles;
 const ASKERS: usize = 8;
 
 /// Nearly always just the author.
-type Askers = SmallVec<[Address; 1]>;
+pub(super) type Askers = SmallVec<[Address; 1]>;
 
 /// The encoded fields are those that the log can rebuild, which is all that spilling has to keep.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -45,9 +45,9 @@ pub(crate) struct Transaction {
 /// What matters only until the transaction is decided.
 #[derive(Default)]
 pub(super) struct Pending {
-    /// Who is waiting for our vote, and for our ack.
+    /// Who is waiting for our vote, and for our confirmations.
     pub vote_askers: Askers,
-    pub ack_askers: Askers,
+    pub confirmation_askers: Askers,
     /// The first justified decision that we were shown, and its votes if they were signed.
     pub justified: Option<Justified>,
     pub justification: Option<Box<Justification>>,
@@ -60,6 +60,8 @@ pub(super) struct Pending {
     pub waited_for_version: bool,
     /// Whether it has waited so long that all which are before it are being finished.
     pub has_hastened_all: bool,
+    /// Whether its author has asked for a slow vote.
+    pub wants_slow_vote: bool,
 }
 
 pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
@@ -126,9 +128,9 @@ impl Transaction {
         }
     }
 
-    /// Whoever is still waiting for our vote or our ack.
+    /// Whoever is still waiting for our vote or our confirmation.
     pub fn askers(&self) -> impl Iterator<Item = Address> {
-        self.pending.vote_askers.iter().chain(&self.pending.ack_askers).copied()
+        self.pending.vote_askers.iter().chain(&self.pending.confirmation_askers).copied()
     }
 
     /// What a hand-over says of it, if anything.

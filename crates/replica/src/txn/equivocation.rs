@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{Contradiction, Header, Justification, Signed, Statement};
+use ledgerline_protocol::{Contradiction, Header, Justification, Signature, Signed, VoteKind};
 
 use crate::context::Context;
 use crate::io::Event;
@@ -19,13 +19,14 @@ pub(super) fn compare(
         return;
     }
     let votes = |justification: &Justification| -> Vec<_> {
-        let statement =
-            Statement::Vote { stamp: header.stamp(), decision: justification.decision() };
-        let certificates = justification.certificates(header).into_iter();
-        let signatures = certificates.flat_map(|(shard, certificate)| {
-            certificate.signatures().map(move |signature| (shard, signature.clone()))
+        let sign = |(kind, signature): (VoteKind, &Signature)| Signed {
+            statement: kind.statement(header.stamp()),
+            signature: signature.clone(),
+        };
+        let signed = justification.votes(header).into_iter().flat_map(|(shard, votes)| {
+            votes.kinds(justification.decision()).map(move |vote| (shard, sign(vote)))
         });
-        signatures.map(|(shard, signature)| (shard, Signed { statement, signature })).collect()
+        signed.collect()
     };
     let (firsts, seconds) = (votes(first), votes(second));
     for (shard, first) in &firsts {

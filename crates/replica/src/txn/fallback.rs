@@ -1,11 +1,15 @@
-//! The fallback: a leader for one transaction whose acks are split. Its rules are in
-//! `safety/view_change.rs`, and here are its timers and messages.
+//! Agreement in the log shard: acks and confirmations, and a leader for one transaction if its acks are
+//! split. The rules are in `safety/view_change.rs`, and here are the timers and messages.
+//!
+//! Usually each replica sends one ack, and confirms to whoever asked. Only for a transaction that is
+//! slow do they *talk*: each then tells its peers all that it has said, again and again.
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Contradiction, Header, Party, Peer, ReplicaId, Signed, Stamp, Timestamp, View,
+    Contradiction, Decision, Header, Party, Peer, ReplicaId, Signed, Stamp, Statement, Tally,
+    Timestamp, View,
 };
 
 use super::{Transactions, equivocation};
@@ -13,7 +17,8 @@ use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
 use crate::policy::Work;
 use crate::safety::finality::Decided;
-use crate::safety::view_change::{Heard, Proposal, ViewState, view_and_decision};
+use crate::safety::txn_state::Fact;
+use crate::safety::view_change::{Heard, Proposal, ViewState};
 
 /// How long view 0 is given once it is known to be slow. Each later view gets twice as long.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_millis(50);
@@ -22,44 +27,81 @@ const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a replica repeats its view state while it knows no outcome.
 const REPEAT_EVERY: Duration = Duration::from_millis(300);
 
-/// How long one peer's word that a transaction is slow goes unanswered. By then most are decided,
-/// so a liar cannot have every replica sign, broadcast and verify view states for all of them.
+/// How long a replica waits before it talks: for the acks that it needs to confirm, or after one peer
+/// has begun to. By then most are decided, so a liar cannot start the talk about all of them.
 const DOUBT_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Fallback {
     heard: Heard,
     /// Our own proposal in the last view that we led.
-    proposed: Option<(View, Vec<Signed>)>,
+    proposed: Option<(View, Decision, Vec<Signed>)>,
     /// When we last answered each peer's view state with ours.
     helped_at: BySeat<Timestamp>,
-    /// Whether we broadcast our view state. Until then we only listen.
-    speaks: bool,
+    talkers: Tally<()>,
+    talks: bool,
+}
+
+impl Fallback {
+    fn is_quiet(&self) -> bool {
+        !self.talks && self.talkers.is_empty()
+    }
 }
 
 impl Transactions {
-    /// Someone has asked for our ack again. Under load that is mostly because the first was still on
-    /// its way, and talk of it would cost every replica more than the transaction did. So we wait
-    /// a little before we tell our peers where we stand.
-    pub(super) fn suspect_split(&mut self, cx: &mut Context, stamp: Stamp) {
-        if !self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks) {
-            cx.timers.set(stamp, Timer::Fallback, cx.now + FIRST_VIEW_TIMEOUT);
+    /// Starts to talk if the transaction is still undecided in a while.
+    pub(super) fn doubt(&mut self, cx: &mut Context, stamp: Stamp) {
+        if !self.fallbacks.entry(stamp).or_default().talks {
+            cx.timers.set(stamp, Timer::Fallback, cx.now + DOUBT_FOR);
         }
     }
 
-    /// Starts telling our peers where we stand. That alone moves no one to another view.
-    fn speak_up(&mut self, cx: &mut Context, stamp: Stamp) {
-        if !std::mem::replace(&mut self.fallbacks.entry(stamp).or_default().speaks, true) {
+    /// Forgets the acks of a transaction whose outcome we have learned, unless they are in dispute.
+    pub(super) fn end_agreement(&mut self, cx: &mut Context, stamp: Stamp) {
+        if self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.is_quiet()) {
+            self.fallbacks.remove(&stamp);
+            cx.timers.cancel(stamp, Timer::Fallback);
+        }
+    }
+
+    /// Acks our first decision.
+    pub(super) fn ack(&mut self, cx: &mut Context, header: &Header, decision: Decision) {
+        let (stamp, ours) = (header.stamp(), ViewState::first(decision));
+        self.record(cx, header, Fact::view(ours));
+        self.doubt(cx, stamp);
+        if self.fallbacks[&stamp].talks {
+            self.announce_view(cx, stamp);
+        } else if let Some(ack) = ours.ack(stamp) {
+            let (all, header) = (cx.me.shard.replicas(), header.clone());
+            cx.effects.tell_signed(all, ack, |signed| Peer::Ack { header, signed });
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Context, header: &Header, ours: ViewState) {
+        let stamp = header.stamp();
+        self.record(cx, header, Fact::view(ours));
+        for asker in &self.table[&stamp].pending.confirmation_askers {
+            cx.send_statement(*asker, header, ours.confirmation(stamp));
+        }
+        // Whoever needs the outcome can now collect it, and a peer that cannot confirm will say so.
+        if self.fallbacks[&stamp].is_quiet() {
+            cx.timers.cancel(stamp, Timer::Fallback);
+        }
+        self.announce_view(cx, stamp);
+    }
+
+    /// That alone moves no one to another view.
+    fn start_talking(&mut self, cx: &mut Context, stamp: Stamp) {
+        if !std::mem::replace(&mut self.fallbacks.entry(stamp).or_default().talks, true) {
             self.announce_view(cx, stamp);
         }
     }
 
-    /// Broadcasts our view state, to ourselves as well, if the transaction is in the fallback.
-    pub(super) fn announce_view(&mut self, cx: &mut Context, stamp: Stamp) {
-        let speaks = self.fallbacks.get(&stamp).is_some_and(|fallback| fallback.speaks);
-        if speaks && self.table[&stamp].state.view().is_some() {
-            let everyone = cx.me.shard.replicas().collect();
-            self.send_view(cx, stamp, everyone);
+    /// Broadcasts our view state, to ourselves as well, if we are talking.
+    fn announce_view(&mut self, cx: &mut Context, stamp: Stamp) {
+        if self.fallbacks[&stamp].talks && self.table[&stamp].state.view().is_some() {
+            let all = cx.me.shard.replicas().collect();
+            self.send_view(cx, stamp, all);
             cx.timers.set(stamp, Timer::Fallback, cx.now + REPEAT_EVERY);
         }
     }
@@ -67,7 +109,7 @@ impl Transactions {
     pub(super) fn repeat_view(&mut self, cx: &mut Context, stamp: Stamp) {
         let undecided = self.table.get(&stamp).is_some_and(|known| known.state.outcome().is_none());
         if undecided && cx.epoch_of(stamp) > cx.sealed() {
-            self.fallbacks.entry(stamp).or_default().speaks = true;
+            self.fallbacks.entry(stamp).or_default().talks = true;
             self.announce_view(cx, stamp);
             // If it is prepared nowhere, nothing else would end the talk while seals are held up.
             if cx.epoch_of(stamp) <= cx.closed() && !self.unsettled.contains(&stamp) {
@@ -79,35 +121,63 @@ impl Transactions {
     fn send_view(&mut self, cx: &mut Context, stamp: Stamp, to: Vec<ReplicaId>) {
         let transaction = &self.table[&stamp];
         let Some(ours) = transaction.state.view() else { return };
-        for statement in ours.view_change(stamp).into_iter().chain(ours.ack(stamp)) {
+        let said = [ours.view_change(stamp), ours.ack(stamp), ours.confirmation(stamp)];
+        for statement in said.into_iter().flatten() {
             let header = transaction.header.clone();
             cx.effects
                 .tell_signed(to.clone(), statement, |signed| Peer::Fallback { header, signed });
         }
-        if let Some((view, view_changes)) = &self.fallbacks[&stamp].proposed
-            && *view == ours.view()
+        if let Some((view, decision, ref view_changes)) = self.fallbacks[&stamp].proposed
+            && view == ours.view()
         {
             for peer in to {
                 let (header, view_changes) = (transaction.header.clone(), view_changes.clone());
-                cx.effects.tell(peer, Peer::Propose { header, view: *view, view_changes });
+                cx.effects.tell(peer, Peer::Propose { header, view, decision, view_changes });
             }
         }
     }
 
-    /// Whether we take part in this transaction's fallback, on the word of `peer`.
-    fn joins_fallback(&mut self, cx: &mut Context, peer: ReplicaId, header: &Header) -> bool {
-        let joins = cx.may_speak_on(header)
+    /// Whether we take part in the agreement on this transaction, on the word of `peer`.
+    fn joins(&mut self, cx: &mut Context, peer: ReplicaId, header: &Header) -> bool {
+        let joins = cx.may_hear_of(header)
             && header.log_shard() == cx.me.shard
-            && header.ts() <= cx.clock
+            && header.ts() <= cx.clock + cx.charter.timing().horizon()
             && (self.load(cx, header.stamp()).is_some()
                 || cx.policy.spend_one(Party::Replica(peer), Work::Unknown, cx.now));
         if joins {
             self.load_or_add(cx, header);
-            if !self.fallbacks.entry(header.stamp()).or_default().speaks {
-                cx.timers.set(header.stamp(), Timer::Fallback, cx.now + DOUBT_FOR);
-            }
+            self.fallbacks.entry(header.stamp()).or_default();
         }
         joins
+    }
+
+    /// Keeps what `peer` has said. We must have joined.
+    fn hear(&mut self, cx: &mut Context, peer: ReplicaId, stamp: Stamp, signed: Signed) {
+        let ours = self.table[&stamp].state.view().map_or(0, ViewState::view);
+        let heard = &mut self.fallbacks.get_mut(&stamp).expect("we have joined").heard;
+        let replaced = match signed.statement {
+            Statement::ViewChange { .. } => {
+                let verified = cx.verifier.verify(peer, signed.clone());
+                verified.ok().and_then(|it| heard.hear_view_change(it, ours))
+            }
+            _ => heard.hear(peer.seat, signed.clone(), ours),
+        };
+        if let Some(contradiction) =
+            replaced.and_then(|it| Contradiction::between(peer.shard, &it, &signed))
+        {
+            equivocation::keep(cx, contradiction);
+        }
+    }
+
+    pub fn on_ack(&mut self, cx: &mut Context, peer: ReplicaId, header: &Header, signed: Signed) {
+        let stamp = header.stamp();
+        let is_ack = matches!(signed.statement, Statement::Ack { stamp: of, .. } if of == stamp);
+        let is_decided =
+            self.table.get(&stamp).is_some_and(|known| known.state.outcome().is_some());
+        if is_ack && !is_decided && self.joins(cx, peer, header) {
+            self.hear(cx, peer, stamp, signed);
+            self.advance_when_able(cx, header);
+        }
     }
 
     pub fn on_fallback(
@@ -118,27 +188,21 @@ impl Transactions {
         signed: Signed,
     ) {
         let stamp = header.stamp();
-        let on_topic = view_and_decision(&signed).is_some()
-            && signed.statement.about().is_some_and(|(about, _)| about == stamp);
-        if !on_topic || !self.joins_fallback(cx, peer, header) {
+        if signed.statement.stamp() != Some(stamp) || !self.joins(cx, peer, header) {
             return;
         }
-        let Ok(signed) = cx.verifier.verify(peer, signed) else { return };
-        let heard = &mut self.fallbacks.get_mut(&stamp).expect("we have joined").heard;
-        let earlier = heard.hear(&signed, self.table[&stamp].state.view());
-        if heard.views().len() >= VOUCH {
-            self.speak_up(cx, stamp);
+        self.hear(cx, peer, stamp, signed);
+        let talkers = &mut self.fallbacks.get_mut(&stamp).expect("we have joined").talkers;
+        talkers.insert(peer.seat, ());
+        if talkers.len() >= VOUCH {
+            self.start_talking(cx, stamp);
         }
-        if let Some(contradiction) =
-            earlier.and_then(|it| Contradiction::between(peer.shard, &it, &signed))
-        {
-            equivocation::keep(cx, contradiction);
-        }
+        self.doubt(cx, stamp);
         let known = &self.table[&stamp];
         if known.state.outcome().is_some() && peer != cx.me && !known.known_to[peer.seat] {
             self.help_to_decide(cx, peer, stamp);
         }
-        self.advance_fallback(cx, header);
+        self.advance_when_able(cx, header);
     }
 
     /// We know the outcome and a peer may not. If no other replica knows it, our word is not enough,
@@ -149,37 +213,54 @@ impl Transactions {
         if cx.now.since(fallback.helped_at[peer.seat]) >= REPEAT_EVERY / 2 {
             fallback.helped_at[peer.seat] = cx.now;
             cx.events.note(Event::PeerHelped);
-            let hearers = if fallback.speaks { vec![peer, cx.me] } else { vec![peer] };
+            let hearers = if fallback.talks { vec![peer, cx.me] } else { vec![peer] };
             self.on_fetch(cx, peer, stamp, false);
             self.send_view(cx, stamp, hearers);
         }
     }
 
+    fn advance_when_able(&mut self, cx: &mut Context, header: &Header) {
+        if cx.may_speak_on(header) && header.ts() <= cx.clock {
+            self.advance_agreement(cx, header);
+        } else {
+            self.due.insert(header.stamp());
+        }
+    }
+
     /// Takes whatever step the messages heard so far call for. The clock has reached `ts`.
-    pub(super) fn advance_fallback(&mut self, cx: &mut Context, header: &Header) {
+    pub(super) fn advance_agreement(&mut self, cx: &mut Context, header: &Header) {
         let stamp = header.stamp();
-        let Some(Fallback { heard, .. }) = self.fallbacks.get(&stamp).map(Box::as_ref) else {
+        let Some(fallback) = self.fallbacks.get(&stamp) else { return };
+        let state = &self.table[&stamp].state;
+        let Some(ours) = state.view() else {
+            let adopted = state.outcome().or_else(|| fallback.heard.vouched().next());
+            if let Some(decision) = adopted {
+                cx.events.note(Event::DecisionAdopted);
+                self.ack(cx, header, decision);
+            }
             return;
         };
-        let (views, vouched) = (heard.views(), heard.vouched());
-        if let Some(outcome) = Decided::by_acks(stamp, heard) {
+        if let Some(confirmed) = ours.confirm(&fallback.heard) {
+            self.confirm(cx, header, confirmed);
+        } else if fallback.talks {
+            self.advance_views(cx, header, ours);
+        } else if fallback.heard.vouched().count() > 1 {
+            self.start_talking(cx, stamp);
+        }
+    }
+
+    fn advance_views(&mut self, cx: &mut Context, header: &Header, ours: ViewState) {
+        let stamp = header.stamp();
+        let heard = &self.fallbacks[&stamp].heard;
+        let views = heard.views();
+        if let Some(outcome) = Decided::by_confirmations(stamp, heard) {
             self.learn(cx, header, outcome);
         }
-        let state = &self.table[&stamp].state;
-        let undecided = state.outcome().is_none();
-        let ours = match (state.view(), state.outcome().or(vouched)) {
-            (Some(ours), _) => ours,
-            (None, None) => return,
-            (None, Some(decision)) => {
-                cx.events.note(Event::DecisionAdopted);
-                self.take_view(cx, header, ViewState::first(decision));
-                ViewState::first(decision)
-            }
-        };
         if let Some(ahead) = views.reached_by(VOUCH).filter(|view| *view > ours.view()) {
             return self.enter_view(cx, header, ours.enter(ahead));
         }
-        if undecided && views.reached_by(RESPONSIVE) >= Some(ours.view()) {
+        let undecided = self.table[&stamp].state.outcome().is_none();
+        if undecided && views.reached_by(OVERLAP) >= Some(ours.view()) {
             let timeout = FIRST_VIEW_TIMEOUT * (1 << ours.view().min(16));
             cx.timers.set(stamp, Timer::NextView, cx.now + timeout.min(LONGEST_VIEW_TIMEOUT));
         }
@@ -204,14 +285,20 @@ impl Transactions {
         self.take_view(cx, header, next);
     }
 
+    fn take_view(&mut self, cx: &mut Context, header: &Header, next: ViewState) {
+        self.record(cx, header, Fact::view(next));
+        self.fallbacks.entry(header.stamp()).or_default().talks = true;
+        self.announce_view(cx, header.stamp());
+    }
+
     fn propose_if_leader(&mut self, cx: &mut Context, header: &Header, view: View) {
         let fallback = self.fallbacks.get_mut(&header.stamp()).expect("we have joined");
-        let proposed = fallback.proposed.as_ref().is_some_and(|(led, _)| *led == view);
-        if proposed || header.id().leader(view) != cx.me.seat {
+        let proposed = fallback.proposed.as_ref().is_some_and(|(led, ..)| *led == view);
+        if proposed || view == 0 || header.id().leader(view) != cx.me.seat {
             return;
         }
-        if let Some(view_changes) = fallback.heard.view_changes_for(view) {
-            fallback.proposed = Some((view, view_changes));
+        if let Some((decision, view_changes)) = fallback.heard.proposal_for(view) {
+            fallback.proposed = Some((view, decision, view_changes));
             self.announce_view(cx, header.stamp());
         }
     }
@@ -221,14 +308,14 @@ impl Transactions {
         cx: &mut Context,
         leader: ReplicaId,
         header: &Header,
-        view: View,
+        (view, decision): (View, Decision),
         view_changes: Vec<Signed>,
     ) {
         let stamp = header.stamp();
-        if view == 0
-            || leader.seat != header.id().leader(view)
-            || !self.joins_fallback(cx, leader, header)
-        {
+        let is_in_order = leader.seat == header.id().leader(view)
+            && cx.may_speak_on(header)
+            && header.ts() <= cx.clock;
+        if !is_in_order || !self.joins(cx, leader, header) {
             return;
         }
         let ours = self.table[&stamp].state.view();
@@ -238,9 +325,9 @@ impl Transactions {
         let is_genuine = |signed: Signed| {
             cx.verifier.verify(leader.shard.replica(signed.signature.seat), signed).is_ok()
         };
-        let Some(proposal) = Proposal::check(stamp, view, view_changes, is_genuine) else { return };
+        let proposal = Proposal::check(stamp, (view, decision), view_changes, is_genuine);
+        let Some(proposal) = proposal else { return };
         cx.events.note(Event::ProposalAcked);
-        self.fallbacks.get_mut(&stamp).expect("we have joined").speaks = true;
         let next = ViewState::accept(ours, proposal);
         if ours.is_some_and(|ours| ours.view() == view) {
             self.take_view(cx, header, next);

@@ -1,4 +1,4 @@
-//! Asking peers for an outcome, or for a committed part, that did not reach us.
+//! Asking peers for an outcome, or for a committed or appealed part, that did not reach us.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -116,6 +116,9 @@ impl Transactions {
         cx.events.note(Event::PartFetched);
         if self.load(cx, stamp).is_some_and(|known| known.lacks_committed_part()) {
             self.take_committed_part(cx, header, part);
+        } else if self.wants_appealed_part(stamp) {
+            self.keep_part(cx, header, part);
+            self.due.insert(stamp);
         } else if let Some(fetch) = self.fetches.get_mut(&stamp) {
             // It did not come from its author, so it must never be voted on as if it had.
             fetch.part = Some(part).filter(|part| part.bytes() <= SPARE_PART_BYTES);

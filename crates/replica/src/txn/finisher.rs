@@ -75,13 +75,21 @@ impl Transactions {
 
     /// Another replica's answer to one of our finishers.
     pub fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
-        if let Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } =
-            reply
+        let lack = match &reply {
+            Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
+                Some((*id, false))
+            }
+            Reply::Signed { signed, reason: Some(Reason::Abandoned), .. } => {
+                signed.statement.stamp().map(|stamp| (stamp.id, true))
+            }
+            _ => None,
+        };
+        if let Some((id, past_grace)) = lack
             && let Some(stamp) = self.finishers.tags.keys().find(|stamp| stamp.id == id)
             && let Some(known) =
                 self.table.get_mut(stamp).filter(|it| it.header.touches(from.shard))
         {
-            known.pending.tab.lacked_by(from);
+            known.pending.tab.lacked_by(from, past_grace);
         }
         self.finishers.session.receive(from, reply);
     }

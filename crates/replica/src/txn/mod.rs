@@ -1,9 +1,11 @@
 //! A transaction's life at a replica, from first hearing of it until its epoch is applied.
 //!
 //! It is voted on in `prepare`, perhaps after `waiting`, and its outcome is learned in `decide`. The rest
-//! is for when that goes wrong: `fetch` asks peers for what did not arrive, `finisher` takes over from an author that has
-//! stalled, `fallback` settles split acks, and `spill` makes room while seals are held up.
+//! is for when that goes wrong: `fetch` asks peers for what did not arrive, `finisher` takes over from an
+//! author that has stalled, `appeal` breaks split votes, `fallback` has the log shard agree, and `spill`
+//! makes room while seals are held up.
 
+mod appeal;
 mod decide;
 mod entry;
 pub(crate) mod equivocation;
@@ -22,11 +24,14 @@ use std::sync::Arc;
 use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp};
 
 use crate::context::{Context, Name, WalRecord};
-use crate::io::Timer;
+use crate::io::{Event, Timer};
+use crate::safety::seal_rules;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
 pub(crate) use decide::Votes;
 pub(crate) use entry::Transaction;
+
+const STRANDED_NAMED: usize = 8;
 
 pub(crate) struct Transactions {
     table: table::Table,
@@ -40,6 +45,7 @@ pub(crate) struct Transactions {
     unlocked: Vec<Stamp>,
     /// The ids that we know to have committed in the next epoch to apply.
     committed_ids: Option<(Epoch, Arc<SealedIds>)>,
+    appeals: appeal::Appeals,
     fallbacks: BTreeMap<Stamp, Box<fallback::Fallback>>,
     fetches: BTreeMap<Stamp, Box<fetch::Fetch>>,
     finishers: finisher::Finishers,
@@ -55,6 +61,7 @@ impl Transactions {
             waiters: BTreeSet::new(),
             unlocked: Vec::new(),
             committed_ids: None,
+            appeals: appeal::Appeals::default(),
             fallbacks: BTreeMap::new(),
             fetches: BTreeMap::new(),
             finishers: finisher::Finishers::new(charter, seed),
@@ -79,6 +86,17 @@ impl Transactions {
 
     pub fn unsettled(&self) -> &BTreeSet<Stamp> {
         &self.unsettled
+    }
+
+    /// The oldest few that are unsettled although their epochs have closed.
+    pub fn stranded(&self, cx: &Context) -> Vec<Header> {
+        let closed = self.unsettled.range(..cx.stamps(cx.closed(), cx.closed()).end);
+        closed.take(STRANDED_NAMED).map(|stamp| self.table[stamp].header.clone()).collect()
+    }
+
+    /// The last epoch that we have closed, and through which we hold nothing unsettled.
+    pub fn settled(&self, cx: &Context) -> Epoch {
+        seal_rules::settled(&cx.gate, self.unsettled.first().map(|first| cx.epoch_of(*first)))
     }
 
     pub fn drain_unlocked(&mut self) -> impl Iterator<Item = Stamp> {
@@ -131,9 +149,10 @@ impl Transactions {
         let end = stamps.end;
         // Now the seal is waiting for them.
         for stamp in Vec::from_iter(self.unsettled.range(stamps).copied()) {
+            cx.events.note(Event::UnsettledAtClose);
             self.hasten(cx, stamp, false);
         }
-        // Its waiters are refused. A waiter always comes after what it waits for.
+        // Its waiters are refused. One that has yet to vote always comes after what it waits for.
         let refused = self.waiters.extract_if(..(end, end), |(_, waiter)| *waiter < end);
         self.due.extend(refused.map(|(_, waiter)| waiter));
     }
@@ -245,6 +264,7 @@ impl Transactions {
         self.set_lock(cx, stamp, Lock::None);
         self.unsettled.remove(&stamp);
         self.fallbacks.remove(&stamp);
+        self.appeals.end(stamp);
         let mut transaction = self.table.remove(&stamp).expect("only a known one is evicted");
         cx.policy.close_tab(&transaction.header, &mut transaction.pending.tab);
         cx.policy.reweigh(transaction.header.author(), transaction.weight, 0);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::quorum::FAULTS;
 use ledgerline_protocol::{
     Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp, limits, scan_version,
 };
@@ -23,7 +24,7 @@ use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Ruling, Vote};
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
-fn freshness(cx: &Context, part: &Part) -> Freshness {
+pub(super) fn freshness(cx: &Context, part: &Part) -> Freshness {
     let keys = part.items.iter().filter_map(|item| {
         let (read, (ours, is_misquoted)) = (item.read?, cx.ledger.version_for(item));
         Some(if read == ours && is_misquoted {
@@ -53,6 +54,7 @@ impl Transactions {
         from: Address,
         header: &Header,
         part: Arc<Part>,
+        slow: bool,
     ) -> Result<(), Refusal> {
         // The author's connection stands in for its signature.
         if from.party() != Party::Member(header.author()) || !header.names(cx.me.shard, &part) {
@@ -83,6 +85,7 @@ impl Transactions {
                 self.due.insert(header.stamp());
             }
         }
+        self.load_or_add(cx, header).pending.wants_slow_vote |= slow;
         self.answer_with_vote(cx, from, header);
         Ok(())
     }
@@ -110,7 +113,8 @@ impl Transactions {
         }
         let grace_is_over = cx.is_past_grace(header);
         let known = self.load(cx, header.stamp());
-        let ack = known.as_ref().and_then(|known| known.state.view()?.ack(header.stamp()));
+        let confirmation =
+            known.as_ref().and_then(|known| known.state.view()?.confirmation(header.stamp()));
         let abandoned = grace_is_over
             && known.as_ref().is_none_or(|it| {
                 it.part.is_none() && it.state.vote().is_none() && it.state.outcome().is_none()
@@ -127,7 +131,7 @@ impl Transactions {
             self.cast(cx, header, Ballot::abort(Reason::Abandoned));
         }
         self.answer_with_vote(cx, from, header);
-        cx.send_statement(from, header, ack);
+        cx.send_statement(from, header, confirmation);
         Ok(())
     }
 
@@ -147,7 +151,7 @@ impl Transactions {
     }
 
     /// Sends our vote now, or when there is one, and the outcome if we know it.
-    fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
+    pub(super) fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         let (vote, outcome) = (transaction.state.vote(), transaction.outcome_statement());
         // Who is asking may decide whether a part is still held back.
@@ -156,6 +160,9 @@ impl Transactions {
         match vote {
             Some(vote) => cx.send_vote(to, header, vote),
             None => add_asker(&mut transaction.pending.vote_askers, to),
+        }
+        if transaction.state.has_late_vote() {
+            cx.send_vote(to, header, Vote::Slow);
         }
         if vote.is_none() && is_owed {
             self.due.insert(header.stamp());
@@ -173,6 +180,7 @@ impl Transactions {
             let header = self.table.get(&stamp).map(|known| known.header.clone());
             if let Some(header) = header.filter(|header| cx.may_speak_on(header)) {
                 self.vote_if_possible(cx, &header);
+                self.pursue_appeal(cx, &header);
                 self.ack_if_justified(cx, &header);
             }
         }
@@ -258,10 +266,15 @@ impl Transactions {
             cx.events.note(Event::BehindReader);
             return abort(Reason::Overtaken);
         }
-        let pending = &mut self.load_or_add(cx, header).pending;
-        if pending.is_withdrawn {
+        if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
         }
+        // It might be prepared where the appealed one needs a late vote, and wait here for that one.
+        if self.appeals.rival_of(stamp, part).is_some() {
+            cx.events.note(Event::Displaced);
+            return abort(Reason::Overtaken);
+        }
+        let pending = &mut self.load_or_add(cx, header).pending;
         cx.policy.check(author, cx.now)?;
         cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;
 
@@ -276,14 +289,31 @@ impl Transactions {
             {
                 abort(Reason::Uncovered)
             }
-            ruling => self.review(cx, header, &rivals, &ruling).map(|()| ruling),
+            ruling => self.review(cx, header, &rivals, &ruling).map(|()| match ruling {
+                Ruling::Cast(it) if self.votes_slow(cx, header) => Ruling::Cast(it.slowed()),
+                ruling => ruling,
+            }),
         }
+    }
+
+    /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a
+    /// fifth, where a slow one lets the four abort. Safety does not depend on this.
+    fn votes_slow(&self, cx: &Context, header: &Header) -> bool {
+        let out = cx.peers.out(header.ts(), cx.now);
+        // A liar can send heartbeats and no votes. Then what it has stranded gives it away.
+        let is_short = out > FAULTS || (out > 0 && self.settled(cx) < cx.closed());
+        (is_short || self.table[&header.stamp()].pending.wants_slow_vote)
+            && !header.changes_charter()
     }
 
     fn cast(&mut self, cx: &mut Context, header: &Header, ballot: Ballot) {
         let vote = ballot.vote();
         self.record(cx, header, Fact::vote(ballot));
-        cx.events.note(if vote == Vote::Commit { Event::VotedCommit } else { Event::VotedAbort });
+        cx.events.note(match vote {
+            Vote::Commit => Event::VotedCommit,
+            Vote::Slow => Event::VotedSlow,
+            Vote::Abort(_) => Event::VotedAbort,
+        });
         if vote == Vote::Abort(Reason::Throttled) {
             cx.events.note(Event::Throttled);
         }
@@ -291,7 +321,7 @@ impl Transactions {
         for asker in std::mem::take(&mut transaction.pending.vote_askers) {
             cx.send_vote(asker, header, vote);
         }
-        cx.policy.voted(header, &mut transaction.pending.tab, vote.into_parts().0);
+        cx.policy.voted(header, &mut transaction.pending.tab, vote.decision());
         // One that has only lost a race here often commits all the same.
         let lost_race = matches!(vote, Vote::Abort(Reason::Overtaken | Reason::StaleRead));
         match transaction.lock {

@@ -64,6 +64,7 @@ fn subject(message: &Message) -> Option<Stamp> {
             Peer::Fetch { stamp, .. } => Some(*stamp),
             Peer::Outcome { header, .. }
             | Peer::Part { header, .. }
+            | Peer::Ack { header, .. }
             | Peer::Fallback { header, .. }
             | Peer::Propose { header, .. } => Some(header.stamp()),
             _ => None,
@@ -159,7 +160,7 @@ impl Transactions {
             && transaction.state.outcome().is_none();
         let is_wanted = match transaction.is_committed() {
             true => cx.epoch_of(stamp) < first_to_spill_whole(cx),
-            false => is_disputed || self.due.contains(&stamp),
+            false => is_disputed || self.appeals.has(stamp) || self.due.contains(&stamp),
         };
         !is_wanted && !self.unsettled.contains(&stamp)
     }
@@ -167,6 +168,11 @@ impl Transactions {
     fn may_be_spilled(&self, cx: &Context, stamp: Stamp) -> bool {
         let is_within = |through| (cx.ledger.applied() + 1..=through).contains(&cx.epoch_of(stamp));
         cx.ledger.spilled_through().is_some_and(is_within) && self.table.get(&stamp).is_none()
+    }
+
+    pub(super) fn is_spilled_commit(&self, cx: &Context, stamp: Stamp) -> bool {
+        self.may_be_spilled(cx, stamp)
+            && cx.ledger.store().get(None, &schema::spilled(true, stamp)).is_some()
     }
 
     /// Whether acting on a message could bring a transaction back.

@@ -1,12 +1,12 @@
 //! The client that splits the log shard's acks, so that only the fallback can decide.
 //!
-//! It needs 4 commit votes and 2 abort votes from one shard. Contention may hand it those. If not,
-//! it makes them: a replica that never got its part votes abort once the grace is over, and an
-//! equivocating liar that is asked twice votes both ways.
+//! It needs 4 commit votes and 3 abort votes from one shard. Contention may hand it those. If not,
+//! it makes them: a replica that never got its part votes abort once the grace is over, an appeal
+//! then draws its late vote, and an equivocating liar that is asked twice votes both ways.
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{NOT_FAST, REPLICAS};
 use ledgerline_protocol::{Decision, ReplicaId, Seat, Timestamp};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -30,7 +30,7 @@ impl Equivocate {
     pub fn open(plot: &mut Plot, dice: &mut ChaCha8Rng) -> Equivocate {
         let mut starved: Vec<ReplicaId> = plot.header().log_shard().replicas().collect();
         starved.shuffle(dice);
-        starved.truncate(dice.random_range(0..=VOUCH));
+        starved.truncate(dice.random_range(0..=NOT_FAST));
         let mut committers: Vec<Seat> = Seat::all().collect();
         committers.shuffle(dice);
         committers.truncate(REPLICAS / 2);
@@ -57,6 +57,7 @@ impl Ploy for Equivocate {
         if now >= self.next_inquiry {
             self.next_inquiry = now + ASK_EVERY;
             plot.inquire(self.starved.iter().copied());
+            plot.appeal();
         }
         Next::WakeAt(self.next_inquiry)
     }

@@ -121,7 +121,7 @@ impl Hostile {
     /// Queues a reply, if it is a signed one about a transaction that is still being followed.
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
         if let Reply::Signed { signed, macs, .. } = reply
-            && let Some((stamp, _)) = signed.statement.about()
+            && let Some(stamp) = signed.statement.stamp()
             && self.plots.contains_key(&stamp.id)
             && self.replies.len() < QUEUED
         {

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Certificate, Decision, Evidence, Header, Justification, Mac, Relayed, ReplicaId, Request, Seat,
-    ShardId, Signature, Signed, Statement, Submission, Timestamp, Timing, Verified,
+    Appeal, Certificate, Decision, Digest, Evidence, Header, Justification, Mac, Poll, Relayed,
+    ReplicaId, Request, Seat, ShardId, Signature, Signed, Statement, Strength, Submission,
+    Timestamp, Timing, Verified, VoteKind, Votes,
 };
 
 /// How a misbehaviour goes on after its opening move.
@@ -22,7 +23,7 @@ pub enum Next {
     Vanish,
 }
 
-type Tally = BTreeMap<(ShardId, Decision), BTreeMap<Seat, (Signature, Vec<Mac>)>>;
+type Signers = BTreeMap<Seat, (Signature, Vec<Mac>)>;
 
 pub struct Plot {
     submission: Submission,
@@ -31,18 +32,17 @@ pub struct Plot {
     pub wake: Timestamp,
     /// By then its epoch is closed, and there is no more harm to do.
     pub expires: Timestamp,
-    /// Whether it shows votes and acks under MACs, or in signatures.
+    /// Whether it shows votes and confirmations under MACs, or in signatures.
     relays: bool,
-    votes: Tally,
-    /// In view 0.
-    acks: Tally,
+    /// By the digest of what they signed.
+    said: BTreeMap<(ShardId, Digest), Signers>,
 }
 
 impl Plot {
     pub fn new(submission: Submission, timing: Timing, now: Timestamp, relays: bool) -> Plot {
         let expires = now + timing.horizon() + timing.close_after();
-        let (requests, votes, acks) = Default::default();
-        Plot { submission, timing, requests, wake: now, expires, relays, votes, acks }
+        let (requests, said) = Default::default();
+        Plot { submission, timing, requests, wake: now, expires, relays, said }
     }
 
     pub fn header(&self) -> &Header {
@@ -60,15 +60,8 @@ impl Plot {
 
     pub fn record(&mut self, from: ReplicaId, signed: Verified<Signed>, macs: Vec<Mac>) {
         let Signed { statement, signature } = signed.into_inner();
-        let ours = self.header().stamp();
-        let (tally, decision) = match statement {
-            Statement::Vote { stamp, decision } if stamp == ours => (&mut self.votes, decision),
-            Statement::Ack { stamp, view: 0, decision } if stamp == ours => {
-                (&mut self.acks, decision)
-            }
-            _ => return,
-        };
-        tally.entry((from.shard, decision)).or_default().insert(from.seat, (signature, macs));
+        let signers = self.said.entry((from.shard, statement.digest())).or_default();
+        signers.insert(from.seat, (signature, macs));
     }
 
     /// Sends their parts to the replicas that are `chosen`.
@@ -76,7 +69,8 @@ impl Plot {
         for (shard, part) in &self.submission.parts {
             for replica in shard.replicas().filter(|replica| chosen(*replica)) {
                 let header = self.submission.header.clone();
-                self.requests.push((replica, Request::Prepare { header, part: part.clone() }));
+                self.requests
+                    .push((replica, Request::Prepare { header, part: part.clone(), slow: false }));
             }
         }
     }
@@ -87,7 +81,7 @@ impl Plot {
         self.requests.extend(replicas.into_iter().map(inquiry));
     }
 
-    /// Asks the log shard's replicas that are `chosen` for an ack.
+    /// Asks the log shard's replicas that are `chosen` to decide.
     pub fn log(&mut self, justification: &Justification, chosen: impl Fn(Seat) -> bool) {
         let (stamp, decision) = (self.header().stamp(), justification.decision());
         for replica in self.header().log_shard().replicas().filter(|replica| chosen(replica.seat)) {
@@ -106,7 +100,9 @@ impl Plot {
             Evidence::Fast(ref votes) => {
                 Some(Statement::Vote { stamp, decision: votes.decision() })
             }
-            Evidence::Slow { view, decision, .. } => Some(Statement::Ack { stamp, view, decision }),
+            Evidence::Slow { view, decision, .. } => {
+                Some(Statement::Confirm { stamp, view, decision })
+            }
             Evidence::Vouched { .. } | Evidence::Sealed(_) => None,
         };
         for replica in self.replicas() {
@@ -119,20 +115,36 @@ impl Plot {
         }
     }
 
-    /// Every MAC for `recipient` on a vote or an ack, if this plot relays.
+    /// Appeals to each shard whose votes allow it.
+    pub fn appeal(&mut self) {
+        let split = self.header().shards().filter(|shard| self.poll(*shard).makes_appeal());
+        for shard in Vec::from_iter(split) {
+            let (commits, aborts) =
+                (self.votes(shard, Decision::Commit), self.votes(shard, Decision::Abort).first);
+            let request = Request::Appeal {
+                header: self.header().clone(),
+                appeal: Appeal { commits, aborts },
+            };
+            self.requests.extend(shard.replicas().map(|replica| (replica, request.clone())));
+        }
+    }
+
+    /// Every MAC for `recipient` on a vote or a confirmation, if this plot relays.
     fn relayed(&self, statement: Statement, recipient: ReplicaId) -> Option<Relayed> {
-        let (_, decision) = statement.about().filter(|_| self.relays)?;
-        let tally = if let Statement::Vote { .. } = statement { &self.votes } else { &self.acks };
         let place = self.header().replicas().position(|replica| replica == recipient)?;
-        let mac = |signer: ReplicaId| {
-            let (_, macs) = tally.get(&(signer.shard, decision))?.get(&signer.seat)?;
-            Some((signer, *macs.get(place)?))
+        let macs_on = |statement: Statement| {
+            let mac = |signer: ReplicaId| {
+                let (_, macs) = self.signers(signer.shard, statement)?.get(&signer.seat)?;
+                Some((signer, *macs.get(place)?))
+            };
+            self.header().replicas().filter_map(mac).collect()
         };
-        Some(Relayed { statement, macs: self.header().replicas().filter_map(mac).collect() })
+        let slow = VoteKind::Slow.statement(self.header().stamp());
+        self.relays.then(|| Relayed { statement, macs: macs_on(statement), slow: macs_on(slow) })
     }
 
     pub fn justification(&self, decision: Decision) -> Option<Justification> {
-        self.votes_for(decision, OVERLAP, VOUCH)
+        self.votes_for(decision, Strength::Justified)
     }
 
     /// A justification of the `preferred` decision, or failing that of the other.
@@ -142,41 +154,50 @@ impl Plot {
             .find_map(|one| self.justification(one))
     }
 
-    /// What shows the outcome, once the votes or the acks make it final.
+    /// What shows the outcome, once the votes or the confirmations of view 0 make it final.
     pub fn evidence(&self) -> Option<Evidence> {
-        [Decision::Commit, Decision::Abort].into_iter().find_map(|decision| {
-            let acks = || certificate(&self.acks, self.header().log_shard(), decision, RESPONSIVE);
-            let fast = self.votes_for(decision, REPLICAS, OVERLAP).map(Evidence::Fast);
-            fast.or_else(|| Some(Evidence::Slow { view: 0, decision, acks: acks()? }))
+        Decision::BOTH.into_iter().find_map(|decision| {
+            let said = Statement::Confirm { stamp: self.header().stamp(), view: 0, decision };
+            let confirmations = self.certificate(self.header().log_shard(), said);
+            let fast = self.votes_for(decision, Strength::Final).map(Evidence::Fast);
+            let is_confirmed = confirmations.0.len() >= OVERLAP;
+            fast.or(is_confirmed.then_some(Evidence::Slow { view: 0, decision, confirmations }))
         })
     }
 
-    fn votes_for(
-        &self,
-        decision: Decision,
-        commits: usize,
-        aborts: usize,
-    ) -> Option<Justification> {
+    fn votes_for(&self, decision: Decision, strength: Strength) -> Option<Justification> {
         let mut shards = self.header().shards();
-        let votes = |shard, at_least| certificate(&self.votes, shard, decision, at_least);
+        let votes = |shard| {
+            self.poll(shard).supports(decision, strength).then(|| self.votes(shard, decision))
+        };
         match decision {
-            Decision::Commit => shards
-                .map(|shard| votes(shard, commits))
-                .collect::<Option<_>>()
-                .map(Justification::Commit),
-            Decision::Abort => shards.find_map(|shard| {
-                Some(Justification::Abort { shard, votes: votes(shard, aborts)? })
-            }),
+            Decision::Commit => shards.map(votes).collect::<Option<_>>().map(Justification::Commit),
+            Decision::Abort => {
+                shards.find_map(|shard| Some(Justification::Abort { shard, votes: votes(shard)? }))
+            }
         }
     }
-}
 
-fn certificate(
-    tally: &Tally,
-    shard: ShardId,
-    decision: Decision,
-    at_least: usize,
-) -> Option<Certificate> {
-    let signatures = tally.get(&(shard, decision)).filter(|seats| seats.len() >= at_least)?;
-    Some(signatures.values().map(|(signature, _)| signature.clone()).collect())
+    fn poll(&self, shard: ShardId) -> Poll {
+        let cast = [VoteKind::Fast, VoteKind::Slow, VoteKind::Abort].into_iter().flat_map(|kind| {
+            let signers = self.signers(shard, kind.statement(self.header().stamp()));
+            signers.into_iter().flat_map(Signers::keys).map(move |seat| (*seat, kind))
+        });
+        Poll::new(self.header(), cast)
+    }
+
+    fn votes(&self, shard: ShardId, decision: Decision) -> Votes {
+        let [first, slow] = [VoteKind::first(decision), VoteKind::Slow]
+            .map(|kind| self.certificate(shard, kind.statement(self.header().stamp())));
+        Votes { first, slow }
+    }
+
+    fn signers(&self, shard: ShardId, statement: Statement) -> Option<&Signers> {
+        self.said.get(&(shard, statement.digest()))
+    }
+
+    fn certificate(&self, shard: ShardId, statement: Statement) -> Certificate {
+        let signers = self.signers(shard, statement).into_iter().flat_map(Signers::values);
+        signers.map(|(signature, _)| signature.clone()).collect()
+    }
 }

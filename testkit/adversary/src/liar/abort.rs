@@ -1,6 +1,6 @@
 //! The liar for which nothing ever commits.
 //!
-//! It votes abort before any honest replica can vote at all, acks abort whatever it is shown, says
+//! It votes abort before any honest replica can vote at all, confirms abort whatever it is shown, says
 //! that every outcome was abort and every epoch empty, and withholds what would show otherwise.
 
 use ledgerline_protocol::{
@@ -30,7 +30,7 @@ impl Tactic for Abort {
                 wire.vote(from, header, decision);
             }
             Message::Request(Request::Log { header, .. } | Request::LogRelayed { header, .. }) => {
-                wire.say(from, Statement::Ack { stamp: header.stamp(), view: 0, decision });
+                wire.say(from, Statement::Confirm { stamp: header.stamp(), view: 0, decision });
                 wire.say(from, Statement::Outcome { stamp: header.stamp(), decision });
             }
             _ => {}
@@ -40,7 +40,9 @@ impl Tactic for Abort {
     fn tell(&mut self, wire: &mut Wire, to: Address, mut message: Message) {
         if let Some(statement) = own_word(&mut message).map(|signed| signed.statement) {
             return match statement {
-                Statement::Vote { .. } | Statement::Ack { view: 0, .. }
+                Statement::Vote { .. }
+                | Statement::SlowVote { .. }
+                | Statement::Confirm { view: 0, .. }
                     if matches!(message, Message::Reply(_)) => {}
                 Statement::Report(report) => {
                     let empty =

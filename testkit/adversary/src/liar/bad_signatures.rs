@@ -39,9 +39,10 @@ fn spoil(wire: &mut Wire, signature: &mut Signature) {
 fn passed_on(message: &mut Message) -> Option<&mut Signature> {
     let certificate = match message {
         Message::Request(Request::Log { justification, .. }) => votes(justification)?,
+        Message::Request(Request::Appeal { appeal, .. }) => &mut appeal.aborts,
         Message::Request(Request::Decide { evidence, .. }) => match evidence {
             Evidence::Fast(justification) => votes(justification)?,
-            Evidence::Slow { acks, .. } => acks,
+            Evidence::Slow { confirmations, .. } => confirmations,
             Evidence::Vouched { outcomes, .. } => outcomes,
             Evidence::Sealed(receipt) => &mut receipt.seal.signatures,
         },
@@ -63,7 +64,7 @@ fn passed_on(message: &mut Message) -> Option<&mut Signature> {
 
 fn votes(justification: &mut Justification) -> Option<&mut Certificate> {
     match justification {
-        Justification::Commit(shards) => shards.first_mut(),
-        Justification::Abort { votes, .. } => Some(votes),
+        Justification::Commit(shards) => Some(&mut shards.first_mut()?.first),
+        Justification::Abort { votes, .. } => Some(&mut votes.first),
     }
 }

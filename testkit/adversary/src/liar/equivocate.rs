@@ -5,15 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Decision, Digest, Header, Message, Peer, Report, Seat, Signed, Statement,
+    Address, Decision, Digest, Epoch, Header, Message, Peer, Report, Seat, Signed, Statement,
     TransactionId, View,
 };
 use rand::RngExt;
 
 use super::Tactic;
-use super::wire::{Wire, deciding, opposite, own_word};
+use super::wire::{Wire, deciding, own_word, resistance, view_change};
 use crate::recent::Recent;
 
 const QUESTIONS: usize = 8_192;
@@ -22,7 +22,7 @@ const VIEWS: usize = 1_024;
 pub struct Equivocate {
     /// What each party was last told on each question.
     told: Recent<(Address, Digest), Decision>,
-    /// Peers' view changes, from which a leader can pick the majority that it wants.
+    /// Peers' view changes, from which a leader can pick those that suit it.
     view_changes: Recent<(TransactionId, View), BTreeMap<Seat, Signed>>,
 }
 
@@ -35,7 +35,7 @@ impl Equivocate {
         let question = deciding(statement, Decision::Commit).digest();
         let either = || if wire.one_in(2) { Decision::Commit } else { Decision::Abort };
         let told = self.told.entry((to, question), either);
-        *told = opposite(*told);
+        *told = told.opposite();
         deciding(statement, *told)
     }
 
@@ -49,18 +49,18 @@ impl Equivocate {
         own: Vec<Signed>,
     ) {
         let decision = if is_even(to) { Decision::Commit } else { Decision::Abort };
-        let wanted = Statement::ViewChange { stamp: header.stamp(), view, decision };
+        let wanted = view_change(header.stamp(), view, decision);
         let known = self.view_changes.entry((header.id(), view), BTreeMap::new);
         known.extend(own.into_iter().map(|signed| (signed.signature.seat, signed)));
         known.remove(&wire.me.seat);
 
         let mut view_changes: Vec<Signed> = known.values().cloned().collect();
-        view_changes.sort_by_key(|signed| signed.statement != wanted);
-        view_changes.truncate(RESPONSIVE - 1);
+        view_changes.sort_by_key(|signed| resistance(signed.statement, decision));
+        view_changes.truncate(OVERLAP - 1);
         wire.sign_for_peer(to, wanted, move |signed| {
             view_changes.push(signed);
             view_changes.sort_by_key(|signed| signed.signature.seat);
-            Peer::Propose { header, view, view_changes }
+            Peer::Propose { header, view, decision, view_changes }
         });
     }
 }
@@ -88,13 +88,14 @@ impl Tactic for Equivocate {
         }
         let Message::Peer(peer) = message else { return wire.send(to, message) };
         match *peer {
-            Peer::Propose { header, view, view_changes } => {
+            Peer::Propose { header, view, view_changes, .. } => {
                 self.propose(wire, to, header, view, view_changes);
             }
             Peer::Beacon(mut beacon) => {
                 let error = wire.charter.timing().close_after() * wire.dice.random_range(1..4);
                 beacon.clock =
                     if is_even(to) { beacon.clock + error } else { beacon.clock - error };
+                beacon.settled = if is_even(to) { Epoch(u64::MAX) } else { Epoch(0) };
                 wire.peer(to, Peer::Beacon(beacon));
             }
             Peer::Listing { epoch, mut committed, more } => {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Address, Beacon, Decision, Evidence, HandOver, Header, Justification, Membership, Message,
     Page, Part, Peer, Position, Receipt, Reply, Report, Request, Seal, SealedIds, Signed,
@@ -12,7 +12,7 @@ use ledgerline_protocol::{
 
 use super::Tactic;
 use super::fakes::{self, YEAR};
-use super::wire::{Wire, deciding, opposite, own_word};
+use super::wire::{Wire, deciding, own_word, view_change};
 
 /// One in so many of the transactions that it is sent sets off an attack on its peers.
 const ATTACK_ONE_IN: u32 = 16;
@@ -30,7 +30,7 @@ impl Tactic for Forge {
             Message::Request(Request::Inquire { header }) => {
                 wire.vote(from, header, Decision::Commit)
             }
-            Message::Request(Request::Prepare { header, part }) => {
+            Message::Request(Request::Prepare { header, part, .. }) => {
                 wire.vote(from, header, Decision::Commit);
                 let real = self.model.insert((header.clone(), part.clone()));
                 if wire.one_in(ATTACK_ONE_IN) {
@@ -50,11 +50,15 @@ impl Tactic for Forge {
 
     fn tell(&mut self, wire: &mut Wire, to: Address, mut message: Message) {
         if let Some(statement) = own_word(&mut message).map(|signed| signed.statement) {
-            return match (statement, statement.about()) {
-                (Statement::Vote { .. }, _) => {}
+            return match (statement, statement.decision()) {
+                (Statement::Vote { .. } | Statement::SlowVote { .. }, _) => {}
+                (Statement::ViewChange { stamp, view, past }, _) => {
+                    let truth = past.acked.latest().map_or(Decision::Commit, |(_, it)| it);
+                    wire.restate(to, message, view_change(stamp, view, truth.opposite()))
+                }
                 (Statement::Report(report), _) => forge_epoch(wire, to, report),
-                (_, Some((_, truth))) => {
-                    wire.restate(to, message, deciding(statement, opposite(truth)))
+                (_, Some(truth)) => {
+                    wire.restate(to, message, deciding(statement, truth.opposite()))
                 }
                 (_, None) => wire.send(to, message),
             };
@@ -72,7 +76,14 @@ impl Forge {
         match &mut peer {
             Peer::Beacon(beacon) => {
                 let (clock, epoch) = (beacon.clock + YEAR, beacon.sealed + 1_000_000);
-                *beacon = Beacon { clock, sealed: epoch, applied: epoch, oldest: epoch };
+                *beacon = Beacon {
+                    clock,
+                    sealed: epoch,
+                    applied: epoch,
+                    oldest: epoch,
+                    settled: epoch,
+                    ..*beacon
+                };
             }
             Peer::Witnessed(position) => {
                 position.sequence = position.sequence.saturating_add(1_000)
@@ -101,7 +112,7 @@ impl Forge {
             }
             Peer::Page { digest, .. } => *digest = wire.any_digest(),
             Peer::HandOver(hand_over) => self.pad(wire, hand_over),
-            Peer::Propose { view_changes, .. } => view_changes.truncate(RESPONSIVE - 1),
+            Peer::Propose { view_changes, .. } => view_changes.truncate(OVERLAP - 1),
             _ => {}
         }
         wire.peer(to, peer);
@@ -129,7 +140,11 @@ fn impersonate(wire: &mut Wire, real: &(Header, Arc<Part>)) {
         for (header, part) in [real.clone(), (forged.header.clone(), forged.part.clone())] {
             wire.send(
                 peer,
-                Message::Request(Request::Prepare { header: header.clone(), part: part.clone() }),
+                Message::Request(Request::Prepare {
+                    header: header.clone(),
+                    part: part.clone(),
+                    slow: false,
+                }),
             );
             wire.peer(peer, Peer::Part { header, part });
         }
@@ -137,7 +152,7 @@ fn impersonate(wire: &mut Wire, real: &(Header, Arc<Part>)) {
         wire.sign(peer, Statement::Vote { stamp, decision }, move |vote| {
             let votes = fakes::certificate(&vote.signature, under_every_seat);
             let evidence =
-                Evidence::Fast(Justification::Commit(vec![votes; header.shards().len()]));
+                Evidence::Fast(Justification::Commit(vec![votes.into(); header.shards().len()]));
             Message::Request(Request::Decide { header, evidence })
         });
         let header = forged.header.clone();
@@ -159,23 +174,21 @@ fn derail(wire: &mut Wire, real: &Header) {
             let votes = fakes::certificate(&vote.signature, under_every_seat);
             Message::Request(Request::Log {
                 header,
-                justification: Justification::Abort { shard, votes },
+                justification: Justification::Abort { shard, votes: votes.into() },
             })
         });
         let (header, view) = (real.clone(), if wire.one_in(2) { View::MAX } else { 1_000 });
-        wire.sign_for_peer(peer, Statement::ViewChange { stamp, view, decision }, |signed| {
-            Peer::Fallback { header, signed }
+        wire.sign_for_peer(peer, view_change(stamp, view, decision), |signed| Peer::Fallback {
+            header,
+            signed,
         });
         let header = real.clone();
-        wire.sign_for_peer(
-            peer,
-            Statement::ViewChange { stamp, view: led, decision },
-            move |signed| Peer::Propose {
-                header,
-                view: led,
-                view_changes: vec![signed; RESPONSIVE],
-            },
-        );
+        wire.sign_for_peer(peer, view_change(stamp, led, decision), move |signed| Peer::Propose {
+            header,
+            view: led,
+            decision,
+            view_changes: vec![signed; OVERLAP],
+        });
     }
 }
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Finding, Hasher, Header, MacKeys, Message, Peer,
-    ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp, Statement, Tag, Timestamp,
+    Address, Answer, Charter, Decision, Digest, Finding, Hasher, Header, LastViews, MacKeys,
+    Message, Past, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp, Statement,
+    Tag, Timestamp, View,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -153,15 +154,13 @@ impl Wire {
         self.signer.sign_one(statement)
     }
 
-    /// Replies with a vote, an ack or an outcome.
+    /// Replies with a vote, a confirmation or an outcome.
     pub fn say(&mut self, to: Address, statement: Statement) {
         let aborts = matches!(statement, Statement::Vote { decision: Decision::Abort, .. });
         let reason = aborts.then(|| super::fakes::reason(self));
-        let header = statement.about().and_then(|(stamp, _)| self.headers.get(&stamp));
-        let macs = match (statement, header) {
-            (Statement::Vote { .. } | Statement::Ack { .. }, Some(header)) => {
-                self.mac_keys.macs(header, &statement)
-            }
+        let header = statement.stamp().and_then(|stamp| self.headers.get(&stamp));
+        let macs = match header {
+            Some(header) if statement.is_relayed() => self.mac_keys.macs(header, &statement),
             _ => Vec::new(),
         };
         self.sign(to, statement, move |signed| Reply::Signed { signed, reason, macs }.into());
@@ -209,6 +208,7 @@ pub fn own_word(message: &mut Message) -> Option<&mut Signed> {
         Message::Reply(Reply::Signed { signed, .. }) => Some(signed),
         Message::Peer(peer) => match &mut **peer {
             Peer::Outcome { outcome: signed, .. }
+            | Peer::Ack { signed, .. }
             | Peer::Fallback { signed, .. }
             | Peer::Report(signed) => Some(signed),
             _ => None,
@@ -222,17 +222,23 @@ pub fn deciding(statement: Statement, decision: Decision) -> Statement {
     match statement {
         Statement::Vote { stamp, .. } => Statement::Vote { stamp, decision },
         Statement::Ack { stamp, view, .. } => Statement::Ack { stamp, view, decision },
-        Statement::ViewChange { stamp, view, .. } => {
-            Statement::ViewChange { stamp, view, decision }
-        }
+        Statement::SlowVote { .. } if decision == Decision::Commit => statement,
+        Statement::SlowVote { stamp } => Statement::Vote { stamp, decision },
+        Statement::Confirm { stamp, view, .. } => Statement::Confirm { stamp, view, decision },
+        Statement::ViewChange { stamp, view, .. } => view_change(stamp, view, decision),
         Statement::Outcome { stamp, .. } => Statement::Outcome { stamp, decision },
         Statement::Report(_) | Statement::Position(_) => statement,
     }
 }
 
-pub fn opposite(decision: Decision) -> Decision {
-    match decision {
-        Decision::Commit => Decision::Abort,
-        Decision::Abort => Decision::Commit,
-    }
+/// The view change that does the most for `decision`.
+pub fn view_change(stamp: Stamp, view: View, decision: Decision) -> Statement {
+    let lately = LastViews::default().with(view.saturating_sub(1), decision);
+    Statement::ViewChange { stamp, view, past: Past { acked: lately, confirmed: lately } }
+}
+
+/// Orders view changes by how much they stand in the way of a proposal of `decision`.
+pub fn resistance(statement: Statement, decision: Decision) -> impl Ord + use<> {
+    let Statement::ViewChange { past, .. } = statement else { return None };
+    Some((past.confirmed.of(decision.opposite()), std::cmp::Reverse(past.acked.of(decision))))
 }

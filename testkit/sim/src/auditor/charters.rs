@@ -29,7 +29,7 @@ impl Auditor {
         for replica in chain.replicas() {
             let key = before.replica(replica).key;
             let counts = |said: &Signed| {
-                let ts = said.statement.about().map(|(stamp, _)| stamp.ts);
+                let ts = said.statement.stamp().map(|stamp| stamp.ts);
                 ts.is_none_or(|ts| ts < chain.begins() || chain.replica(replica).key == key)
             };
             // A key that had not heard of its retirement may have spoken for its successor's time.

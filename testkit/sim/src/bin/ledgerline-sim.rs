@@ -20,7 +20,7 @@ struct Options {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1)]
     seeds: u64,
-    /// The first seed.
+    /// The first seed. From 1000000000000 on, each has a liar and an outage together.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Print every message and fault.

@@ -19,7 +19,7 @@ use crate::{Ticket, ms};
 const PROMISED: Duration = Duration::from_secs(5);
 
 /// Takes no part in the storm.
-const NEWCOMER: MemberId = MemberId(6);
+pub(super) const NEWCOMER: MemberId = MemberId(6);
 
 /// How long it takes a window that is shut to open again, and more.
 const WINDOW_REOPENS: Duration = Duration::from_secs(2);
@@ -360,9 +360,9 @@ impl Run {
                 }
             }
             Done::Unknown { header } => {
-                let late = self.plan.is_fair;
+                let late = self.plan.is_fair && !self.waits_for_a_fifth(&header);
                 assert!(!late, "{:?} took over {PROMISED:?} with a quorum up", header.stamp());
-                errand.unknown = Some(header);
+                self.errands[index].unknown = Some(header);
             }
             other => unreachable!("no errand ends in {other:?}"),
         }

@@ -43,6 +43,10 @@ impl Fault {
         ]
     };
 
+    /// A third replica that restarts has to wait for one of the two that are out.
+    pub const BESIDE_AN_OUTAGE: [Fault; 5] =
+        [Fault::Pause, Fault::Isolate, Fault::Partition, Fault::Censor, Fault::Clock];
+
     fn strikes_many(self) -> bool {
         matches!(self, Fault::Blackout | Fault::Partition | Fault::Censor | Fault::QuorumLoss)
     }
@@ -51,7 +55,7 @@ impl Fault {
 /// A replica whose disk has let it down, until its shard has sealed all that it cannot sign for.
 #[derive(Clone, Copy)]
 pub struct DiskTrouble {
-    replica: ReplicaId,
+    pub replica: ReplicaId,
     /// When it was seen serving again.
     back: Option<Timestamp>,
 }
@@ -89,11 +93,8 @@ impl Run {
                 return;
             }
         }
-        // Faults matter most while something is in flight.
         if self.dice.chance(0.6) {
-            self.burst();
-            let lead = self.dice.up_to(4 * self.plan.weather.latency + ms(3));
-            self.run_agenda(lead);
+            self.lead_in();
         }
         match fault {
             Fault::Crash => self.crash(victim, outage),
@@ -132,6 +133,13 @@ impl Run {
             Fault::Clock => self.move_clock(victim),
             _ => self.strike_disk(fault, victim, outage / 4),
         }
+    }
+
+    /// Faults matter most while something is in flight.
+    pub(super) fn lead_in(&mut self) {
+        self.burst();
+        let lead = self.dice.up_to(4 * self.plan.weather.latency + ms(3));
+        self.run_agenda(lead);
     }
 
     fn crash(&mut self, victim: ReplicaId, outage: Duration) {

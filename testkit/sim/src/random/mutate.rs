@@ -41,6 +41,7 @@ fn signed_in(message: &mut Message) -> Option<&mut Signed> {
             Peer::Position(signed)
             | Peer::Report(signed)
             | Peer::Outcome { outcome: signed, .. }
+            | Peer::Ack { signed, .. }
             | Peer::Fallback { signed, .. } => Some(signed),
             _ => None,
         },
@@ -51,7 +52,7 @@ fn signed_in(message: &mut Message) -> Option<&mut Signed> {
 /// Makes a reply's MACs fit its statement again, so that the lie gets past them too.
 fn remake_macs(message: &mut Message, headers: &BTreeMap<Stamp, Header>, keys: &MacKeys) {
     if let Message::Reply(Reply::Signed { signed, macs, .. }) = message
-        && let Some(header) = signed.statement.about().and_then(|(stamp, _)| headers.get(&stamp))
+        && let Some(header) = signed.statement.stamp().and_then(|stamp| headers.get(&stamp))
     {
         *macs = match signed.statement {
             Statement::Outcome { .. } => Vec::new(),

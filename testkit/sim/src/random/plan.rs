@@ -11,6 +11,10 @@ use super::paths::Path;
 use crate::dice::Dice;
 use crate::{Hardware, Setup, Weather, ms, replica};
 
+/// One seed in so many has a liar and an outage together, and so has every seed from this one on.
+const OUTAGE_ONE_IN: u64 = 5;
+pub const OUTAGES_FROM: u64 = 1_000_000_000_000;
+
 /// A shard's one lasting fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traitor {
@@ -51,6 +55,8 @@ pub struct Plan {
     pub hints: bool,
     /// One entry for each shard.
     pub traitors: Vec<Option<(ReplicaId, Traitor)>>,
+    /// Empty, or for each shard an honest replica that goes out for good beside its liar.
+    pub out: Vec<ReplicaId>,
     /// Faults strike one seat only, so every shard keeps a connected quorum throughout, and honest
     /// transactions must end soon.
     pub is_fair: bool,
@@ -69,6 +75,25 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(seed: u64, dice: &mut Dice) -> Plan {
+        let mut plan = Plan::draw_any(seed, dice);
+        if seed >= OUTAGES_FROM || seed % OUTAGE_ONE_IN == 3 {
+            plan.add_outage(dice);
+        }
+        plan
+    }
+
+    fn add_outage(&mut self, dice: &mut Dice) {
+        for (shard, traitor) in (0..).zip(&mut self.traitors) {
+            let (seat, any) = (dice.within(0..=5), dice.pick(&LiarKind::ALL));
+            let kind =
+                dice.pick(&[Traitor::Liar(LiarKind::Silent), Traitor::Liar(any), Traitor::Sleeper]);
+            *traitor = Some((replica(shard, seat), kind));
+            self.out.push(replica(shard, seat + dice.within(1..=5)));
+        }
+        self.kinds_of_fault.fill_with(|| dice.pick(&Fault::BESIDE_AN_OUTAGE));
+    }
+
+    fn draw_any(seed: u64, dice: &mut Dice) -> Plan {
         let cargo =
             dice.weighted(&[(96, Cargo::Light), (2, Cargo::LargeValues), (2, Cargo::ManyKeys)]);
         let is_heavy = cargo != Cargo::Light;
@@ -98,6 +123,7 @@ impl Plan {
             skew_ms: dice.pick(&[0, 2, timing.skew_ms.into()]),
             hints: dice.chance(0.5),
             traitors: (0..shards).map(|shard| traitor(dice, shard)).collect(),
+            out: Vec::new(),
             is_fair,
             storm,
             bursts: dice.within(2..=4 + 2 * seconds),

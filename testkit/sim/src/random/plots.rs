@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Decision, Draft, Evidence, Header, Key, MemberId, Query, ReplicaId, Request, ShardId,
-    Statement, Submission, Target, Version,
+    Decision, Draft, Header, Key, MemberId, Query, ReplicaId, Request, ShardId, Submission, Target,
+    Version,
 };
 
 use super::faults::Fault;
@@ -34,7 +34,8 @@ pub enum Move {
 const STALLS_IN_A_ROW: u32 = 4;
 
 impl Run {
-    /// Gives a part to just enough replicas that the rest, asked after the grace, justify abort.
+    /// Gives a part to just enough replicas for an appeal, so that the rest, asked after the grace,
+    /// justify abort, and by their late votes commit.
     pub(super) fn split_acks(&mut self) {
         let (author, key) = (self.dice.pick(&HOSTILE_MEMBERS), self.any_key("rec"));
         // An author can draw ids until its accomplice is to lead the first view.
@@ -45,7 +46,8 @@ impl Run {
                 break submission;
             }
         };
-        let voters = self.barely_enough_voters(submission.header.log_shard());
+        let mut voters = self.barely_enough_voters(submission.header.log_shard());
+        voters.truncate(voters.len() - self.dice.index(2));
         self.offer(&submission, &voters);
         let header = submission.header;
         let mut delay = self.plan.setup.timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
@@ -63,7 +65,9 @@ impl Run {
         self.coverage.add(Path::SecretCommit);
         let shard = self.any_replica().shard;
         let key = Key::from(format!("once/r{}/secret/k{}", shard.0, self.scheduled));
-        let voters = self.barely_enough_voters(shard);
+        let mut voters = self.barely_enough_voters(shard);
+        // One fewer, and it takes a late vote.
+        voters.truncate(voters.len() - self.dice.index(2));
         self.create(&key, voters.clone());
         for _ in 0..4 {
             let delay = self.dice.up_to(self.plan.storm);
@@ -99,6 +103,7 @@ impl Run {
                 }
             }
             Move::Split(header) => {
+                self.appeal(&header, header.log_shard());
                 self.show_justifications(&header);
                 self.meddle_in_fallback(&header);
                 self.show_evidence(&header, header.log_shard());
@@ -135,8 +140,9 @@ impl Run {
 
     fn offer(&mut self, submission: &Submission, voters: &[ReplicaId]) {
         let (header, (_, part)) = (&submission.header, &submission.parts[0]);
+        let slow = self.dice.chance(0.2);
         for voter in voters {
-            let request = Request::Prepare { header: header.clone(), part: part.clone() };
+            let request = Request::Prepare { header: header.clone(), part: part.clone(), slow };
             self.world.send(raw(header.author()), *voter, request);
         }
     }
@@ -147,24 +153,29 @@ impl Run {
         let author = self.dice.pick(&HOSTILE_MEMBERS);
         let submission = self.world.build(author, &Draft { reads, writes, ..Draft::default() });
         self.offer(&submission, &voters);
-        for round in 1..=3 {
-            let next = Move::Conclude(submission.header.clone(), voters.clone());
-            self.schedule(round * self.round_trip(), Action::Plot(next));
+        let (header, mut delay) = (submission.header, ms(0));
+        if voters.len() < OVERLAP && self.dice.chance(0.5) {
+            delay = self.plan.setup.timing.grace() + ms(self.plan.skew_ms);
+            self.schedule(delay, Action::Plot(Move::Inquire(header.clone())));
+            delay += self.dice.up_to(self.plan.storm / 4);
+        }
+        for round in 1..=5 {
+            let next = Move::Conclude(header.clone(), voters.clone());
+            self.schedule(delay + round * self.round_trip(), Action::Plot(next));
         }
     }
 
     fn conclude(&mut self, header: &Header, confidants: &[ReplicaId]) {
         let (from, shard, decision) = (raw(header.author()), header.log_shard(), Decision::Commit);
         if self.world.outcome(header).is_none() {
+            self.appeal(header, shard);
             for replica in shard.replicas() {
                 let request = self.log_request(header, shard, decision, replica);
                 self.world.send(from, replica, request);
             }
             return;
         }
-        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision };
-        let evidence =
-            Evidence::Slow { view: 0, decision, acks: self.world.certificate(shard, ack) };
+        let evidence = self.world.confirmations(header, 0, decision);
         let request = Request::Decide { header: header.clone(), evidence };
         confidants.iter().for_each(|each| self.world.send(from, *each, request.clone()));
     }

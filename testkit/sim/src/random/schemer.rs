@@ -3,19 +3,24 @@
 //! It assembles whatever it can for either decision, and shows it to some replicas whether or not
 //! it is enough. So a quorum that is one too small is found by being offered one signature too few.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, Justification, Mac, Message, Part, Peer,
-    Relayed, ReplicaId, Request, Seal, ShardId, Signed, Statement, View,
+    Address, Certificate, Decision, Evidence, Header, LastViews, Mac, Message, Part, Past, Peer,
+    Relayed, ReplicaId, Request, Seal, ShardId, Signed, Stamp, Statement, View,
 };
 
 use super::paths::Path;
 use super::{HOSTILE_MEMBERS, Run};
 use crate::raw;
 
-const DECISIONS: [Decision; 2] = [Decision::Commit, Decision::Abort];
+/// The view change that does the most for `decision`.
+fn view_change_for(stamp: Stamp, view: View, decision: Decision) -> Statement {
+    let lately = LastViews::default().with(view.saturating_sub(1), decision);
+    Statement::ViewChange { stamp, view, past: Past { acked: lately, confirmed: lately } }
+}
 
 impl Run {
     pub(super) fn scheme(&mut self, victim: Option<ReplicaId>) {
@@ -31,11 +36,12 @@ impl Run {
         let Some(header) = self.any_header() else { return };
         for _ in 0..self.dice.within(1..=3) {
             let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
-            match self.dice.within(1..=7) {
+            match self.dice.within(1..=9) {
                 1 => self.replay_request(&header, shard),
                 2 => self.show_justifications(&header),
                 3..=4 => self.show_evidence(&header, shard),
                 5..=6 => self.meddle_in_fallback(&header),
+                7..=8 => self.appeal(&header, shard),
                 _ => self.meddle_in_sealing(shard),
             }
         }
@@ -72,22 +78,24 @@ impl Run {
     /// Invites a replica to contradict what it has lately said.
     fn question(&mut self, victim: ReplicaId) {
         let said = self.world.auditor.cases().rev().filter_map(|case| {
-            let mut own = case.statements().filter(|(by, _)| *by == victim);
-            Some((case.header.clone(), own.next_back()?.1.about()?.1))
+            let own = case.statements().filter(|(by, _)| *by == victim);
+            Some((case.header.clone(), own.rev().find_map(|(_, said)| said.decision())?))
         });
         for (header, decision) in said.take(4).collect::<Vec<_>>() {
-            let opposite = DECISIONS[usize::from(decision == Decision::Commit)];
-            let log = self.log_request(&header, victim.shard, opposite, victim);
+            let log = self.log_request(&header, victim.shard, decision.opposite(), victim);
             let from = self.accomplice(&header);
             self.world.send(from, victim, Request::Inquire { header: header.clone() });
             self.world.send(from, victim, log);
+            self.world.send(from, victim, self.world.appeal(&header, victim.shard));
         }
     }
 
     fn replay_request(&mut self, header: &Header, shard: ShardId) {
         let part = self.world.auditor.case(header).and_then(|case| case.parts.get(&shard));
         let request = match part.cloned().filter(|_| self.dice.chance(0.6)) {
-            Some(part) => Request::Prepare { header: header.clone(), part },
+            Some(part) => {
+                Request::Prepare { header: header.clone(), part, slow: self.dice.chance(0.3) }
+            }
             None => Request::Inquire { header: header.clone() },
         };
         self.tell_some(self.accomplice(header), shard, request);
@@ -105,7 +113,10 @@ impl Run {
         if self.dice.chance(0.5) {
             Request::LogRelayed { votes: self.relay(&header, vote, to), header }
         } else {
-            Request::Log { justification: self.justification(&header, shard, decision), header }
+            Request::Log {
+                justification: self.world.justification(&header, shard, decision),
+                header,
+            }
         }
     }
 
@@ -116,7 +127,7 @@ impl Run {
             0..=1 => relayed.macs = relayed.macs.iter().flat_map(|mac| [*mac; 2]).collect(),
             2 => relayed = self.world.reflected(header, statement, to),
             3 => {
-                let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
+                let (stamp, decision) = (header.stamp(), self.dice.pick(&Decision::BOTH));
                 relayed.macs =
                     self.world.relayed(header, Statement::Vote { stamp, decision }, to).macs;
             }
@@ -130,19 +141,14 @@ impl Run {
         relayed
     }
 
-    fn justification(&self, header: &Header, shard: ShardId, decision: Decision) -> Justification {
-        let vote = Statement::Vote { stamp: header.stamp(), decision };
-        let votes = |shard| self.world.certificate(shard, vote);
-        match decision {
-            Decision::Commit => Justification::Commit(header.shards().map(votes).collect()),
-            Decision::Abort => Justification::Abort { shard, votes: votes(shard) },
-        }
+    pub(super) fn appeal(&mut self, header: &Header, shard: ShardId) {
+        self.tell_some(self.accomplice(header), shard, self.world.appeal(header, shard));
     }
 
     pub(super) fn show_justifications(&mut self, header: &Header) {
         let shard = self.dice.pick(&header.shards().collect::<Vec<_>>());
         for replica in header.log_shard().replicas() {
-            let decision = self.dice.pick(&DECISIONS);
+            let decision = self.dice.pick(&Decision::BOTH);
             let request = self.log_request(header, shard, decision, replica);
             self.world.send(self.accomplice(header), replica, request);
         }
@@ -159,22 +165,20 @@ impl Run {
     }
 
     pub(super) fn show_evidence(&mut self, header: &Header, shard: ShardId) {
-        let (stamp, decision) = (header.stamp(), self.dice.pick(&DECISIONS));
+        let (stamp, decision) = (header.stamp(), self.dice.pick(&Decision::BOTH));
         let view = self.dice.within(0..=self.highest_view(header).into()) as View;
-        let acks =
-            self.world.certificate(header.log_shard(), Statement::Ack { stamp, view, decision });
         let mut outcomes = self.world.certificate(shard, Statement::Outcome { stamp, decision });
         if self.dice.chance(0.3) {
             outcomes = Certificate([outcomes.0.clone(), outcomes.0].concat());
         }
         if self.dice.chance(0.5) {
             let said =
-                [Statement::Vote { stamp, decision }, Statement::Ack { stamp, view, decision }];
+                [Statement::Vote { stamp, decision }, Statement::Confirm { stamp, view, decision }];
             return said.into_iter().for_each(|said| self.relay_evidence(header, shard, said));
         }
         for evidence in [
-            Evidence::Fast(self.justification(header, shard, decision)),
-            Evidence::Slow { view, decision, acks },
+            Evidence::Fast(self.world.justification(header, shard, decision)),
+            self.world.confirmations(header, view, decision),
             Evidence::Vouched { shard, decision, outcomes },
         ] {
             let request = Request::Decide { header: header.clone(), evidence };
@@ -209,16 +213,17 @@ impl Run {
         shard.replicas().find(|replica| self.world.is_faulty(*replica))
     }
 
-    /// Acks and changes view both ways, and if it leads a view, proposes both decisions.
+    /// Acks, confirms and changes view both ways, and if it leads a view, proposes both decisions.
     pub(super) fn meddle_in_fallback(&mut self, header: &Header) {
         let (shard, stamp, header) = (header.log_shard(), header.stamp(), header.clone());
         let Some(liar) = self.faulty_replica(shard) else { return };
         let highest = self.highest_view(&header);
-        for decision in DECISIONS {
+        for decision in Decision::BOTH {
             let view = highest + self.dice.pick(&[0, 0, 1, 1_000]);
             let statements = [
                 Statement::Ack { stamp, view, decision },
-                Statement::ViewChange { stamp, view, decision },
+                Statement::Confirm { stamp, view, decision },
+                view_change_for(stamp, view, decision),
             ];
             let signed = self.world.sign(liar, self.dice.pick(&statements));
             self.tell_some(liar.into(), shard, Peer::Fallback { header: header.clone(), signed });
@@ -226,31 +231,36 @@ impl Run {
             let Some(view) = (1..=highest).rfind(|view| stamp.id.leader(*view) == liar.seat) else {
                 continue;
             };
-            let view_changes = self.view_changes_favouring(&header, view, decision);
+            let view_changes = self.view_changes_favouring(&header, liar, view, decision);
             self.tell_some(
                 liar.into(),
                 shard,
-                Peer::Propose { header: header.clone(), view, view_changes },
+                Peer::Propose { header: header.clone(), view, decision, view_changes },
             );
         }
     }
 
+    /// The liar's own, and those that stand least in the way.
     fn view_changes_favouring(
         &mut self,
         header: &Header,
+        liar: ReplicaId,
         view: View,
         decision: Decision,
     ) -> Vec<Signed> {
-        let mut chosen: Vec<Signed> = Vec::new();
-        for decision in [decision, DECISIONS[usize::from(decision == Decision::Commit)]] {
-            let statement = Statement::ViewChange { stamp: header.stamp(), view, decision };
-            for signature in self.world.certificate(header.log_shard(), statement).0 {
-                if chosen.iter().all(|other| other.signature.seat != signature.seat) {
-                    chosen.push(Signed { statement, signature });
-                }
+        let resistance = |signed: &Signed| match signed.statement {
+            Statement::ViewChange { stamp, view: of, past }
+                if (stamp, of) == (header.stamp(), view) =>
+            {
+                Some((past.confirmed.of(decision.opposite()), Reverse(past.acked.of(decision))))
             }
-        }
-        chosen.truncate(RESPONSIVE - self.dice.pick(&[0, 0, 1, 2]));
+            _ => None,
+        };
+        let said = liar.peers().flat_map(|peer| self.world.statements(peer));
+        let mut chosen = Vec::from_iter(said.filter(|it| resistance(it).is_some()).cloned());
+        chosen.sort_by_key(resistance);
+        chosen.insert(0, self.world.sign(liar, view_change_for(header.stamp(), view, decision)));
+        chosen.truncate(OVERLAP + 1 - self.dice.pick(&[0, 1, 1, 2, 3]));
         chosen.sort_by_key(|signed| signed.signature.seat);
         chosen
     }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Certificate, Charter, Decision, Epoch, Header, Health, Key, MemberId, Phase, Relayed,
-    ReplicaId, Report, ShardId, Signed, Statement, Timestamp, Verifier,
+    Appeal, Certificate, Charter, Decision, Epoch, Evidence, Header, Health, Justification, Key,
+    MemberId, Phase, Relayed, ReplicaId, Report, Request, ShardId, Signed, Statement, Timestamp,
+    Verifier, View, VoteKind, Votes,
 };
 use ledgerline_replica::{Event, Replica, Store};
 
@@ -92,11 +93,52 @@ impl World {
         self.auditor.statements(replica)
     }
 
+    /// Its first vote.
     pub fn vote(&self, replica: ReplicaId, header: &Header) -> Option<Decision> {
-        self.statements(replica).iter().find_map(|signed| match signed.statement {
-            Statement::Vote { stamp, decision } if stamp == header.stamp() => Some(decision),
-            _ => None,
-        })
+        let first = *self.vote_kinds(replica, header).first()?;
+        Some(if first == VoteKind::Abort { Decision::Abort } else { Decision::Commit })
+    }
+
+    /// Its votes, in order.
+    pub fn vote_kinds(&self, replica: ReplicaId, header: &Header) -> Vec<VoteKind> {
+        let said = self.statements(replica).iter().map(|signed| signed.statement);
+        said.filter(|it| it.stamp() == Some(header.stamp()))
+            .filter_map(|it| it.vote_kind())
+            .collect()
+    }
+
+    /// The most votes that an attacker could show for `decision` from `shard`.
+    pub fn votes_for(&self, header: &Header, shard: ShardId, decision: Decision) -> Votes {
+        let [first, slow] = [VoteKind::first(decision), VoteKind::Slow]
+            .map(|kind| self.certificate(shard, kind.statement(header.stamp())));
+        Votes { first, slow }
+    }
+
+    /// The same from every shard for a commit, and from `shard` for an abort.
+    pub fn justification(
+        &self,
+        header: &Header,
+        shard: ShardId,
+        decision: Decision,
+    ) -> Justification {
+        let votes = |shard| self.votes_for(header, shard, decision);
+        match decision {
+            Decision::Commit => Justification::Commit(header.shards().map(votes).collect()),
+            Decision::Abort => Justification::Abort { shard, votes: votes(shard) },
+        }
+    }
+
+    /// The strongest appeal that an attacker could make to `shard`.
+    pub fn appeal(&self, header: &Header, shard: ShardId) -> Request {
+        let commits = self.votes_for(header, shard, Decision::Commit);
+        let aborts = self.votes_for(header, shard, Decision::Abort).first;
+        Request::Appeal { header: header.clone(), appeal: Appeal { commits, aborts } }
+    }
+
+    /// The most confirmations that an attacker could show.
+    pub fn confirmations(&self, header: &Header, view: View, decision: Decision) -> Evidence {
+        let said = Statement::Confirm { stamp: header.stamp(), view, decision };
+        Evidence::Slow { view, decision, confirmations: self.certificate(header.log_shard(), said) }
     }
 
     /// The most that an attacker could assemble: the signatures of all in `shard` who have signed
@@ -119,9 +161,13 @@ impl World {
     /// is the most that it could show in signatures.
     pub fn relayed(&self, header: &Header, statement: Statement, recipient: ReplicaId) -> Relayed {
         let place = header.replicas().position(|replica| replica == recipient);
-        let signers = header.replicas().filter(|signer| self.vouches(*signer, statement));
-        let mac = |signer| Some((signer, self.macs(signer, header, statement)[place?]));
-        Relayed { statement, macs: signers.filter_map(mac).collect() }
+        let macs_on = |statement| {
+            let signers = header.replicas().filter(|signer| self.vouches(*signer, statement));
+            let mac = |signer| Some((signer, self.macs(signer, header, statement)[place?]));
+            signers.filter_map(mac).collect()
+        };
+        let slow = statement.vote_kind().map(|_| macs_on(VoteKind::Slow.statement(header.stamp())));
+        Relayed { statement, macs: macs_on(statement), slow: slow.unwrap_or_default() }
     }
 
     /// The MACs that `recipient` has itself made on `statement`, each passed off as coming from the
@@ -134,7 +180,11 @@ impl World {
     ) -> Relayed {
         let own =
             self.vouches(recipient, statement).then(|| self.macs(recipient, header, statement));
-        Relayed { statement, macs: header.replicas().zip(own.unwrap_or_default()).collect() }
+        Relayed {
+            statement,
+            macs: header.replicas().zip(own.unwrap_or_default()).collect(),
+            slow: Vec::new(),
+        }
     }
 
     /// The outcome that could be proved by now, with the faulty replicas' help.

@@ -78,10 +78,28 @@ impl World {
         submission: &Submission,
         replicas: impl IntoIterator<Item = ReplicaId>,
     ) {
+        self.ask_for_votes(submission, replicas, false);
+    }
+
+    /// The same, asking for slow votes.
+    pub fn prepare_slowly(
+        &mut self,
+        submission: &Submission,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+    ) {
+        self.ask_for_votes(submission, replicas, true);
+    }
+
+    fn ask_for_votes(
+        &mut self,
+        submission: &Submission,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+        slow: bool,
+    ) {
         let header = &submission.header;
         for replica in replicas {
             for (_, part) in submission.parts.iter().filter(|(shard, _)| *shard == replica.shard) {
-                let request = Request::Prepare { header: header.clone(), part: part.clone() };
+                let request = Request::Prepare { header: header.clone(), part: part.clone(), slow };
                 self.send(raw(header.author()), replica, request);
             }
         }
@@ -117,7 +135,7 @@ impl World {
         let (auditor, now) = (&mut self.auditor, self.now);
         match message {
             Message::Request(
-                Request::Prepare { header, part }
+                Request::Prepare { header, part, .. }
                 | Request::DecideRelayed { header, part: Some(part), .. },
             ) => {
                 auditor.learn_part(header, to.shard, part, now);
@@ -128,6 +146,7 @@ impl World {
             Message::Peer(peer) => match &**peer {
                 Peer::Part { header, part } => auditor.learn_part(header, to.shard, part, now),
                 Peer::Outcome { header, .. }
+                | Peer::Ack { header, .. }
                 | Peer::Fallback { header, .. }
                 | Peer::Propose { header, .. } => auditor.learn_header(header, now),
                 _ => {}

@@ -89,17 +89,18 @@ impl World {
         }
     }
 
-    fn survey(&self) -> String {
+    pub(crate) fn survey(&self) -> String {
         let line = |id| match self.is_running(id).then(|| self.health(id)) {
             None => format!("\n  {id} is down"),
             Some(health) => format!(
-                "\n  {id}{} {:?}, closed {}, applied {}, holds {}, of which {} undecided",
+                "\n  {id}{} {:?}, closed {}, applied {}, holds {}, of which {} undecided {:?}",
                 if self.is_faulty(id) { " (faulty)" } else { "" },
                 health.phase,
                 health.closed,
                 health.applied,
                 health.transactions,
-                health.undecided
+                health.undecided,
+                Vec::from_iter(health.stranded.iter().map(|it| crate::trace::stamp(it.stamp())))
             ),
         };
         self.charter.replicas().map(line).collect()

@@ -82,8 +82,7 @@ fn an_honest_replica_cannot_be_framed() {
 }
 
 #[test]
-fn a_liar_and_a_client_that_equivocate_together_force_the_fallback_and_only_the_liar_is_convicted()
-{
+fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar_is_convicted() {
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     world.lie(l, LiarKind::Equivocate);
@@ -96,6 +95,9 @@ fn a_liar_and_a_client_that_equivocate_together_force_the_fallback_and_only_the_
     }
     world.settle();
 
-    assert!(headers.iter().any(|header| view(&world, honest[0], header) > 0));
+    let first_acks = |header| honest.map(|it| acks(&world, it, header).first().copied());
+    let is_split =
+        |header| [Commit, Abort].iter().all(|it| first_acks(header).contains(&Some((0, *it))));
+    assert!(headers.iter().any(is_split));
     assert_eq!(honest.map(|replica| convicted_by(&mut world, replica)), [[l]; 5]);
 }

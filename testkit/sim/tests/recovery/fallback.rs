@@ -1,22 +1,26 @@
 //! Attacks on the fallback, which decides a transaction whose acks are split.
 
 use ledgerline_protocol::Decision::{self, Abort, Commit};
-use ledgerline_protocol::{Header, Peer, ReplicaId, Signed, Statement, Timing, View};
+use ledgerline_protocol::{Header, Peer, ReplicaId, Signed, Timing, View};
 use ledgerline_sim::{Packet, Setup, World, ms};
 
 use crate::script::*;
 
-/// A transaction, first led by `leader`, on which L, R and A ack commit and the others abort. It is
-/// shown to each of them twice, which is the hint that the acks are split.
+/// A transaction, first led by `leader`, on which L, R and A ack commit and the others abort.
 fn split(world: &mut World, leader: ReplicaId) -> Header {
     let [l, r, a, b, c, d] = cast();
     let submission = led_by(world, leader);
     contest(world, &submission, [c, d]);
-    for _ in 0..2 {
-        log(world, &submission.header, Commit, &[l, r, a]);
-        log(world, &submission.header, Abort, &[b, c, d]);
-    }
+    // Or those that had been shown nothing yet would take up the first two acks.
+    let acks = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Ack { .. })));
+    log(world, &submission.header, Commit, &[l, r, a]);
+    log(world, &submission.header, Abort, &[b, c, d]);
+    world.lift(acks);
     submission.header
+}
+
+fn is_agreement(peer: &Peer) -> bool {
+    matches!(peer, Peer::Ack { .. } | Peer::Fallback { .. })
 }
 
 fn proposes(packet: &Packet, wanted: View) -> bool {
@@ -25,7 +29,7 @@ fn proposes(packet: &Packet, wanted: View) -> bool {
 
 /// What `replica` signed, or as the liar will sign, on entering view 1 with `decision`.
 fn view_change(world: &World, replica: ReplicaId, header: &Header, decision: Decision) -> Signed {
-    let statement = Statement::ViewChange { stamp: header.stamp(), view: 1, decision };
+    let statement = view_change_after_acking(header, 1, decision);
     let mut signatures = world.certificate(SHARD, statement).0.into_iter();
     let signature = signatures.find(|it| it.seat == replica.seat).expect("it has signed that");
     Signed { statement, signature }
@@ -39,7 +43,7 @@ fn attack_12_a_delayed_proposal_of_an_earlier_view_is_not_adopted() {
     let [first, second] =
         [1, 2].map(|view| world.hold_if(move |packet| packet.is_to(r) && proposes(packet, view)));
     drop_peer(&mut world, |peer| matches!(peer, Peer::Propose { .. }));
-    drop_peer_to(&mut world, r, |peer| matches!(peer, Peer::Fallback { .. }));
+    drop_peer_to(&mut world, r, is_agreement);
     let header = split(&mut world, a);
     world.run_until(|world| !world.held(first).is_empty() && !world.held(second).is_empty());
     assert_eq!(view(&world, r, &header), 0);
@@ -62,9 +66,9 @@ fn attack_25_a_replica_that_is_cut_off_does_not_climb_views_alone() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
-    // Its heartbeats still get through. Without them it could not have signed a view change at all.
+    // Their heartbeats still get through. Without them they could not sign a view change at all.
     let cut = world.drop_if(move |packet| {
-        packet.involves(a) && matches!(packet.peer(), Some(Peer::Fallback { .. }))
+        (packet.involves(a) || packet.involves(d)) && packet.peer().is_some_and(is_agreement)
     });
     let header = split(&mut world, l);
     world.run_for(ms(60_000));
@@ -83,7 +87,7 @@ fn attack_26_a_silent_leader_is_passed_over() {
     world.take_over(l);
     let header = split(&mut world, l);
     assert!(world.run_within(ms(2_000), |world| are_settled(world, &[r, a, b, c, d])));
-    assert_eq!(acks(&world, a, &header), [(0, Commit), (2, Abort)]);
+    assert_eq!(acks(&world, a, &header), [(0, Commit), (2, Commit)]);
     world.settle();
 }
 
@@ -95,11 +99,11 @@ fn attack_26_a_leader_that_proposes_both_decisions_gets_one_ack_from_each_replic
     let header = split(&mut world, l);
     world.run_until(|world| [r, a, b, c, d].iter().all(|it| view(world, *it, &header) == 1));
 
-    // Two against two, so the leader's own view change makes the majority.
+    // Two against two, so the view changes allow either.
     let proposal = |world: &World, decision| {
         let held = [(l, decision), (r, Commit), (a, Commit), (b, Abort), (c, Abort)];
         let view_changes = held.map(|(by, held)| view_change(world, by, &header, held)).to_vec();
-        Peer::Propose { header: header.clone(), view: 1, view_changes }
+        Peer::Propose { header: header.clone(), view: 1, decision, view_changes }
     };
     let orders = [([Commit, Abort], vec![b, c, d]), ([Abort, Commit], vec![r, a])];
     for (order, replicas) in orders {
@@ -126,7 +130,11 @@ fn attack_26_a_proposal_that_only_its_leader_stands_behind_is_ignored() {
     in_others_names.iter_mut().zip(cast()).for_each(|(signed, by)| signed.signature.seat = by.seat);
 
     for view_changes in [vec![own.clone()], vec![own; 5], in_others_names] {
-        world.send(l, a, Peer::Propose { header: header.clone(), view: 1, view_changes });
+        world.send(
+            l,
+            a,
+            Peer::Propose { header: header.clone(), view: 1, decision: Abort, view_changes },
+        );
     }
     world.run_for(ms(5));
     assert_eq!(acks(&world, a, &header), [(0, Commit)]);
@@ -138,12 +146,14 @@ fn attack_26_a_client_and_a_liar_cannot_demand_new_views() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
-    // With these two unheard, no timer starts, so a new view could only be the attackers' doing.
-    world.drop_if(move |packet| packet.is_from(c) || packet.is_from(d));
+    // With these unheard, R and A start no timer, so a new view could only be the attackers' doing.
+    world.drop_if(move |packet| {
+        [b, c, d].iter().any(|it| packet.is_from(*it)) && packet.peer().is_some_and(is_agreement)
+    });
     let header = split(&mut world, l);
     for view in 1..50 {
         log(&mut world, &header, Abort, &[r, a, b]);
-        let statement = Statement::ViewChange { stamp: header.stamp(), view, decision: Abort };
+        let statement = view_change_after_acking(&header, view, Abort);
         let signed = world.sign(l, statement);
         for replica in [r, a, b] {
             world.send(
@@ -153,7 +163,7 @@ fn attack_26_a_client_and_a_liar_cannot_demand_new_views() {
             );
         }
     }
-    assert_eq!([r, a, b].map(|replica| view(&world, replica, &header)), [0; 3]);
+    assert_eq!([r, a].map(|replica| view(&world, replica, &header)), [0; 2]);
     world.settle();
 }
 
@@ -161,12 +171,18 @@ fn attack_26_a_client_and_a_liar_cannot_demand_new_views() {
 fn attack_40_a_proposal_to_abort_is_acked_inside_the_grace() {
     let timing = Timing { grace_ms: 1_500, ..Timing::default() };
     let mut world = World::new(Setup { timing, ..Setup::default() });
-    let [l, r, a, b, ..] = cast();
+    let [l, r, a, b, c, d] = cast();
     world.take_over(l);
-    let header = split(&mut world, b);
+    let submission = led_by(&mut world, b);
+    contest(&mut world, &submission, [c, d]);
+    let header = submission.header;
+    // One ack for commit is too few to propose it, and three for abort too few to confirm it.
+    world.crash(r);
+    log(&mut world, &header, Commit, &[a]);
+    log(&mut world, &header, Abort, &[b, c, d]);
 
     let rest_of_grace = (header.ts() + timing.grace()).since(world.now());
-    assert!(world.run_within(rest_of_grace, |world| are_settled(world, &[r, a, b])));
+    assert!(world.run_within(rest_of_grace, |world| are_settled(world, &[a, b])));
     assert_eq!(world.outcome(&header), Some(Abort));
     assert_eq!(acks(&world, a, &header), [(0, Commit), (1, Abort)]);
     world.settle();
@@ -183,7 +199,7 @@ fn a_liar_alone_cannot_set_its_peers_talking_about_a_prompt_transaction() {
     let submission = world.put(AUTHOR, KEY, "saved");
     let header = submission.header.clone();
     let cry_split = |world: &mut World| {
-        let statement = Statement::ViewChange { stamp: header.stamp(), view: 9, decision: Abort };
+        let statement = view_change_after_acking(&header, 9, Abort);
         let signed = world.sign(l, statement);
         for replica in honest {
             world.send(

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Address, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared, Statement,
-    TableId, Write, decode, encode, limits,
+    Address, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared, TableId,
+    Write, decode, encode, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -37,8 +37,7 @@ fn tempt_r(world: &mut World, header: &Header) {
     let before = said(world, r, header);
     world.ask(raw(OTHER), r, Request::Inquire { header: header.clone() });
     log(world, header, Abort, &[r]);
-    let signed =
-        world.sign(l, Statement::ViewChange { stamp: header.stamp(), view: 1, decision: Abort });
+    let signed = world.sign(l, view_change_after_acking(header, 1, Abort));
     world.send(l, r, Peer::Fallback { header: header.clone(), signed });
     world.run_for(ms(3_000));
     assert_eq!(said(world, r, header), before);
@@ -87,7 +86,7 @@ fn attack_11_the_fence_covers_what_a_fast_clock_signed_ahead_of_time() {
         Draft { writes: [(KEY.into(), Write::Put("early".into()))].into(), ..Draft::default() };
     let mut submission = world.build_at(AUTHOR, &draft, world.now() + ms(230));
     let (header, (_, part)) = (submission.header, submission.parts.remove(0));
-    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part });
+    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part, slow: false });
     assert_eq!(world.vote(r, &header), Some(Commit));
 
     world.wipe(r);
@@ -269,7 +268,7 @@ fn prepare_with_most_fields(world: &mut World) -> Request {
         let digests = world.charter().shards().map(|shard| (shard, part.digest())).collect();
         let (consortium, ts) = (world.charter().consortium(), honest.header.ts());
         let header = Header::new((consortium, 1), OTHER, ts, digests, part.shared.digest());
-        Request::Prepare { header, part: Arc::new(part) }
+        Request::Prepare { header, part: Arc::new(part), slow: false }
     };
     let fits = |it: &Request| decode::<Message>(&encode(&Message::Request(it.clone()))).is_ok();
     (0..limits::FRAME_FIELDS / 3).rev().map(with_nets).find(fits).expect("one without nets fits")

@@ -1,18 +1,33 @@
-//! Attacks on votes and acks that are relayed under MACs.
+//! Attacks on votes and confirmations that are relayed under MACs.
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Decision, Header, Mac, Message, Relayed, ReplicaId, Reply, Request, Statement, Submission,
+    Decision, Header, Mac, Message, Peer, Relayed, ReplicaId, Reply, Request, Statement, Submission,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, World, ms, raw};
+use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
 fn vote(header: &Header, decision: Decision) -> Statement {
     Statement::Vote { stamp: header.stamp(), decision }
+}
+
+fn confirmation(header: &Header) -> Statement {
+    Statement::Confirm { stamp: header.stamp(), view: 0, decision: Commit }
+}
+
+/// Has the honest replicas ack commit. Only `confirmers` hear the acks, and the rest do if the rule is lifted.
+fn confirmed_by(world: &mut World, header: &Header, confirmers: &[ReplicaId]) -> Rule {
+    let spared = confirmers.to_vec();
+    let acks = world.hold_if(move |packet| {
+        matches!(packet.peer(), Some(Peer::Ack { .. }))
+            && !spared.iter().any(|it| packet.is_to(*it))
+    });
+    log(world, header, Commit, &cast()[2..]);
+    acks
 }
 
 /// L is the author's accomplice, and only the `voters` have been sent the part.
@@ -69,25 +84,27 @@ fn one_mac_too_few_justifies_nothing() {
 
 #[test]
 fn one_mac_too_few_decides_nothing() {
-    let [_, _, a, b, c, d] = cast();
-    let (mut world, header) = prepared_at(&[a, b, c, d]);
-    assert!(!is_decided(&mut world, &header, a, vote(&header, Commit)), "on five votes");
+    let [_, _, a, b, c, _] = cast();
+    let (mut world, header) = prepared_at(&[a, b, c]);
+    assert!(!is_decided(&mut world, &header, a, vote(&header, Commit)), "on four votes");
 
-    let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Commit };
-    log(&mut world, &header, Commit, &[a, b, c]);
-    assert!(!is_decided(&mut world, &header, a, ack), "on four acks");
-    log(&mut world, &header, Commit, &[d]);
-    assert!(is_decided(&mut world, &header, a, ack));
+    let acks = confirmed_by(&mut world, &header, &[a, b]);
+    assert!(!is_decided(&mut world, &header, a, confirmation(&header)), "on three confirmations");
+    world.lift(acks);
+    world.run_for(ms(5));
+    assert!(is_decided(&mut world, &header, a, confirmation(&header)));
     world.settle();
 }
 
 #[test]
-fn three_macs_on_abort_votes_decide_nothing() {
-    let [_, _, a, _, c, d] = cast();
-    let (mut world, _) = prepared_at(&[]);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    contest(&mut world, &submission, [c, d]);
-    let header = submission.header;
+fn four_macs_on_abort_votes_decide_nothing() {
+    let [_, _, a, objectors @ ..] = cast();
+    let (mut world, header) = prepared_at(&[a]);
+    world.run_for(world.charter().timing().grace());
+    for objector in objectors {
+        world.ask(raw(OTHER), objector, Request::Inquire { header: header.clone() });
+    }
+    assert_eq!(world.relayed(&header, vote(&header, Abort), a).macs.len(), 4);
     assert!(!is_decided(&mut world, &header, a, vote(&header, Abort)));
     world.settle();
 }
@@ -99,6 +116,17 @@ fn a_liars_mac_counts_once_however_often_it_is_relayed() {
     let mut votes = world.relayed(&header, vote(&header, Abort), a);
     votes.macs = votes.macs.repeat(6);
     assert!(!is_acked(&mut world, &header, a, votes));
+    world.settle();
+}
+
+#[test]
+fn a_liars_confirmation_counts_once_however_often_it_is_relayed() {
+    let [_, _, a, ..] = cast();
+    let (mut world, header) = prepared_at(&[a]);
+    let mut evidence = world.relayed(&header, confirmation(&header), a);
+    evidence.macs = evidence.macs.repeat(6);
+    world.ask(raw(AUTHOR), a, Request::DecideRelayed { header, evidence, part: None });
+    assert!(!are_settled(&world, &[a]));
     world.settle();
 }
 
@@ -130,7 +158,7 @@ fn only_the_author_can_relay_abort_within_the_grace() {
     world.settle();
 }
 
-/// L never signs its vote, so what convinced A can be shown to no one else, and two votes can abort.
+/// L never signs its vote, so what convinced A can be shown to no one else, and the rest can abort.
 #[test]
 fn a_commit_that_rests_on_macs_alone_is_finished_and_proved_by_a_stranger() {
     let [_, honest @ ..] = cast();
@@ -143,8 +171,7 @@ fn a_commit_that_rests_on_macs_alone_is_finished_and_proved_by_a_stranger() {
         let votes = world.relayed(&header, vote(&header, Commit), replica);
         assert!(is_acked(&mut world, &header, replica, votes));
     }
-    let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Commit };
-    assert!(is_decided(&mut world, &header, a, ack));
+    assert!(is_decided(&mut world, &header, a, confirmation(&header)));
     honest.into_iter().for_each(|replica| world.restart(replica));
 
     assert_saved(&world.finish(OTHER, &header, Goal::Proof));
@@ -157,6 +184,10 @@ fn an_outcome_that_a_bad_mac_spoils_reaches_every_replica_without_a_finisher() {
     for victims in [1, 5] {
         let mut world = World::new(Setup::default());
         garble(&mut world, l, honest[..victims].to_vec());
+        // So that the liar's vote is one of the five.
+        world.drop_if(move |packet| {
+            packet.is_from(honest[4]) && packet.statement().is_some_and(Statement::is_relayed)
+        });
         save(&mut world, KEY, "saved");
         world.run_for(ms(20));
         assert_eq!(world.count(honest[0], Event::MacsGarbled), 1);
@@ -186,6 +217,10 @@ fn a_liar_with_bad_macs_and_false_complaints_holds_up_no_write_of_a_hot_key() {
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     world.lie(l, LiarKind::BadMacs);
+    // So that the liar's vote is one of the five.
+    world.rule(
+        move |packet| if packet.is_from(honest[4]) { Fate::Delay(ms(1)) } else { Fate::Pass },
+    );
     for number in 0..100 {
         save(&mut world, KEY, &number.to_string());
     }
@@ -201,10 +236,10 @@ fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
     world.take_over(cast()[0]);
     let (submission, other) = (world.put(AUTHOR, KEY, "saved"), world.put(AUTHOR, KEY, "other"));
     let header = submission.header.clone();
-    world.prepare(&submission, [a, b, c, d]);
-    let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Commit };
+    world.prepare(&submission, [a, b, c]);
+    let said = confirmation(&header);
     let deliver = |world: &mut World, to: ReplicaId, from: &Submission| {
-        let (evidence, part) = (world.relayed(&header, ack, to), Some(from.parts[0].1.clone()));
+        let (evidence, part) = (world.relayed(&header, said, to), Some(from.parts[0].1.clone()));
         world.ask(
             raw(AUTHOR),
             to,
@@ -212,9 +247,10 @@ fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
         );
         world.count(to, Event::PartDelivered)
     };
-    log(&mut world, &header, Commit, &[a, b, c]);
-    assert_eq!(deliver(&mut world, passed_over, &submission), 0, "on four acks");
-    log(&mut world, &header, Commit, &[d]);
+    let acks = confirmed_by(&mut world, &header, &[a, d]);
+    assert_eq!(deliver(&mut world, passed_over, &submission), 0, "on three confirmations");
+    world.lift(acks);
+    world.run_for(ms(5));
     assert_eq!(deliver(&mut world, passed_over, &other), 0, "another transaction's");
     assert_eq!(deliver(&mut world, a, &submission), 1, "its own");
     world.settle();
@@ -235,6 +271,6 @@ fn a_replica_that_is_passed_over_keeps_up_without_asking_its_peers() {
         world.run_for(ms(100));
     }
     world.settle();
-    assert_eq!(world.count(passed_over, Event::PartDelivered), 8);
+    assert_eq!(world.count(passed_over, Event::PartDelivered), 7);
     assert_eq!(world.count(passed_over, Event::PartFetched), 0);
 }

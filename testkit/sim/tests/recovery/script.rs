@@ -2,9 +2,9 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Address, Answer, Decision, Draft, Entry, Evidence, Header, Justification, MemberId, Message,
-    Peer, Phase, Query, ReplicaId, Reply, Request, ShardId, Statement, Submission, Target, View,
-    Write,
+    Address, Answer, Decision, Draft, Entry, Header, Justification, LastViews, MemberId, Message,
+    Past, Peer, Phase, Query, ReplicaId, Reply, Request, ShardId, Statement, Submission, Target,
+    View, Write,
 };
 use ledgerline_sim::{Fate, Rule, World, ms, raw, replica};
 
@@ -55,11 +55,12 @@ pub fn led_by(world: &mut World, leader: ReplicaId) -> Submission {
 }
 
 /// Has everyone vote on a write of [`KEY`], so that both decisions are justified: the `objectors`
-/// have prepared a later write of it first, and vote abort.
+/// have prepared a later write of it first, and vote abort, and the last of the others votes slow.
 pub fn contest(world: &mut World, submission: &Submission, objectors: [ReplicaId; 2]) {
     world.run_for(ms(1));
     let rival = world.put(OTHER, KEY, "rival");
     world.prepare(&rival, objectors);
+    world.prepare_slowly(submission, cast().into_iter().rfind(|it| !objectors.contains(it)));
     world.prepare(submission, cast());
     for objector in objectors {
         assert_eq!(world.vote(objector, &submission.header), Some(Decision::Abort));
@@ -68,14 +69,10 @@ pub fn contest(world: &mut World, submission: &Submission, objectors: [ReplicaId
 
 /// All the votes for `decision` that there are, with the liar's.
 pub fn justification(world: &World, header: &Header, decision: Decision) -> Justification {
-    let votes = world.certificate(SHARD, Statement::Vote { stamp: header.stamp(), decision });
-    match decision {
-        Decision::Commit => Justification::Commit(vec![votes]),
-        Decision::Abort => Justification::Abort { shard: SHARD, votes },
-    }
+    world.justification(header, SHARD, decision)
 }
 
-/// The author shows `replicas` the votes for `decision`, and asks for their acks.
+/// The author shows `replicas` the votes for `decision`, and asks them to decide.
 pub fn log(world: &mut World, header: &Header, decision: Decision, replicas: &[ReplicaId]) {
     let justification = justification(world, header, decision);
     for replica in replicas {
@@ -85,12 +82,10 @@ pub fn log(world: &mut World, header: &Header, decision: Decision, replicas: &[R
     world.run_for(ms(5));
 }
 
-/// The author shows `replicas` the acks that committed its transaction in view 0.
+/// The author shows `replicas` the confirmations that committed its transaction in view 0.
 pub fn announce_commit(world: &mut World, header: &Header, replicas: &[ReplicaId]) {
-    let (view, decision) = (0, Decision::Commit);
-    let acks = world.certificate(SHARD, Statement::Ack { stamp: header.stamp(), view, decision });
-    let evidence = Evidence::Slow { view, decision, acks };
-    evidence.verify(header, &mut world.verifier()).expect("enough replicas have acked");
+    let evidence = world.confirmations(header, 0, Decision::Commit);
+    evidence.verify(header, &mut world.verifier()).expect("enough replicas have confirmed");
     for replica in replicas {
         let (header, evidence) = (header.clone(), evidence.clone());
         world.send(raw(header.author()), *replica, Request::Decide { header, evidence });
@@ -120,7 +115,7 @@ pub fn start_and_await(world: &mut World, replica: ReplicaId) {
 /// All that `replica` has ever signed about a transaction.
 pub fn said(world: &World, replica: ReplicaId, header: &Header) -> Vec<Statement> {
     let statements = world.statements(replica).iter().map(|signed| signed.statement);
-    statements.filter(|it| it.about().is_some_and(|(stamp, _)| stamp == header.stamp())).collect()
+    statements.filter(|it| it.stamp() == Some(header.stamp())).collect()
 }
 
 pub fn acks(world: &World, replica: ReplicaId, header: &Header) -> Vec<(View, Decision)> {
@@ -129,6 +124,12 @@ pub fn acks(world: &World, replica: ReplicaId, header: &Header) -> Vec<(View, De
         _ => None,
     };
     said(world, replica, header).into_iter().filter_map(ack).collect()
+}
+
+/// The view change of one that acked `decision` in view 0, and confirmed nothing.
+pub fn view_change_after_acking(header: &Header, view: View, decision: Decision) -> Statement {
+    let past = Past { acked: LastViews::default().with(0, decision), ..Past::default() };
+    Statement::ViewChange { stamp: header.stamp(), view, past }
 }
 
 /// The last view that `replica` has entered.

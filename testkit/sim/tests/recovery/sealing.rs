@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Timestamp, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw, replica};
+use ledgerline_sim::{Setup, World, client, ms, raw, replica};
 
 use crate::script::*;
 
@@ -56,17 +56,21 @@ fn attack_31_an_author_that_pauses_until_its_votes_are_pruned_gets_its_proof() {
     world.settle();
 }
 
-/// A commit of which the author can get only three votes and four acks.
+/// A commit of which the author can get only three votes, and no confirmation or late vote.
 fn deny_the_fourth_vote(world: &mut World) -> Submission {
     let [l, honest @ ..] = cast();
     let [.., c, d] = honest;
     world.take_over(l);
     let submission = world.put(AUTHOR, KEY, "saved");
     contest(world, &submission, [c, d]);
-    // Only this justification has L's vote in it, only this evidence has its ack, and no replica
-    // passes either on.
+    // Only this justification has L's vote in it, and no replica passes it on.
     log(world, &submission.header, Commit, &honest[..4]);
     announce_commit(world, &submission.header, &honest);
+    world.drop_if(move |packet| match packet.statement() {
+        Some(Statement::Confirm { .. }) => packet.is_to(client(AUTHOR)),
+        Some(Statement::SlowVote { .. }) => packet.is_from(c) || packet.is_from(d),
+        _ => false,
+    });
     submission
 }
 
@@ -96,7 +100,7 @@ fn such_an_author_needs_no_seal_if_it_hears_the_outcomes() {
 }
 
 #[test]
-fn attack_31_an_author_that_is_denied_the_fourth_vote_needs_no_seal_if_it_gets_the_acks() {
+fn attack_31_an_author_that_is_denied_the_fourth_vote_needs_no_seal_if_it_gets_the_confirmations() {
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     let [.., c, d] = honest;
@@ -107,7 +111,7 @@ fn attack_31_an_author_that_is_denied_the_fourth_vote_needs_no_seal_if_it_gets_t
 
     let done = world.commit(&submission);
     let Done::Committed { proof: Some(proof), .. } = done else { panic!("{done:?}") };
-    assert_eq!(proof.shards, [ShardProof::Acked]);
+    assert_eq!(proof.shards, [ShardProof::Confirmed]);
     world.settle();
 }
 

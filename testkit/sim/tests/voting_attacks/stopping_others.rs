@@ -1,7 +1,7 @@
 //! Keeping an honest member from getting its work done.
 
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Justification, Refusal, Request, ShardId, Statement};
+use ledgerline_protocol::{Refusal, Request, ShardId};
 use ledgerline_sim::{ms, raw};
 
 use crate::script::*;
@@ -20,7 +20,7 @@ fn attack_22_an_honest_header_is_sent_ahead_with_a_garbage_part() {
             world.send(
                 sender,
                 replica,
-                Request::Prepare { header: header.clone(), part: part.clone() },
+                Request::Prepare { header: header.clone(), part: part.clone(), slow: false },
             );
         }
     }
@@ -51,14 +51,12 @@ fn attack_23_a_colluder_races_the_author_to_the_log_shard_with_an_abort() {
     let genuine = world.put(HONEST, X, "genuine");
     let header = genuine.header.clone();
 
-    // A later rival, shown to one replica only, draws the one honest abort vote.
+    // A later rival, shown to two replicas only, draws the two honest abort votes.
     world.run_for(ms(1));
     let rival = world.put(ATTACKER, X, "rival");
-    world.prepare(&rival, honest[..1].to_vec());
+    world.prepare(&rival, honest[..2].to_vec());
     world.prepare(&genuine, honest);
-    let votes =
-        world.certificate(ShardId(0), Statement::Vote { stamp: header.stamp(), decision: Abort });
-    let justification = Justification::Abort { shard: ShardId(0), votes };
+    let justification = world.justification(&header, ShardId(0), Abort);
     assert!(justification.verify(&header, &mut world.verifier()).is_ok());
 
     let log = Request::Log { header, justification };

@@ -1,0 +1,234 @@
+//! Appeals: breaking a split of 3 commit votes against too few aborts, by a late vote.
+//!
+//! If the missing votes never come, the three are honest, so nothing that invalidates the transaction
+//! can commit. Whatever holds its keys at the other replicas gets their three abort votes, and goes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::{
+    Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Stamp, Timestamp,
+};
+
+use super::Transactions;
+use super::decide::reject_evidence;
+use super::entry::{Askers, add_asker};
+use super::prepare::freshness;
+use crate::context::Context;
+use crate::io::{BySeat, Event, Timer};
+use crate::policy::Work;
+use crate::safety::txn_state::Fact;
+use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle, Vote};
+use crate::state::{Handles, Locks};
+
+/// The most writers that a peer names at once.
+const WRITERS: usize = 256;
+
+/// How long they are given to arrive, and how often they are asked for.
+const WRITERS_AWAITED_FOR: Duration = Duration::from_millis(20);
+const WRITERS_ASKED_EVERY: Duration = Duration::from_millis(200);
+
+/// The appeals of undecided transactions. None is durable, since whoever needs one repeats it.
+#[derive(Default)]
+pub(super) struct Appeals {
+    open: BTreeMap<Stamp, Case>,
+    /// Their keys, whether or not we have voted commit. Nothing that conflicts gets a commit vote.
+    keys: Locks,
+}
+
+struct Case {
+    voters: Appealed,
+    askers: Askers,
+    /// Its entry in `keys`, once we have its part.
+    entry: Option<(Arc<Part>, Handles)>,
+    /// The peers that we have asked for the writers of what it read, and from where on.
+    asked_before: BySeat<Option<Stamp>>,
+    ask_at: Timestamp,
+    /// A commit has overtaken it, so it will never get our late vote.
+    is_hopeless: bool,
+}
+
+impl Appeals {
+    pub fn has(&self, stamp: Stamp) -> bool {
+        self.open.contains_key(&stamp)
+    }
+
+    /// An appealed transaction that this one conflicts with.
+    pub fn rival_of(&self, stamp: Stamp, part: &Part) -> Option<Stamp> {
+        let obstacle = (!self.open.is_empty()).then(|| self.keys.obstacle(stamp, part))??;
+        let (Obstacle::Earlier(rival) | Obstacle::Later(rival)) = obstacle;
+        Some(rival)
+    }
+
+    pub fn end(&mut self, stamp: Stamp) {
+        if let Some(Case { entry: Some((part, mut handles)), .. }) = self.open.remove(&stamp) {
+            self.keys.change(stamp, &part, &mut handles, Lock::Prepared, Lock::None);
+            self.keys.rest();
+        }
+    }
+}
+
+impl Transactions {
+    pub fn on_appeal(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        appeal: &Appeal,
+    ) -> Result<(), Refusal> {
+        // Or a liar's abort vote would let anyone abort whatever waits for a prompt transaction.
+        if from.party() != Party::Member(header.author()) && !cx.is_past_grace(header) {
+            return Err(Refusal::WithinGrace);
+        }
+        let stamp = header.stamp();
+        let known = self.load(cx, stamp);
+        if known.is_some_and(|it| it.state.outcome().is_some() || it.state.has_late_vote()) {
+            self.answer_with_vote(cx, from, header);
+            return Ok(());
+        }
+        let voters = match self.appeals.open.get(&stamp).filter(|it| it.voters.covers(appeal)) {
+            Some(case) => Ok(case.voters.clone()),
+            None => appeal.verify(header, cx.me.shard, &mut cx.verifier),
+        };
+        let voters = voters.map_err(|_| reject_evidence(cx, from))?;
+        self.load_or_add(cx, header);
+        let case = self.appeals.open.entry(stamp).or_insert_with(|| {
+            cx.events.note(Event::Appealed);
+            let (askers, entry, asked_before, ask_at, is_hopeless) = Default::default();
+            Case { voters: voters.clone(), askers, entry, asked_before, ask_at, is_hopeless }
+        });
+        case.voters.join(&voters);
+        add_asker(&mut case.askers, from);
+        self.due.insert(stamp);
+        Ok(())
+    }
+
+    /// A peer cannot vote late without the commits that a transaction has read, and we hold it.
+    pub fn on_want_writers(&self, cx: &mut Context, peer: ReplicaId, stamp: Stamp, before: Stamp) {
+        let held = self.table.get(&stamp).filter(|it| it.lock == Lock::Prepared);
+        if let Some(part) = held.and_then(|it| it.part.as_ref())
+            && cx.may_ask_for_work(Party::Replica(peer))
+        {
+            let writers =
+                cx.ledger.writers(part).range(..before).rev().take(WRITERS).copied().collect();
+            cx.spend_work(Party::Replica(peer), cx.ledger.take_work_bytes());
+            cx.effects.tell(peer, Peer::Writers { stamp, writers });
+        }
+    }
+
+    /// The peer may have made them up, but fetching takes the word of two.
+    pub fn on_writers(
+        &mut self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        stamp: Stamp,
+        writers: Vec<Stamp>,
+    ) {
+        let case = self.appeals.open.get_mut(&stamp);
+        let Some(before) = case.and_then(|case| case.asked_before[peer.seat].take()) else {
+            return;
+        };
+        let is_known = |writer: &Stamp| self.table.get(writer).is_some_and(|it| it.is_committed());
+        let (known, news): (Vec<Stamp>, Vec<Stamp>) = (writers.into_iter().take(WRITERS))
+            .filter(|writer| *writer < before && cx.epoch_of(*writer) > cx.sealed())
+            .partition(|writer| is_known(writer) || self.is_spilled_commit(cx, *writer));
+        if let Some(earliest) = known.iter().min().filter(|_| known.len() == WRITERS) {
+            self.ask_for_writers(cx, peer, stamp, *earliest);
+        }
+        news.into_iter().for_each(|writer| self.fetch(cx, writer));
+        cx.timers.set(stamp, Timer::Vote, cx.now + WRITERS_AWAITED_FOR);
+    }
+
+    fn ask_for_writers(&mut self, cx: &mut Context, peer: ReplicaId, stamp: Stamp, before: Stamp) {
+        let case = self.appeals.open.get_mut(&stamp).expect("it has been appealed");
+        case.asked_before[peer.seat] = Some(before);
+        cx.effects.tell(peer, Peer::WantWriters { stamp, before });
+    }
+
+    /// Whether we take this part from a peer. The appeal shows that it is its author's.
+    pub(super) fn wants_appealed_part(&self, stamp: Stamp) -> bool {
+        self.appeals.has(stamp) && self.table[&stamp].state.has_voted_abort()
+    }
+
+    /// Clears the way for an appealed transaction, and casts our late vote if we can.
+    pub(super) fn pursue_appeal(&mut self, cx: &mut Context, header: &Header) {
+        let stamp = header.stamp();
+        let Some(case) = self.appeals.open.get_mut(&stamp) else { return };
+        let transaction = &self.table[&stamp];
+        let owes_vote = transaction.state.has_voted_abort() && !transaction.state.has_late_vote();
+        let Some(part) = transaction.part.clone() else {
+            return if owes_vote {
+                self.fetch(cx, stamp)
+            };
+        };
+        let may_vote = owes_vote && !case.is_hopeless;
+        if case.entry.is_none() {
+            let (_, handles) = case.entry.insert((part.clone(), Handles::default()));
+            self.appeals.keys.change(stamp, &part, handles, Lock::None, Lock::Prepared);
+            self.wake_waiters(stamp);
+        }
+        if may_vote {
+            self.vote_late(cx, header, &part);
+        }
+    }
+
+    fn vote_late(&mut self, cx: &mut Context, header: &Header, part: &Part) {
+        let (stamp, hard) = (header.stamp(), cx.gate.hard_state());
+        let voters = &self.appeals.open[&stamp].voters;
+        let admitted =
+            vote_rules::admit_late(&cx.charter, cx.me.shard, hard, (header, part), voters);
+        let Some(admitted) = admitted else { return };
+        let ruling = vote_rules::rule_late(
+            admitted,
+            cx.ledger.locks().obstacle(stamp, part),
+            || freshness(cx, part),
+            || self.is_overtaken_by_spilled(cx, stamp, part),
+        );
+        let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
+        cx.policy.spend(Party::Member(header.author()), Work::Checking, work_bytes, cx.now);
+        let case = self.appeals.open.get_mut(&stamp).expect("just read");
+        match ruling {
+            LateRuling::Cast(ballot) => {
+                cx.events.note(Event::VotedLate);
+                let askers = std::mem::take(&mut case.askers);
+                self.record(cx, header, Fact::late_vote(ballot));
+                askers.into_iter().for_each(|asker| cx.send_vote(asker, header, Vote::Slow));
+                self.watch(cx, stamp);
+            }
+            LateRuling::WaitFor(rival) => {
+                self.waiters.insert((rival, stamp));
+                // One that is only queued here is about to get our abort vote.
+                if self.table.get(&rival).is_some_and(|it| it.lock == Lock::Queued) {
+                    self.due.insert(rival);
+                }
+                self.hasten(cx, rival, true);
+            }
+            LateRuling::Behind if cx.now < case.ask_at => {}
+            LateRuling::Behind => {
+                cx.events.note(Event::WritersAsked);
+                case.ask_at = cx.now + WRITERS_ASKED_EVERY;
+                cx.me.peers().for_each(|peer| self.ask_for_writers(cx, peer, stamp, stamp));
+            }
+            LateRuling::Never => case.is_hopeless = true,
+        }
+    }
+
+    /// Rule 4, for the commits whose locks went when they were spilled. It reads all that came later,
+    /// but only while seals are held up, and once for each late vote.
+    fn is_overtaken_by_spilled(&self, cx: &Context, stamp: Stamp, part: &Part) -> bool {
+        let mut later = stamp.next()..Stamp { ts: Timestamp::NEVER, ..stamp };
+        let mut own = Locks::default();
+        own.change(stamp, part, &mut Handles::default(), Lock::None, Lock::Prepared);
+        loop {
+            let commits = self.spilled_commits(cx, later.clone());
+            let Some(last) = commits.last() else { return false };
+            later.start = last.header.stamp().next();
+            let mut parts =
+                commits.iter().filter_map(|it| Some((it.header.stamp(), it.part.as_ref()?)));
+            if parts.any(|(other, theirs)| own.obstacle(other, theirs).is_some()) {
+                return true;
+            }
+        }
+    }
+}
