@@ -11,7 +11,7 @@ import json
 import sys
 from pathlib import Path
 
-from ledgerline import AlreadyExists, Conflict, Unavailable, Unknown, aio, harbor, transactional
+from ledgerline import Conflict, Unavailable, Unknown, aio, harbor, transactional
 from ledgerline.harbor import ClaimId, HarborError, fhir
 
 HERE = Path(__file__).parent
@@ -21,7 +21,7 @@ HOSPITAL, INSURER = "m40", "m1"
 @transactional
 async def set_up(transaction: aio.Transaction) -> None:
     """What an insurer has done long before any claim."""
-    fees = {100: 150_00, 200: 1200_00}
+    fees = {"99213": 150_00, "73721": 1200_00}
     await transaction.run(harbor.offer(payer=INSURER, provider=HOSPITAL, fees=fees))
     for region, patient in [("r0", "p1001"), ("r1", "p1002")]:
         plan = harbor.enrol(
@@ -61,11 +61,8 @@ async def run_hospital(hospital: aio.Client) -> None:
     bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
     statuses = hospital.feed("status", "kept")
     for bill in bills:
-        try:
-            saved = await hospital.save(bill.submit())
-            log(f"hospital: submitted {bill.claim.id}; the contract allows {saved.value} cents")
-        except AlreadyExists:
-            log(f"hospital: had already submitted {bill.claim.id}")
+        claim, result = (await hospital.save(bill.submit())).value
+        log(f"hospital: claim {claim.id}: {result}")
 
     waiting = {bill.claim for bill in bills}
     while waiting:

@@ -13,6 +13,7 @@ __all__ = [
     "ClaimId",
     "Client",
     "Feed",
+    "Line",
     "Operation",
     "Proof",
     "Ruling",
@@ -22,14 +23,19 @@ __all__ = [
     "account_key",
     "adjudicate",
     "coordinate",
+    "correct",
+    "deny",
     "enrol",
     "offer",
     "pay",
     "read_bills",
     "refund",
+    "reverse",
     "settle",
+    "story",
     "submit",
     "verify",
+    "void",
 ]
 
 _T = TypeVar("_T", covariant=True)
@@ -123,19 +129,46 @@ class ClaimId:
 
 @final
 class Arrival:
-    """A claim in an inbox. `procedure` and `billed` are `None` if its format is wrong."""
+    """A claim in an inbox. It has no lines if its format is wrong."""
 
     @property
     def claim(self) -> ClaimId: ...
     @property
-    def procedure(self) -> int | None: ...
+    def lines(self) -> list[Line]: ...
     @property
-    def billed(self) -> int | None: ...
+    def replaces(self) -> ClaimId | None:
+        """The claim that it corrects."""
+    @property
+    def reference(self) -> str | None: ...
     @property
     def document(self) -> bytes: ...
     @property
     def is_fhir(self) -> bool:
-        """Whether it is the first line of a FHIR Claim, which is then its document."""
+        """Whether its document is a FHIR Claim."""
+
+@final
+class Line:
+    """One service on a bill. `billed` is for all its units, and `date` is as 2030-01-31."""
+
+    def __new__(
+        cls,
+        procedure: str,
+        billed: int,
+        *,
+        units: float = 1.0,
+        modifiers: list[str] | None = None,
+        date: str | None = None,
+    ) -> Self: ...
+    @property
+    def procedure(self) -> str: ...
+    @property
+    def billed(self) -> int: ...
+    @property
+    def units(self) -> float: ...
+    @property
+    def modifiers(self) -> list[str]: ...
+    @property
+    def date(self) -> str | None: ...
 
 @final
 class Ruling:
@@ -156,8 +189,8 @@ class Bill:
     @property
     def claim(self) -> ClaimId:
         """The same identifier always gives the same id."""
-    def submit(self) -> Operation[int]:
-        """Gives what the contract allows. A second time, it ends in `AlreadyExists`."""
+    def submit(self) -> Operation[tuple[ClaimId, str]]:
+        """Gives the claim, and "submitted", "corrected", "voided" or "repeated"."""
 
 def account_key(member: str) -> str:
     """The counter that is a member's balance with the exchange."""
@@ -173,22 +206,50 @@ def enrol(
 ) -> Operation[None]:
     """The insurer starts, renews or ends a patient's plan."""
 
-def offer(*, payer: str, provider: str, fees: dict[int, int]) -> Operation[int]:
+def offer(*, payer: str, provider: str, fees: dict[str, int]) -> Operation[int]:
     """The insurer proposes the most that it allows for each procedure. Gives the offer's number."""
 
-def accept(*, payer: str, provider: str, offer: int | None = None) -> Operation[dict[int, int]]:
+def accept(*, payer: str, provider: str, offer: int | None = None) -> Operation[dict[str, int]]:
     """The hospital agrees to the latest offer, if it is the one named. Gives its fees."""
 
 def refund(claim: ClaimId, *, amount: int) -> Operation[int]:
     """The hospital gives back some of a payment. Gives all that it has refunded of it."""
 
 def submit(
-    claim: ClaimId, *, procedure: int, billed: int, document: bytes | None = None
+    claim: ClaimId,
+    lines: list[Line],
+    *,
+    reference: str | None = None,
+    document: bytes | None = None,
 ) -> Operation[int]:
     """The hospital bills the insurer, and learns how much the contract allows."""
 
-def adjudicate(claim: ClaimId, *, document: bytes | None = None) -> Operation[Ruling]:
-    """The insurer prices a claim, or denies it."""
+def correct(
+    claim: ClaimId,
+    lines: list[Line],
+    *,
+    id: int,
+    reference: str | None = None,
+    document: bytes | None = None,
+) -> Operation[int]:
+    """The hospital voids a claim, and submits number `id` in its place. Gives what it returned."""
+
+def void(claim: ClaimId) -> Operation[int]:
+    """The hospital withdraws a claim. Gives what it returned of the payment."""
+
+def reverse(claim: ClaimId) -> Operation[int]:
+    """The insurer closes a voided claim. Gives what it restored of the deductible."""
+
+def story(claim: ClaimId) -> Operation[dict[str, Any]]:
+    """Either party reads every version of a claim, with its lines, rulings and payments."""
+
+def adjudicate(
+    claim: ClaimId, *, deny: dict[int, str] | None = None, document: bytes | None = None
+) -> Operation[Ruling]:
+    """The insurer prices a claim. `deny` gives reasons by line, from 1: `{2: "CO-97"}`."""
+
+def deny(claim: ClaimId, reason: str, *, document: bytes | None = None) -> Operation[Ruling]:
+    """The insurer denies a whole claim, with a group and a reason code such as "CO-50"."""
 
 def pay(claim: ClaimId) -> Operation[int]:
     """The insurer pays the hospital what its ruling says, and learns how much that is."""

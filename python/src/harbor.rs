@@ -112,8 +112,9 @@ impl ClaimId {
 #[pyclass(module = "ledgerline.harbor", frozen, get_all)]
 pub struct Arrival {
     claim: ClaimId,
-    procedure: Option<Procedure>,
-    billed: Option<Cents>,
+    lines: Vec<Line>,
+    replaces: Option<ClaimId>,
+    reference: Option<String>,
     document: Vec<u8>,
 }
 
@@ -127,12 +128,60 @@ impl Arrival {
 
 impl From<rust::Arrival> for Arrival {
     fn from(rust::Arrival { id, claim, .. }: rust::Arrival) -> Arrival {
-        Arrival {
-            claim: ClaimId(id),
-            procedure: claim.as_ref().map(|claim| claim.procedure),
-            billed: claim.as_ref().map(|claim| claim.billed),
-            document: claim.map(|claim| claim.document).unwrap_or_default(),
-        }
+        let rust::Claim { lines, replaces, reference, document, .. } = claim.unwrap_or_default();
+        let replaces = replaces.map(|earlier| ClaimId(id.numbered(earlier)));
+        let lines = lines.into_iter().map(Line).collect();
+        Arrival { claim: ClaimId(id), lines, replaces, reference, document }
+    }
+}
+
+#[pyclass(module = "ledgerline.harbor", frozen, eq, from_py_object)]
+#[derive(Clone, PartialEq)]
+pub struct Line(rust::Line);
+
+#[pymethods]
+impl Line {
+    #[new]
+    #[pyo3(signature = (procedure, billed, *, units = 1.0, modifiers = None, date = None))]
+    fn new(
+        procedure: Procedure,
+        billed: Cents,
+        units: f64,
+        modifiers: Option<Vec<String>>,
+        date: Option<String>,
+    ) -> PyResult<Line> {
+        let (units, modifiers) =
+            (units.try_into().map_err(invalid)?, modifiers.unwrap_or_default());
+        Ok(Line(rust::Line { procedure, modifiers, units, billed, date }))
+    }
+
+    #[getter]
+    fn procedure(&self) -> &str {
+        &self.0.procedure
+    }
+
+    #[getter]
+    fn billed(&self) -> Cents {
+        self.0.billed
+    }
+
+    #[getter]
+    fn units(&self) -> f64 {
+        self.0.units.into()
+    }
+
+    #[getter]
+    fn modifiers(&self) -> Vec<String> {
+        self.0.modifiers.clone()
+    }
+
+    #[getter]
+    fn date(&self) -> Option<&str> {
+        self.0.date.as_deref()
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<Line {} x{} for {} cents>", self.0.service(), self.0.units, self.0.billed)
     }
 }
 
@@ -198,24 +247,82 @@ pub fn refund(claim: &ClaimId, amount: Cents) -> Operation {
     Operation::new(rust::Refund { claim: claim.0.clone(), amount, note: Vec::new() }, Reply::of)
 }
 
-#[pyfunction]
-#[pyo3(signature = (claim, *, procedure, billed, document = None))]
-pub fn submit(
-    claim: &ClaimId,
-    procedure: Procedure,
-    billed: Cents,
+fn bill(
+    claim: rust::ClaimId,
+    lines: Vec<Line>,
+    reference: Option<String>,
     document: Option<Vec<u8>>,
-) -> Operation {
-    let (claim, document) = (claim.0.clone(), document.unwrap_or_default());
-    Operation::new(rust::Submit { claim, procedure, billed, document, note: Vec::new() }, Reply::of)
+) -> rust::Submit {
+    let (lines, document) = (lines.into_iter().map(|line| line.0), document.unwrap_or_default());
+    rust::Submit { reference, document, ..rust::Submit::new(claim, lines.collect()) }
 }
 
 #[pyfunction]
-#[pyo3(signature = (claim, *, document = None))]
-pub fn adjudicate(claim: &ClaimId, document: Option<Vec<u8>>) -> Operation {
+#[pyo3(signature = (claim, lines, *, reference = None, document = None))]
+pub fn submit(
+    claim: &ClaimId,
+    lines: Vec<Line>,
+    reference: Option<String>,
+    document: Option<Vec<u8>>,
+) -> Operation {
+    Operation::new(bill(claim.0.clone(), lines, reference, document), Reply::of)
+}
+
+#[pyfunction]
+#[pyo3(signature = (claim, lines, *, id, reference = None, document = None))]
+pub fn correct(
+    claim: &ClaimId,
+    lines: Vec<Line>,
+    id: u64,
+    reference: Option<String>,
+    document: Option<Vec<u8>>,
+) -> Operation {
+    let with = bill(claim.0.numbered(id), lines, reference, document);
+    Operation::new(rust::Correct { replaces: claim.0.id, with }, |it| Reply::of(it.returned))
+}
+
+#[pyfunction]
+pub fn void(claim: &ClaimId) -> Operation {
+    Operation::new(rust::Void { claim: claim.0.clone(), note: Vec::new() }, Reply::of)
+}
+
+#[pyfunction]
+pub fn reverse(claim: &ClaimId) -> Operation {
+    Operation::new(rust::Reverse { claim: claim.0.clone() }, Reply::of)
+}
+
+#[pyfunction]
+pub fn story(claim: &ClaimId) -> Operation {
+    let reply = |story| Reply::json(serde_json::json!(rust::StoryForm::from(&story)).to_string());
+    Operation::new(rust::Inquire { claim: claim.0.clone() }, reply)
+}
+
+fn rule(
+    claim: &ClaimId,
+    denials: impl Iterator<Item = (Option<u16>, String)>,
+    document: Option<Vec<u8>>,
+) -> PyResult<Operation> {
+    let denial = |(line, reason): (_, String)| Ok(rust::Denial { line, reason: reason.parse()? });
+    let denials = denials.map(denial).collect::<Result<_, &str>>().map_err(invalid)?;
     let (claim, document) = (claim.0.clone(), document.unwrap_or_default());
-    let operation = rust::Adjudicate { claim, document, note: Vec::new() };
-    Operation::new(operation, |ruling| Reply::of(Ruling::from(ruling)))
+    let operation = rust::Adjudicate { claim, denials, document, note: Vec::new() };
+    Ok(Operation::new(operation, |ruling| Reply::of(Ruling::from(ruling))))
+}
+
+#[pyfunction]
+#[pyo3(signature = (claim, *, deny = None, document = None))]
+pub fn adjudicate(
+    claim: &ClaimId,
+    deny: Option<BTreeMap<u16, String>>,
+    document: Option<Vec<u8>>,
+) -> PyResult<Operation> {
+    rule(claim, deny.into_iter().flatten().map(|(line, reason)| (Some(line), reason)), document)
+}
+
+#[pyfunction]
+#[pyo3(signature = (claim, reason, *, document = None))]
+pub fn deny(claim: &ClaimId, reason: String, document: Option<Vec<u8>>) -> PyResult<Operation> {
+    rule(claim, [(None, reason)].into_iter(), document)
 }
 
 #[pyfunction]
@@ -232,7 +339,7 @@ pub fn coordinate(claim: &ClaimId, region: String, patient: String, payer: Strin
 }
 
 #[pyclass(module = "ledgerline.harbor.fhir", frozen)]
-pub struct Bill(fhir::Bill);
+pub struct Bill(rust::Bill);
 
 #[pymethods]
 impl Bill {
@@ -242,15 +349,15 @@ impl Bill {
     }
 
     fn submit(&self) -> Operation {
-        Operation::new(self.0.clone(), Reply::of)
+        Operation::new(self.0.clone(), |it| Reply::of((ClaimId(it.claim), it.effect.word())))
     }
 }
 
 #[pyfunction]
 pub fn read_bills(py: Python<'_>, text: &str, directory: &str) -> PyResult<Vec<Bill>> {
-    let directory = fhir::Directory::from_json(directory)
+    let directory = rust::Directory::from_json(directory)
         .map_err(|error| invalid(format!("the directory: {error}")))?;
-    let bills = py.detach(|| fhir::Bill::read_all(text, &directory)).map_err(invalid)?;
+    let bills = py.detach(|| fhir::read_all(text, &directory)).map_err(invalid)?;
     Ok(bills.into_iter().map(Bill).collect())
 }
 

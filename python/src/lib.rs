@@ -20,8 +20,9 @@ mod _native {
         client::{Client, Snapshot},
         feed::{Change, Feed},
         harbor::{
-            Arrival, Bill, ClaimId, Operation, Ruling, accept, account_key, adjudicate, coordinate,
-            enrol, offer, pay, read_bills, refund, settle, submit,
+            Arrival, Bill, ClaimId, Line, Operation, Ruling, accept, account_key, adjudicate,
+            coordinate, correct, deny, enrol, offer, pay, read_bills, refund, reverse, settle,
+            story, submit, void,
         },
         proof::{Charter, Proof, verify},
         transaction::Transaction,

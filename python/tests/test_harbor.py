@@ -8,8 +8,8 @@ from clusters import PATIENCE, REPOSITORY, Cluster
 from fhir.resources.R4B.claim import Claim
 from fhir.resources.R4B.claimresponse import ClaimResponse
 
-from ledgerline import AlreadyExists, AlreadySaved, Client, Denied, KeyReused, Transaction, harbor
-from ledgerline.harbor import ClaimId, HarborError, fhir
+from ledgerline import AlreadySaved, Client, Denied, KeyReused, Transaction, harbor
+from ledgerline.harbor import ClaimId, HarborError, Line, fhir
 
 EXAMPLES = REPOSITORY / "python/examples"
 
@@ -25,7 +25,7 @@ class Parties:
         [bill] = fhir.read(json.dumps(resource), self.directory)
         return bill
 
-    def agree(self, fees: dict[int, int]) -> None:
+    def agree(self, fees: dict[str, int]) -> None:
         offer = self.insurer.save(harbor.offer(payer="m5", provider="m60", fees=fees)).value
         accept = harbor.accept(payer="m5", provider="m60", offer=offer)
         assert self.hospital.save(accept).value == fees
@@ -46,7 +46,7 @@ def parties(cluster: Cluster, name: str) -> Parties:
         )
     )
     parties = Parties(cluster.client("m60"), insurer, directory)
-    parties.agree({100: 150_00, 200: 1200_00})
+    parties.agree({"99213": 150_00, "73721": 1200_00})
     return parties
 
 
@@ -71,12 +71,13 @@ def test_a_plain_claim_is_settled_and_passed_on(
 ) -> None:
     claim = ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=1)
     inbox = harbor.inbox(parties.insurer)
-    submit = harbor.submit(claim, procedure=200, billed=1850_00, document=b"scan")
+    lines = [Line("73721", 1850_00, modifiers=["LT"], date="2027-01-05")]
+    submit = harbor.submit(claim, lines, document=b"scan")
     assert parties.hospital.save(submit).value == 1200_00
     while (arrival := inbox.next(PATIENCE)) and arrival.claim != claim:
         pass
     assert arrival and not arrival.is_fhir
-    assert (arrival.procedure, arrival.billed, arrival.document) == (200, 1850_00, b"scan")
+    assert (arrival.lines, arrival.document) == (lines, b"scan")
 
     with pytest.raises(HarborError, match="no such response"):
         parties.insurer.save(harbor.pay(claim))
@@ -96,10 +97,10 @@ def test_a_fhir_claim_is_billed_once_and_paid_once(
     cluster: Cluster, parties: Parties, resource: Any
 ) -> None:
     bill, before = parties.bill(resource), parties.balance()
-    assert parties.hospital.save(bill.submit()).value == 1335_57
-    with pytest.raises(AlreadyExists):
-        parties.hospital.save(parties.bill({**resource, "id": "renumbered"}).submit())
-    with pytest.raises(HarborError, match="different Claim with this identifier"):
+    assert parties.hospital.save(bill.submit()).value == (bill.claim, "submitted")
+    again = parties.bill({**resource, "id": "renumbered"})
+    assert parties.hospital.save(again.submit()).value == (bill.claim, "repeated")
+    with pytest.raises(HarborError, match="different claim with this identifier"):
         parties.hospital.save(parties.bill({**resource, "created": "2027-02-02"}).submit())
     assert valid(parties.hospital.save(fhir.inquire(bill.claim)).value).outcome == "queued"
     with pytest.raises(Denied):
@@ -119,11 +120,11 @@ def test_a_fhir_claim_is_billed_once_and_paid_once(
     paid = valid(parties.hospital.save(fhir.inquire(bill.claim)).value)
     totals = {"submitted": "1985.57", "eligible": "1335.57", "benefit": "908.46"}
     assert amounts(paid.total) == {code: Decimal(total) for code, total in totals.items()}
-    assert (paid.payment.amount.value, paid.request.reference) == (Decimal("908.46"), "Claim/c1")
+    assert paid.payment.amount.value == Decimal("908.46")
+    assert paid.request.identifier.value == resource["identifier"][0]["value"]
     assert parties.balance() == before + 908_46
 
-    scan = ClaimId.from_key(f"{bill.claim.key.rsplit('/', 1)[0]}/{bill.claim.id + 1}")
-    assert parties.hospital.save(harbor.refund(scan, amount=8_46)).value == 8_46
+    assert parties.hospital.save(harbor.refund(bill.claim, amount=8_46)).value == 8_46
     refunded = valid(parties.insurer.save(fhir.inquire(bill.claim)).value)
     assert refunded.payment.adjustment.value == Decimal("8.46")
     assert parties.balance() == before + 900_00
@@ -133,39 +134,70 @@ def test_a_denied_item_does_not_stop_the_others(parties: Parties, resource: Any)
     bill = parties.bill(resource)
     parties.hospital.save(bill.submit())
     # A new contract does not price old bills.
-    parties.agree({200: 1_00})
+    parties.agree({"73721": 1_00})
     visit = bill.claim.key.removeprefix("claim")
 
     def deny(transaction: Transaction) -> None:
-        nothing = b"ruling=denied insurer_owes=0 patient_owes=0 adjustment=0"
-        transaction.create(f"response{visit}", nothing)
         transaction.put(f"status{visit}", b"stage=denied")
 
     with pytest.raises(Denied, match="approved or denied means ruled so"):
-        parties.insurer.transact(lambda it: it.put(f"status{visit}", b"stage=denied"))
-    parties.insurer.transact(deny)
-    parties.insurer.save(fhir.adjudicate(bill.claim))
+        parties.insurer.transact(deny)
+    parties.insurer.save(harbor.adjudicate(bill.claim, deny={1: "CO-97"}))
     paid = valid(parties.insurer.save(fhir.pay(bill.claim)).value)
     assert paid.disposition == "Items approved: 1, denied: 1, waiting: 0."
     assert paid.payment.amount.value == 800
 
 
-def test_one_item_without_a_fee_stops_the_whole_submission(parties: Parties, resource: Any) -> None:
-    parties.agree({100: 150_00})
+def test_an_item_without_a_fee_is_denied_and_a_claim_of_such_items_is_refused(
+    parties: Parties, resource: Any
+) -> None:
+    parties.agree({"00000": 150_00})
     bill = parties.bill(resource)
-    with pytest.raises(HarborError, match="no fee for procedure 200"):
+    with pytest.raises(HarborError, match="no fee for procedure 99213"):
         parties.hospital.save(bill.submit())
     assert parties.hospital.get(bill.claim.key) is None
+
+    parties.agree({"99213": 150_00})
+    parties.hospital.save(bill.submit())
+    ruled = valid(parties.insurer.save(fhir.adjudicate(bill.claim)).value)
+    assert ruled.item[1].adjudication[-1].reason.coding[0].code == "96"
+
+
+def test_the_money_and_the_deductible_follow_a_correction_and_a_void(
+    parties: Parties, name: str
+) -> None:
+    hospital, insurer, before = parties.hospital, parties.insurer, parties.balance()
+    first, second, third = (
+        ClaimId(region="r0", patient=name, provider="m60", payer="m5", id=id) for id in (1, 2, 3)
+    )
+    hospital.save(harbor.submit(first, [Line("99213", 900_00, units=3)]))
+    insurer.save(harbor.adjudicate(first))
+    assert insurer.save(harbor.pay(first)).value == 200_00
+    assert hospital.save(harbor.correct(first, [Line("99213", 600_00, units=2)], id=2)).value == (
+        200_00
+    )
+    assert insurer.save(harbor.adjudicate(second)).value.insurer_owes == 80_00
+    insurer.save(harbor.pay(second))
+    assert hospital.save(harbor.void(second)).value == 80_00
+    assert insurer.save(harbor.reverse(second)).value == 200_00
+    assert parties.balance() == before
+    versions = insurer.save(harbor.story(first)).value["versions"]
+    assert [it["void"]["cents"] for it in versions] == [200_00, 80_00]
+
+    hospital.save(harbor.submit(third, [Line("99213", 1_00)]))
+    with pytest.raises(ValueError, match="such as CO-50"):
+        harbor.deny(third, "because")
+    assert not insurer.save(harbor.deny(third, "PR-204")).value.approved
 
 
 def test_the_longest_claim_fits_in_one_transaction(parties: Parties, resource: Any) -> None:
     del resource["total"]
-    resource["item"] = [{**resource["item"][0], "sequence": n + 1} for n in range(200)]
+    resource["item"] = [{**resource["item"][0], "sequence": n + 1} for n in range(450)]
     bill = parties.bill(resource)
     parties.hospital.save(bill.submit(), timeout=PATIENCE)
     parties.insurer.save(fhir.adjudicate(bill.claim), timeout=PATIENCE)
     paid = valid(parties.insurer.save(fhir.pay(bill.claim), timeout=PATIENCE).value)
-    assert len(paid.item) == 200
+    assert len(paid.item) == 450
     assert paid.payment.amount.value == amounts(paid.total)["benefit"] > 0
 
 
@@ -174,7 +206,7 @@ def test_a_hospital_cannot_show_one_amount_and_bill_another(
 ) -> None:
     del resource["total"], resource["item"][1]
     claim, document = parties.bill(resource).claim, json.dumps(resource).encode()
-    parties.hospital.save(harbor.submit(claim, procedure=200, billed=1200_00, document=document))
+    parties.hospital.save(harbor.submit(claim, [Line("73721", 1200_00)], document=document))
     with pytest.raises(HarborError, match="did not follow its format"):
         parties.insurer.save(fhir.adjudicate(claim))
 

@@ -12,6 +12,7 @@ mod liar;
 mod money;
 mod playground;
 mod shell;
+mod telling;
 mod verify;
 
 use std::process::ExitCode;

@@ -22,7 +22,6 @@ use std::process::ExitCode;
 
 use tokio::runtime::Builder;
 
-pub use claim::ruling;
 pub use failure::EXIT_CODES;
 pub use member::{DEVELOPMENT_CHARTER, patiently};
 use member::{Member, Membership};
@@ -47,7 +46,7 @@ pub enum Command {
     Import(Invocation<import::Arguments>),
     /// Write the records under some prefixes as NDJSON. Run it again to resume.
     Export(Invocation<export::Arguments>),
-    /// Submit, adjudicate and pay Harbor's claims.
+    /// Submit, adjudicate, pay, correct and void Harbor's claims.
     Claim(Invocation<claim::Arguments>),
     /// Submit FHIR Claims, and get ClaimResponses.
     Fhir(Invocation<fhir::Arguments>),

@@ -3,14 +3,14 @@
 mod common;
 
 use common::direct::Direct;
-use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, write};
+use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write};
 use common::{TestCluster, patiently};
 use futures::future::join_all;
 use ledgerline_client::{Client, Error, Listing, Start, Submission, Transaction, Violation};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Accept, Cents, Claim, ClaimId, Contract, FeeSchedule, Link, Offer, Payment, Record, Refund,
-    Refunded, Response, Ruling, Stage, Status, Submit, account_key, claims_at,
+    Accept, Cents, Claim, ClaimId, Contract, FeeSchedule, Line, LineRuling, Link, Offer, Payment,
+    Record, Refund, Refunded, Response, Ruling, Stage, Status, account_key, claims_at,
     keep_contracts_everywhere,
 };
 use ledgerline_protocol::{Header, KeyRange, Part, Refusal, Target};
@@ -42,8 +42,8 @@ fn mark_paid(cheat: &Transaction, claim: &ClaimId, amount: Cents) {
 }
 
 fn rule(cheat: &Transaction, claim: &ClaimId, insurer_owes: Cents, adjustment: Cents) {
-    let ruling = Ruling::Approved { insurer_owes, patient_owes: 0, adjustment };
-    cheat.create(claim.response_key(), Response { ruling, document: Vec::new() }.to_value());
+    let lines = vec![LineRuling { benefit: insurer_owes, adjustment, ..LineRuling::default() }];
+    cheat.create(claim.response_key(), Response { lines, document: Vec::new() }.to_value());
     set_stage(cheat, claim, Stage::Approved);
 }
 
@@ -53,7 +53,7 @@ fn send(cheat: &Transaction, from: &str, to: &str, cents: impl Into<i64> + Copy)
 }
 
 fn fees(fee: Cents) -> FeeSchedule {
-    FeeSchedule { fees: [(PROCEDURE, fee)].into() }
+    FeeSchedule { fees: [(PROCEDURE.into(), fee)].into() }
 }
 
 async fn denied(cheat: &Client, why: &str, writes: impl Fn(&Transaction)) {
@@ -140,7 +140,8 @@ async fn check_contracts(plan: &Plan) -> usize {
     denied(hospital, "only the latest", |cheat| set(cheat, 2, 1, 10_000)).await;
     let later = ClaimId { id: 2, ..claim.clone() };
     let backdated = |cheat: &Transaction| {
-        let bill = Claim { procedure: PROCEDURE, billed: 15_000, offer: 1, document: Vec::new() };
+        let bill =
+            Claim { lines: vec![Line::new(PROCEDURE, 15_000)], offer: 1, ..Claim::default() };
         cheat.create(later.claim_key(), bill.to_value());
         cheat.create(later.status_key(), "stage=submitted");
     };
@@ -152,7 +153,7 @@ async fn check_contracts(plan: &Plan) -> usize {
     write(insurer, |openly| rule(openly, &claim, 100, 9_900)).await.unwrap();
     let shown = patiently(|| hospital.get(claim.response_key())).await.unwrap().unwrap();
     let adjusted = Ruling::Approved { insurer_owes: 100, patient_owes: 0, adjustment: 9_900 };
-    assert_eq!(Response::from_value(&shown).unwrap().ruling, adjusted);
+    assert_eq!(Response::from_value(&shown).unwrap().ruling(), adjusted);
 
     let mut most_shards = 0;
     for region in ["r0", "r1", "r2"] {
@@ -212,7 +213,7 @@ async fn a_false_quote_passes_the_rules_and_is_caught_with_its_version() {
     let as_if_billed_less = async || {
         let ((), honest) = insurer.draft(ruling).await?;
         let edit =
-            |text: &str| text.replace("billed=15000", "billed=7").replace("owes=10000", "owes=7");
+            |text: &str| text.replace("charges=15000", "charges=7").replace("s=10000", "s=7");
         let cheat = falsified(&insurer, honest, edit);
         assert_eq!(cheat.check(insurer.charter()), Ok(()));
         Ok(insurer.submit(cheat).await.err())
@@ -300,7 +301,7 @@ async fn each_party_lists_its_own_claims_by_stage_and_date_in_pages() {
     for (id, region) in (1..=7).zip(["r0", "r1", "r2"].iter().cycle()) {
         let claim = exchange.claim(region, "bob", id);
         exchange.cover(&claim.coverage(), true, 0).await;
-        save(hospital, Submit { billed: 100, ..submit(&claim) }).await.unwrap();
+        save(hospital, submit_for(&claim, 100)).await.unwrap();
         save(insurer, adjudicate(&claim)).await.unwrap();
         save(insurer, pay(&claim)).await.unwrap();
         paid.push(claim.status_key());

@@ -14,9 +14,13 @@ use ledgerline_cluster::Plan;
 use ledgerline_harbor::{Accept, Arrival, ClaimId, FeeSchedule, Inbox, Offer};
 use ledgerline_protocol::{Timing, limits};
 
-fn start_with_liars() -> TestCluster {
+fn plan_with_liars() -> Plan {
     let kinds = ["forge", "stale"];
-    TestCluster::start(&Plan::new(2, 8).with_liars(|shard| kinds[usize::from(shard.0)].into()))
+    Plan::new(2, 8).with_liars(|shard| kinds[usize::from(shard.0)].into())
+}
+
+fn start_with_liars() -> TestCluster {
+    TestCluster::start(&plan_with_liars())
 }
 
 /// Waits out the outages that a busy machine causes.
@@ -61,7 +65,10 @@ fn wait_until_sealed(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
-    let cluster = start_with_liars();
+    // Harbor's own rules let no malformed claim in, but a consortium may change them.
+    let mut plan = plan_with_liars();
+    plan.tables.iter_mut().find(|table| table.name() == "claim").unwrap().rules.clear();
+    let cluster = TestCluster::start(&plan);
     let exchange = Exchange::open(&cluster).await;
     let mut inbox = Inbox::open(&exchange.insurer, Start::Now).await.unwrap();
     let mut expected = Vec::new();
@@ -79,7 +86,8 @@ async fn an_insurer_learns_of_each_of_its_claims_once_and_of_no_one_elses() {
     save(&exchange.hospital, Accept { contract, offer: None }).await.unwrap();
     let file = |transaction: &Transaction| {
         for key in &keys {
-            transaction.create(key, "procedure=? billed=1 offer=1");
+            transaction
+                .create(key, "procedures=? units=0 charges=1 offer=1 replaces=none revision=0");
             transaction.create(key.as_str().replacen("claim", "status", 1), "stage=submitted");
         }
     };

@@ -5,13 +5,13 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::direct::Direct;
-use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, write};
+use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write};
 use common::{TestCluster, patiently};
 use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Claim, ClaimId, Coordinate, CoverageId, Error, Link, Operation, Record, Ruling, Stage, Status,
-    Submit, account_key,
+    Claim, ClaimId, Coordinate, CoverageId, Error, Line, Link, Operation, Record, Ruling, Stage,
+    Status, Submit, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
@@ -135,21 +135,21 @@ async fn claims_that_earn_nothing_move_no_money() {
     let (_cluster, exchange, claim) = start().await;
     let Exchange { insurer, hospital, .. } = &exchange;
 
-    let unlisted = save(hospital, Submit { procedure: PROCEDURE + 1, ..submit(&claim) }).await;
+    let unlisted = save(hospital, Submit::new(claim.clone(), vec![Line::new("8", 1)])).await;
     assert!(matches!(unlisted, Err(Error::NoFee(_))), "{unlisted:?}");
     let lapsed = exchange.claim("r1", "bob", 1);
     exchange.cover(&lapsed.coverage(), false, 0).await;
     assert!(matches!(save(hospital, submit(&lapsed)).await, Err(Error::NotCovered)));
 
     // The deductible takes all of it.
-    save(hospital, Submit { billed: 3_000, ..submit(&claim) }).await.unwrap();
+    save(hospital, submit_for(&claim, 3_000)).await.unwrap();
     assert!(matches!(save(insurer, pay(&claim)).await, Err(Error::Missing("response"))));
     save(insurer, adjudicate(&claim)).await.unwrap();
     assert_eq!(save(insurer, pay(&claim)).await.unwrap().value, 0);
 
     // A hospital that skips the eligibility check, for someone who was never enrolled.
     let invented = exchange.claim("r1", "nobody", 1);
-    let bill = Claim { procedure: PROCEDURE, billed: 9_000, offer: 1, document: Vec::new() };
+    let bill = Claim { lines: vec![Line::new(PROCEDURE, 9_000)], offer: 1, ..Claim::default() };
     let file = |transaction: &Transaction| {
         transaction.create(invented.claim_key(), bill.to_value());
         transaction.create(invented.status_key(), status(Stage::Submitted));
@@ -170,17 +170,20 @@ async fn a_hospital_cannot_adjudicate_or_pay_itself() {
 
     let paid = save(hospital, pay(&approved)).await;
     assert!(matches!(paid, Err(Error::Ledger(LedgerError::Denied(Violation::MayNotWrite)))));
-    denied(&|cheat| cheat.put(approved.status_key(), status(Stage::Submitted))).await;
-    denied(&|cheat| cheat.delete(approved.status_key())).await;
+    let broken = |rule: &str| LedgerError::BrokenRule { table: "status".into(), rule: rule.into() };
+    let (unlisted, key) = (broken("stage changes only as listed"), approved.status_key());
+    let set = async |stage| write(hospital, |cheat| cheat.put(&key, status(stage))).await;
+    assert_eq!(set(Stage::Submitted).await, Err(unlisted.clone()));
+    assert_eq!(set(Stage::Paid).await, Err(broken("paid means paid")));
+    let deleted = write(hospital, |cheat| cheat.delete(&key)).await;
+    assert_eq!(deleted, Err(broken("it is never deleted")));
 
     let unfiled = ClaimId { id: 2, ..approved.clone() };
     let as_its_own_payer = ClaimId { payer: hospital.name().into(), ..unfiled.clone() };
     for claim in [&unfiled, &as_its_own_payer] {
         let begun_approved =
             |cheat: &Transaction| cheat.create(claim.status_key(), status(Stage::Approved));
-        let rule = "stage changes only as listed".into();
-        let broken = LedgerError::BrokenRule { table: "status".into(), rule };
-        assert_eq!(write(hospital, begun_approved).await, Err(broken));
+        assert_eq!(write(hospital, begun_approved).await, Err(unlisted.clone()));
         denied(&|cheat| cheat.create(claim.response_key(), "approved")).await;
         denied(&|cheat| cheat.create(claim.payment_key(), "paid")).await;
         denied(&|cheat| cheat.create(claim.link_key("m1"), "passed on")).await;

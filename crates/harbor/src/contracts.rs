@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 use ledgerline_client::Transaction;
 
 use crate::operations::{find, require};
-use crate::{Contract, ContractId, Error, FeeSchedule, OfferNumber, Operation, Record};
+use crate::{Contract, ContractId, Error, FeeSchedule, OfferNumber, Operation, Record, is_code};
 
 /// The insurer proposes all the fees of a contract, in place of any offer that is still open.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -19,6 +19,9 @@ impl Operation for Offer {
     type Output = OfferNumber;
 
     async fn run(&self, transaction: &Transaction) -> Result<OfferNumber, Error> {
+        if !self.schedule.fees.keys().all(|procedure| is_code(procedure)) {
+            return Err(Error::BadProcedure);
+        }
         let mut contract: Contract =
             find(transaction, self.contract.key()).await?.unwrap_or_default();
         contract.offered += 1;

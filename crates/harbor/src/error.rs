@@ -1,6 +1,6 @@
 //! Why an operation was not saved.
 
-use crate::{Cents, OfferNumber, Procedure, Stage};
+use crate::{Cents, LINES, OfferNumber, Procedure, REVISIONS, Stage};
 
 /// These name no patient, so they are safe to log. Only [`Error::Ledger`] can leave the outcome
 /// open; after any other, nothing was written.
@@ -26,6 +26,20 @@ pub enum Error {
     ClaimDenied,
     #[error("a claim's secondary insurer must differ from its primary one")]
     SameInsurer,
-    #[error("not saved: a different Claim with this identifier has been submitted")]
+    #[error("a claim needs 1 to {LINES} lines, for at most $42,949,672.95 in all")]
+    Lines,
+    #[error("line {line} needs {needs}")]
+    BadLine { line: usize, needs: &'static str },
+    #[error("a procedure is 1 to 16 letters, digits, dots and dashes")]
+    BadProcedure,
+    #[error("the claim has no line {0}")]
+    NoLine(u16),
+    #[error("the claim has been voided or corrected")]
+    Voided,
+    #[error("a claim can be corrected at most {REVISIONS} times")]
+    Revisions,
+    #[error("this patient has no such claim to this insurer, so there is none to correct or void")]
+    NoOriginal,
+    #[error("not saved: a different claim with this identifier has been submitted")]
     IdentifierReused,
 }

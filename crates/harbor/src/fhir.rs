@@ -1,18 +1,17 @@
-//! FHIR R4 Claim resources in, and ClaimResponse resources out.
+//! FHIR R4 Claim resources in, and Claim and ClaimResponse resources out.
 //!
-//! Harbor prices one procedure at a time, so each item of a Claim becomes a Harbor claim, here
-//! called a line. The lines have consecutive ids, and are submitted, adjudicated and paid together
-//! in one transaction. The first holds the resource as it was sent, and its id stands for them all.
+//! Each item of a Claim becomes a line, and the resource becomes the claim's document.
 
 mod bill;
+mod bundle;
 mod case;
-mod directory;
 mod resource;
 mod response;
+mod served;
 #[cfg(test)]
 mod tests;
 
-pub use bill::{Bill, Flaw, ITEMS, Rejected, is_claim};
+pub use bill::{Flaw, Rejected, is_claim, read, read_all};
 pub use case::{Action, Settle};
-pub use directory::{Directory, Patient};
 pub use response::ClaimResponse;
+pub use served::{claim_named, claim_resource, number_in, resource_id};

@@ -57,7 +57,7 @@ pub struct ClaimId {
 }
 
 impl ClaimId {
-    /// The claim that the key of a claim, a status, a response or a payment is about.
+    /// The claim that the key of a claim, or of its status, response, payment, refund or void, is about.
     pub fn from_key(key: &Key) -> Option<ClaimId> {
         let segments: Vec<&str> = key.as_str().split('/').collect();
         let [table, region, patient, provider, payer, id] = segments[..] else { return None };
@@ -86,6 +86,15 @@ impl ClaimId {
 
     pub fn refund_key(&self) -> Key {
         self.key("refund")
+    }
+
+    pub fn void_key(&self) -> Key {
+        self.key("void")
+    }
+
+    /// Another claim for the same patient, between the same members.
+    pub fn numbered(&self, id: u64) -> ClaimId {
+        ClaimId { id, ..self.clone() }
     }
 
     /// The secondary insurer comes early in the key, so that it can scan a patient's links to it.

@@ -2,31 +2,44 @@
 //!
 //! An insurer [`enrol`]s patients and [`Offer`]s fees, which a hospital may [`Accept`]. A hospital
 //! [`Submit`]s a claim; the insurer [`Adjudicate`]s it, [`Pay`]s it, and may [`Coordinate`] with the
-//! patient's other plan; the hospital may [`Refund`] it. This code is a convenience: what members
+//! patient's other plan; the hospital may [`Refund`], [`Correct`] or [`Void`] it, and the insurer then
+//! [`Reverse`]s it. Either can read its [`Story`]. This code is a convenience: what members
 //! cannot do to each other is in `tables.toml`.
 
+mod amending;
+mod bill;
 mod contracts;
+mod directory;
 mod enrolment;
 mod error;
 pub mod fhir;
 mod inbox;
 mod keys;
+mod lines;
 mod listing;
 mod operations;
 mod pricing;
 mod records;
+mod story;
 mod tables;
 
+pub use amending::{Correct, Corrected, Reverse, Void};
+pub use bill::{Bill, Billed, Effect};
 pub use contracts::{Accept, Offer};
+pub use directory::{Directory, Patient};
 pub use enrolment::enrol;
 pub use error::Error;
 pub use inbox::{Arrival, Inbox};
 pub use keys::{ClaimId, ContractId, CoverageId, account_key};
+pub use lines::{
+    Denial, Group, LINES, Line, LineRuling, Procedure, Reason, Units, is_code, is_date,
+};
 pub use listing::claims_at;
 pub use operations::{Adjudicate, Coordinate, Operation, Pay, Refund, Submit, price};
 pub use pricing::CROSSOVER_FEE;
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
-    Procedure, Record, Refunded, Response, Ruling, Stage, Status,
+    REVISIONS, Record, Refunded, Response, Ruling, Stage, Status, Voided,
 };
+pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use tables::{HOSPITAL, INSURER, keep_contracts_everywhere, tables};

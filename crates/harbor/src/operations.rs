@@ -5,11 +5,16 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
+use crate::amending::reverse_from;
 use crate::{
-    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Deductible, Error,
-    FeeSchedule, Link, Payment, Procedure, Record, Refunded, Response, Ruling, Stage, Status,
-    account_key,
+    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Deductible, Denial,
+    Error, FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record,
+    Refunded, Response, Ruling, Stage, Status, account_key,
 };
+
+/// The standard reason codes for a patient who is not enrolled, and a service that is not covered.
+const NOT_INSURED: &str = "31";
+const NOT_COVERED: &str = "96";
 
 pub trait Operation: Sync + BorshSerialize {
     const NAME: &str;
@@ -47,10 +52,39 @@ pub trait Operation: Sync + BorshSerialize {
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Submit {
     pub claim: ClaimId,
-    pub procedure: Procedure,
-    pub billed: Cents,
+    pub lines: Vec<Line>,
+    /// The hospital's own name for it.
+    pub reference: Option<String>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
+}
+
+impl Submit {
+    pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
+        Submit { claim, lines, reference: None, document: Vec::new(), note: Vec::new() }
+    }
+
+    pub(crate) fn under(&self, offer: OfferNumber) -> Claim {
+        let Submit { lines, reference, document, .. } = self.clone();
+        Claim { lines, offer, replaces: None, revision: 0, reference, document }
+    }
+
+    /// A line that has no fee goes in, to be denied, unless the whole bill is like that.
+    pub(crate) fn file(
+        &self,
+        transaction: &Transaction,
+        claim: &Claim,
+        schedule: &FeeSchedule,
+    ) -> Result<Cents, Error> {
+        Line::check_all(&claim.lines)?;
+        let allowed = claim.lines.iter().filter_map(|line| schedule.allowed(line));
+        let allowed = allowed.reduce(|sum, next| sum + next);
+        let allowed = allowed.ok_or_else(|| Error::NoFee(claim.lines[0].procedure.clone()))?;
+        let status = Status { stage: Stage::Submitted, note: self.note.clone() };
+        transaction.create(self.claim.claim_key(), claim.to_value());
+        transaction.create(self.claim.status_key(), status.to_value());
+        Ok(allowed)
+    }
 }
 
 impl Operation for Submit {
@@ -59,7 +93,7 @@ impl Operation for Submit {
     type Output = Cents;
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let Submit { claim: id, procedure, billed, .. } = self;
+        let id = &self.claim;
         let (coverage, Contract { agreed: offer, schedule, .. }) = try_join!(
             require::<Coverage>(transaction, id.coverage().coverage_key()),
             require::<Contract>(transaction, id.contract().key()),
@@ -70,27 +104,28 @@ impl Operation for Submit {
         if offer == 0 {
             return Err(Error::Missing(Contract::NAME));
         }
-        let allowed = schedule.allowed(*procedure, *billed).ok_or(Error::NoFee(*procedure))?;
-
-        let claim = Claim {
-            procedure: *procedure,
-            billed: *billed,
-            offer,
-            document: self.document.clone(),
-        };
-        let status = Status { stage: Stage::Submitted, note: self.note.clone() };
-        transaction.create(id.claim_key(), claim.to_value());
-        transaction.create(id.status_key(), status.to_value());
-        Ok(allowed)
+        self.file(transaction, &self.under(offer), &schedule)
     }
 }
 
-/// The insurer prices a claim, or denies it.
+/// The insurer prices each line of a claim, or denies it.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Adjudicate {
     pub claim: ClaimId,
+    pub denials: Vec<Denial>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
+}
+
+impl Adjudicate {
+    pub fn new(claim: ClaimId) -> Adjudicate {
+        Adjudicate { claim, denials: Vec::new(), document: Vec::new(), note: Vec::new() }
+    }
+
+    fn denial_of(&self, line: usize) -> Option<Reason> {
+        let find = |line| self.denials.iter().find(|it| it.line.map(usize::from) == line);
+        find(Some(line)).or(find(None)).map(|denial| denial.reason.clone())
+    }
 }
 
 impl Operation for Adjudicate {
@@ -106,35 +141,51 @@ impl Operation for Adjudicate {
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
         let id = &self.claim;
         let deductible_key = id.coverage().deductible_key();
-        let (allowed, status, deductible) = try_join!(
+        let ((claim, schedule), status, mut deductible) = try_join!(
             price(transaction, id),
             require::<Status>(transaction, id.status_key()),
             find::<Deductible>(transaction, deductible_key.clone()),
         )?;
         expect(&status, Stage::Submitted)?;
+        let mut named = self.denials.iter().filter_map(|denial| denial.line);
+        if let Some(line) = named.find(|line| !(1..=claim.lines.len()).contains(&(*line).into())) {
+            return Err(Error::NoLine(line));
+        }
+        if let Some(earlier) = claim.replaces {
+            let taken = reverse_from(transaction, id.numbered(earlier)).await?;
+            deductible.iter_mut().for_each(|deductible| deductible.restore(taken));
+        }
 
         // The hospital may have skipped its checks, so only the insurer's own records count: a
         // patient who was never enrolled has no deductible.
-        let (ruling, stage) = match allowed.zip(deductible) {
-            Some((allowed, mut deductible)) => {
-                let ruling = deductible.share(allowed);
-                transaction.put(deductible_key, deductible.to_value());
-                (ruling, Stage::Approved)
-            }
-            None => (Ruling::Denied, Stage::Denied),
+        let rule = |(line, number)| match (
+            self.denial_of(number),
+            &mut deductible,
+            schedule.allowed(line),
+        ) {
+            (Some(reason), ..) => LineRuling::denied(reason),
+            (_, None, _) => LineRuling::denied(Reason::new(Group::Contractual, NOT_INSURED)),
+            (_, _, None) => LineRuling::denied(Reason::new(Group::Contractual, NOT_COVERED)),
+            (_, Some(deductible), Some(allowed)) => deductible.share(allowed),
         };
-        let response = Response { ruling, document: self.document.clone() };
+        let lines = claim.lines.iter().zip(1..).map(rule).collect();
+        let response = Response { lines, document: self.document.clone() };
+        let ruling = response.ruling();
+        let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
+        if let Some(deductible) = deductible {
+            transaction.put(deductible_key, deductible.to_value());
+        }
         transaction.create(id.response_key(), response.to_value());
         transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
         Ok(ruling)
     }
 }
 
-/// What a claim's contract allowed for it when it was submitted. `None` if that had no such fee.
-pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<Option<Cents>, Error> {
+/// A claim, and the fees that price it.
+pub async fn price(transaction: &Transaction, id: &ClaimId) -> Result<(Claim, FeeSchedule), Error> {
     let claim: Claim = require(transaction, id.claim_key()).await?;
-    let schedule: FeeSchedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
-    Ok(schedule.allowed(claim.procedure, claim.billed))
+    let schedule = require(transaction, id.contract().offer_key(claim.offer)).await?;
+    Ok((claim, schedule))
 }
 
 /// The insurer pays the hospital what its response says.
@@ -155,7 +206,7 @@ impl Operation for Pay {
             require::<Response>(transaction, id.response_key()),
             require::<Status>(transaction, id.status_key()),
         )?;
-        let Ruling::Approved { insurer_owes: amount, .. } = response.ruling else {
+        let Ruling::Approved { insurer_owes: amount, .. } = response.ruling() else {
             return Err(Error::ClaimDenied);
         };
         expect(&status, Stage::Approved)?;
@@ -183,10 +234,12 @@ impl Operation for Refund {
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
         let Refund { claim: id, amount, note } = self;
-        let (payment, before) = try_join!(
+        let (payment, before, status) = try_join!(
             require::<Payment>(transaction, id.payment_key()),
             find::<Refunded>(transaction, id.refund_key()),
+            require::<Status>(transaction, id.status_key()),
         )?;
+        expect(&status, Stage::Paid)?;
         let before = before.map_or(0, |before| before.total);
         if !(1..=payment.amount.saturating_sub(before)).contains(amount) {
             return Err(Error::Refundable(payment.amount.saturating_sub(before)));
@@ -224,7 +277,7 @@ impl Operation for Coordinate {
             require::<Response>(transaction, id.response_key()),
             require::<Coverage>(transaction, secondary.coverage_key()),
         )?;
-        let Ruling::Approved { patient_owes: balance, .. } = response.ruling else {
+        let Ruling::Approved { patient_owes: balance, .. } = response.ruling() else {
             return Err(Error::ClaimDenied);
         };
         if !coverage.active {
@@ -250,13 +303,16 @@ pub(crate) async fn require<R: Record>(transaction: &Transaction, key: Key) -> R
     find(transaction, key).await?.ok_or(Error::Missing(R::NAME))
 }
 
-fn expect(status: &Status, needed: Stage) -> Result<(), Error> {
-    let found = status.stage;
-    (found == needed).then_some(()).ok_or(Error::WrongStage { found, needed })
+pub(crate) fn expect(status: &Status, needed: Stage) -> Result<(), Error> {
+    match status.stage {
+        found if found == needed => Ok(()),
+        found if found.is_void() && !needed.is_void() => Err(Error::Voided),
+        found => Err(Error::WrongStage { found, needed }),
+    }
 }
 
 /// Adds commute, so any number of transfers can meet in one account without a conflict.
-fn transfer(transaction: &Transaction, from: &str, to: &str, amount: Cents) {
+pub(crate) fn transfer(transaction: &Transaction, from: &str, to: &str, amount: Cents) {
     // An add of 0 is not a credit, so the rules would refuse it on someone else's account.
     if amount > 0 {
         transaction.add(account_key(from), -i64::from(amount));

@@ -1,27 +1,33 @@
 //! Who owes what for a claim.
 
-use crate::{Cents, Deductible, FeeSchedule, Procedure, Ruling};
+use crate::{Cents, Deductible, FeeSchedule, Line, LineRuling};
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
 pub const CROSSOVER_FEE: Cents = 150;
 
 impl FeeSchedule {
-    /// The lesser of the bill and the contract's fee. `None` if the contract has no such fee.
-    pub fn allowed(&self, procedure: Procedure, billed: Cents) -> Option<Cents> {
-        self.fees.get(&procedure).map(|fee| billed.min(*fee))
+    /// The lesser of the bill and the fee for its units, in whole cents. `None` if the contract has no such fee.
+    pub fn allowed(&self, line: &Line) -> Option<Cents> {
+        let fee = u64::from(*self.fees.get(&line.procedure)?);
+        let for_units = fee * u64::from(line.units.thousandths()) / 1_000;
+        Some(for_units.min(line.billed.into()) as Cents)
     }
 }
 
 impl Deductible {
     /// Splits an allowed amount: the patient pays what is left of the deductible, which this
     /// lowers, and then the coinsurance. Part of a cent falls to the insurer.
-    pub(crate) fn share(&mut self, allowed: Cents) -> Ruling {
+    pub(crate) fn share(&mut self, allowed: Cents) -> LineRuling {
         let deducted = allowed.min(self.remaining);
         self.remaining -= deducted;
         let percent = u64::from(self.coinsurance_percent.min(100));
-        let coinsurance = u64::from(allowed - deducted) * percent / 100;
-        let patient_owes = deducted + coinsurance as Cents;
-        Ruling::Approved { insurer_owes: allowed - patient_owes, patient_owes, adjustment: 0 }
+        let coinsurance = (u64::from(allowed - deducted) * percent / 100) as Cents;
+        let benefit = allowed - deducted - coinsurance;
+        LineRuling { benefit, deductible: deducted, coinsurance, ..LineRuling::default() }
+    }
+
+    pub(crate) fn restore(&mut self, taken: Cents) {
+        self.remaining = self.remaining.saturating_add(taken);
     }
 }
 
@@ -33,11 +39,9 @@ mod tests {
     fn check(allowed: Cents, (before, after): (Cents, Cents), percent: u8, patient_owes: Cents) {
         let mut deductible =
             Deductible { remaining: before, coinsurance_percent: percent, details: Vec::new() };
-        let insurer_owes = allowed - patient_owes;
-        assert_eq!(
-            deductible.share(allowed),
-            Ruling::Approved { insurer_owes, patient_owes, adjustment: 0 }
-        );
+        let ruling = deductible.share(allowed);
+        assert_eq!((ruling.benefit, ruling.eligible()), (allowed - patient_owes, allowed));
+        assert_eq!(ruling.deductible, before - after);
         assert_eq!(deductible.remaining, after);
     }
 
@@ -59,9 +63,11 @@ mod tests {
 
     #[test]
     fn a_contract_caps_the_bill_and_never_raises_it() {
-        let schedule = FeeSchedule { fees: [(1, 500)].into() };
-        assert_eq!(schedule.allowed(1, 900), Some(500));
-        assert_eq!(schedule.allowed(1, 300), Some(300));
-        assert_eq!(schedule.allowed(2, 300), None);
+        let schedule = FeeSchedule { fees: [("1".into(), 500)].into() };
+        assert_eq!(schedule.allowed(&Line::new("1", 900)), Some(500));
+        assert_eq!(schedule.allowed(&Line::new("1", 300)), Some(300));
+        assert_eq!(schedule.allowed(&Line::new("01", 300)), None);
+        let units = crate::Units::from_thousandths(2_501).unwrap();
+        assert_eq!(schedule.allowed(&Line { units, ..Line::new("1", 9_000) }), Some(1_250));
     }
 }

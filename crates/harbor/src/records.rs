@@ -4,14 +4,18 @@
 //! details, are the members' own formats, and pass through untouched. Another member wrote most of what a member reads, so decoding may fail and never panics.
 
 use std::collections::BTreeMap;
+use std::fmt::{Display, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{Fields, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::{Group, Line, LineRuling, Procedure, Reason, Units};
 
 pub type Cents = u32;
 
-/// A billing code.
-pub type Procedure = u32;
+/// The most corrections of one claim. It bounds the work of reading a story, and of reversing.
+pub const REVISIONS: u8 = 20;
 
 /// An insurer's offers to one hospital are numbered from 1.
 pub type OfferNumber = u64;
@@ -61,12 +65,23 @@ fn value(fields: String, body: &[u8]) -> Value {
     [fields.as_bytes(), b"\n", body].concat().into()
 }
 
-/// Rules compare codes as text, so "07" must not pass for 7.
-fn procedure(code: &str) -> Option<Procedure> {
-    code.parse().ok().filter(|_| code == "0" || !code.starts_with(['0', '+']))
+/// A field that is a list.
+fn list<T: Display>(entries: impl Iterator<Item = T>) -> String {
+    let mut text = String::new();
+    entries.for_each(|entry| write!(text, "{entry},").expect("a string takes anything"));
+    text.pop();
+    text
 }
 
-/// The most that a contract allows for each procedure that it covers.
+fn id_word(id: Option<u64>) -> String {
+    id.map_or("none".into(), |id| id.to_string())
+}
+
+fn id_in(fields: Fields, name: &str) -> Option<Option<u64>> {
+    if fields.text(name)? == "none" { Some(None) } else { fields.number(name).map(Some) }
+}
+
+/// The most that a contract allows for one unit of each procedure that it covers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct FeeSchedule {
     pub fees: BTreeMap<Procedure, Cents>,
@@ -87,7 +102,7 @@ impl Record for FeeSchedule {
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
-        let fee = |(code, fee): (&str, i128)| Some((procedure(code)?, fee.try_into().ok()?));
+        let fee = |(code, fee): (&str, i128)| Some((code.to_owned(), fee.try_into().ok()?));
         let fees = Fields::of(bytes)?.prices("fees")?.map(|entry| fee(entry?));
         Some(FeeSchedule { fees: fees.collect::<Option<_>>()? })
     }
@@ -118,79 +133,183 @@ impl Record for Contract {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Claim {
-    pub procedure: Procedure,
-    pub billed: Cents,
-    /// The one in force when it was submitted, which prices it.
+    pub lines: Vec<Line>,
+    /// The one in force when its first version was submitted, which prices it.
     pub offer: OfferNumber,
+    /// The id of the claim that it corrects.
+    pub replaces: Option<u64>,
+    /// How many corrections have led to it.
+    pub revision: u8,
+    /// The hospital's own name for it, such as X12's patient control number.
+    pub reference: Option<String>,
     pub document: Vec<u8>,
+}
+
+/// What no rule needs of a claim. It is the first line of the body, as JSON, or is left empty.
+#[derive(Default, Serialize, Deserialize)]
+struct Details {
+    reference: Option<String>,
+    /// The modifiers and the date of each line.
+    lines: Vec<(Vec<String>, Option<String>)>,
+}
+
+impl Claim {
+    pub fn billed(&self) -> Cents {
+        self.lines.iter().map(|line| line.billed).sum()
+    }
+
+    fn details(&self) -> String {
+        let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
+        if self.reference.is_none() && self.lines.iter().all(is_bare) {
+            return String::new();
+        }
+        let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
+        let details = Details { reference: self.reference.clone(), lines };
+        serde_json::to_string(&details).expect("it has no maps")
+    }
 }
 
 impl Record for Claim {
     const NAME: &str = "claim";
 
     fn to_value(&self) -> Value {
-        let Claim { procedure, billed, offer, document } = self;
-        value(format!("procedure={procedure} billed={billed} offer={offer}"), document)
+        let Claim { lines, offer, replaces, revision, document, .. } = self;
+        let head = format!(
+            "procedures={} units={} charges={} offer={offer} replaces={} revision={revision}\n{}",
+            list(lines.iter().map(|line| &line.procedure)),
+            list(lines.iter().map(|line| line.units.thousandths())),
+            list(lines.iter().map(|line| line.billed)),
+            id_word(*replaces),
+            self.details(),
+        );
+        value(head, document)
     }
 
+    /// No rule checks the details, so a claim is still a claim without them.
     fn from_value(bytes: &[u8]) -> Option<Self> {
-        let (fields, document) = Fields::split(bytes)?;
+        let (fields, body) = Fields::split(bytes)?;
+        let mut parts = body.splitn(2, |byte| *byte == b'\n');
+        let (details, document) = match (parts.next()?, parts.next()) {
+            ([], Some(document)) => (Details::default(), document),
+            (first, rest) => {
+                serde_json::from_slice(first).ok().zip(rest).unwrap_or((Details::default(), body))
+            }
+        };
+        let mut extras = details.lines.into_iter();
+        let (mut units, mut charges) = (entries(fields, "units")?, entries(fields, "charges")?);
+        let line = |procedure: &str| {
+            let (modifiers, date) = extras.next().unwrap_or_default();
+            let (units, billed) =
+                (Units::from_thousandths(number(&mut units)?)?, number(&mut charges)?);
+            Some(Line { procedure: procedure.to_owned(), modifiers, units, billed, date })
+        };
         Some(Claim {
-            procedure: procedure(fields.text("procedure")?)?,
-            billed: fields.number("billed")?,
+            lines: entries(fields, "procedures")?.map(line).collect::<Option<_>>()?,
             offer: fields.number("offer")?,
+            replaces: id_in(fields, "replaces")?,
+            revision: fields.number("revision")?,
+            reference: details.reference,
             document: document.to_vec(),
         })
     }
 }
 
+fn entries<'a>(fields: Fields<'a>, name: &str) -> Option<std::str::Split<'a, char>> {
+    Some(fields.text(name)?.split(','))
+}
+
+fn number<'a>(entries: &mut impl Iterator<Item = &'a str>) -> Option<u32> {
+    entries.next()?.parse().ok()
+}
+
+/// The totals of a response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ruling {
-    /// The three add up to what the contract allows for the bill.
+    /// The three add up to what the contract allows for the lines that are not denied.
     Approved {
         insurer_owes: Cents,
         patient_owes: Cents,
         /// What the insurer has taken off, and no one is to pay.
         adjustment: Cents,
     },
+    /// Every line is.
     Denied,
+}
+
+impl Ruling {
+    /// What the insurer owes, what the patient owes, and the adjustment.
+    pub fn amounts(self) -> [Cents; 3] {
+        match self {
+            Ruling::Approved { insurer_owes, patient_owes, adjustment } => {
+                [insurer_owes, patient_owes, adjustment]
+            }
+            Ruling::Denied => [0; 3],
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
-    pub ruling: Ruling,
+    /// One for each line of the claim.
+    pub lines: Vec<LineRuling>,
     pub document: Vec<u8>,
+}
+
+impl Response {
+    pub fn ruling(&self) -> Ruling {
+        if self.lines.iter().all(|line| line.denial.is_some()) {
+            return Ruling::Denied;
+        }
+        let sum = |amount: fn(&LineRuling) -> Cents| self.lines.iter().map(amount).sum();
+        Ruling::Approved {
+            insurer_owes: sum(|line| line.benefit),
+            patient_owes: sum(|line| line.deductible + line.coinsurance),
+            adjustment: sum(|line| line.adjustment),
+        }
+    }
 }
 
 impl Record for Response {
     const NAME: &str = "response";
 
     fn to_value(&self) -> Value {
-        let (ruling, [insurer, patient, adjustment]) = match self.ruling {
-            Ruling::Approved { insurer_owes, patient_owes, adjustment } => {
-                ("approved", [insurer_owes, patient_owes, adjustment])
-            }
-            Ruling::Denied => ("denied", [0; 3]),
-        };
-        let amounts =
-            format!("insurer_owes={insurer} patient_owes={patient} adjustment={adjustment}");
-        value(format!("ruling={ruling} {amounts}"), &self.document)
+        let ruling = self.ruling();
+        let word = if ruling == Ruling::Denied { "denied" } else { "approved" };
+        let [insurer_owes, patient_owes, _] = ruling.amounts();
+        let amounts = |amount: fn(&LineRuling) -> Cents| list(self.lines.iter().map(amount));
+        let denials = || self.lines.iter().map(|line| line.denial.as_ref());
+        let fields = format!(
+            "ruling={word} insurer_owes={insurer_owes} patient_owes={patient_owes} benefits={} \
+             deductibles={} coinsurances={} adjustments={} groups={} reasons={}",
+            amounts(|line| line.benefit),
+            amounts(|line| line.deductible),
+            amounts(|line| line.coinsurance),
+            amounts(|line| line.adjustment),
+            list(denials().map(|it| it.map_or("ok", |it| it.group.code()))).to_ascii_lowercase(),
+            list(denials().map(|it| it.map_or("-", |it| &it.code))),
+        );
+        value(fields, &self.document)
     }
 
     fn from_value(bytes: &[u8]) -> Option<Self> {
         let (fields, document) = Fields::split(bytes)?;
-        let ruling = match fields.text("ruling")? {
-            "approved" => Ruling::Approved {
-                insurer_owes: fields.number("insurer_owes")?,
-                patient_owes: fields.number("patient_owes")?,
-                adjustment: fields.number("adjustment")?,
-            },
-            "denied" => Ruling::Denied,
-            _ => return None,
+        let names = ["benefits", "deductibles", "coinsurances", "adjustments", "reasons"];
+        let [mut benefits, mut deductibles, mut coinsurances, mut adjustments, mut reasons] =
+            names.map(|name| fields.text(name).unwrap_or_default().split(','));
+        let line = |group| {
+            let code = reasons.next()?;
+            Some(LineRuling {
+                benefit: number(&mut benefits)?,
+                deductible: number(&mut deductibles)?,
+                coinsurance: number(&mut coinsurances)?,
+                adjustment: number(&mut adjustments)?,
+                denial: Group::from_code(group).map(|group| Reason::new(group, code)),
+            })
         };
-        Some(Response { ruling, document: document.to_vec() })
+        let lines = entries(fields, "groups")?.map(line).collect::<Option<_>>()?;
+        Some(Response { lines, document: document.to_vec() })
     }
 }
 
@@ -237,17 +356,56 @@ macro_rules! amount_records {
 
 amount_records!(Payment { amount }: "payment", Refunded { total }: "refund", Link { balance, fee }: "link");
 
-/// A claim moves from `Submitted` to `Approved` and then `Paid`, or to `Denied`.
+/// A hospital has withdrawn a claim.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voided {
+    /// What it still held of the payment, and gave back.
+    pub returned: Cents,
+    /// The id of the correction, if this was one.
+    pub replaced_by: Option<u64>,
+    pub note: Vec<u8>,
+}
+
+impl Record for Voided {
+    const NAME: &str = "void";
+
+    fn to_value(&self) -> Value {
+        let replaced_by = id_word(self.replaced_by);
+        value(format!("returned={} replaced_by={replaced_by}", self.returned), &self.note)
+    }
+
+    fn from_value(bytes: &[u8]) -> Option<Self> {
+        let (fields, note) = Fields::split(bytes)?;
+        let (returned, replaced_by) = (fields.number("returned")?, id_in(fields, "replaced_by")?);
+        Some(Voided { returned, replaced_by, note: note.to_vec() })
+    }
+}
+
+/// A claim moves from `Submitted` to `Approved` and then `Paid`, or to `Denied`. From any of those its
+/// hospital can make it `Voided`, and its insurer then makes it `Reversed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     Submitted,
     Approved,
     Denied,
     Paid,
+    Voided,
+    Reversed,
 }
 
 impl Stage {
-    pub const ALL: [Stage; 4] = [Stage::Submitted, Stage::Approved, Stage::Denied, Stage::Paid];
+    pub const ALL: [Stage; 6] = [
+        Stage::Submitted,
+        Stage::Approved,
+        Stage::Denied,
+        Stage::Paid,
+        Stage::Voided,
+        Stage::Reversed,
+    ];
+
+    pub fn is_void(self) -> bool {
+        matches!(self, Stage::Voided | Stage::Reversed)
+    }
 
     pub fn word(self) -> &'static str {
         match self {
@@ -255,6 +413,8 @@ impl Stage {
             Stage::Approved => "approved",
             Stage::Denied => "denied",
             Stage::Paid => "paid",
+            Stage::Voided => "voided",
+            Stage::Reversed => "reversed",
         }
     }
 
@@ -297,15 +457,23 @@ mod tests {
     }
 
     #[test]
-    fn a_code_has_one_spelling_as_it_does_for_the_rules() {
-        let claim = Claim { procedure: 7, billed: 100, offer: 1, document: b"\n\xff".into() };
-        assert_eq!(Claim::from_value(&claim.to_value()), Some(claim));
-        for code in ["07", "+7"] {
-            assert_eq!(
-                Claim::from_value(format!("procedure={code} billed=1 offer=1").as_bytes()),
-                None
-            );
-            assert_eq!(FeeSchedule::from_value(format!("fees=7:1,{code}:900").as_bytes()), None);
+    fn a_claim_keeps_its_details_and_any_document() {
+        let plain = Claim { lines: vec![Line::new("0450", 100)], offer: 1, ..Claim::default() };
+        let (modifiers, date) = (vec!["26".into(), "LT".into()], Some("2030-01-31".into()));
+        let lines = vec![Line::new("7", 1), Line { modifiers, date, ..Line::new("J1100", 2) }];
+        let reference = Some("two\nlines".into());
+        let full = Claim { lines, reference, replaces: Some(0), revision: 1, ..plain.clone() };
+        for claim in [plain, full] {
+            for document in [&b""[..], b"\n\xff", br#"{"reference":"x","lines":[]}"#] {
+                let claim = Claim { document: document.into(), ..claim.clone() };
+                assert_eq!(Claim::from_value(&claim.to_value()), Some(claim));
+            }
         }
+    }
+
+    #[test]
+    fn a_body_that_is_not_ours_is_all_document() {
+        let value = b"procedures=7 units=1000 charges=1 offer=1 replaces=none revision=0\nmy\nbill";
+        assert_eq!(Claim::from_value(value).unwrap().document, b"my\nbill");
     }
 }

@@ -13,7 +13,7 @@ ClaimResponse = dict[str, Any]
 
 
 def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:
-    """Maps each Claim in JSON or NDJSON text, or raises `ValueError` naming the line at fault.
+    """Maps each Claim or Bundle in JSON or NDJSON text, or raises `ValueError` naming the line at fault.
 
     The directory says what the hospital's references and codes mean on the exchange.
     """
@@ -21,12 +21,12 @@ def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:
 
 
 def adjudicate(claim: ClaimId) -> Operation[ClaimResponse]:
-    """The insurer rules on each item that has no ruling yet. It is safe to repeat."""
+    """The insurer rules on the claim, if it is waiting for that. It is safe to repeat."""
     return _native.settle(claim, "adjudicate")
 
 
 def pay(claim: ClaimId) -> Operation[ClaimResponse]:
-    """The insurer pays each approved item that has no payment yet. It is safe to repeat."""
+    """The insurer pays the claim, unless it is paid, denied or void. It is safe to repeat."""
     return _native.settle(claim, "pay")
 
 

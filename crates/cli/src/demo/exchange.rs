@@ -8,13 +8,13 @@ use ledgerline_cluster::Cluster;
 use ledgerline_gateway::Meter;
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
-    FeeSchedule, Offer, Operation, Pay, Procedure, Record, Ruling, Stage, Status, Submit,
-    account_key, enrol,
+    FeeSchedule, Line, Offer, Operation, Pay, Record, Ruling, Stage, Status, Submit, account_key,
+    enrol,
 };
 
 use crate::money::dollars;
 
-pub const KNEE_SCAN: Procedure = 73_721;
+pub const KNEE_SCAN: &str = "73721";
 const BILLED: Cents = 185_000;
 const FEE: Cents = 120_000;
 const DEDUCTIBLE: Cents = 20_000;
@@ -58,7 +58,7 @@ impl Exchange {
     pub async fn sign_contract(&self) -> anyhow::Result<()> {
         let (payer, provider) = (self.insurer.name().into(), self.hospital.name().into());
         let contract = ContractId { payer, provider };
-        let schedule = FeeSchedule { fees: [(KNEE_SCAN, FEE)].into() };
+        let schedule = FeeSchedule { fees: [(KNEE_SCAN.into(), FEE)].into() };
         save(&self.insurer, Offer { contract: contract.clone(), schedule }).await?;
         save(&self.hospital, Accept { contract, offer: None }).await.map(drop)
     }
@@ -142,11 +142,11 @@ pub fn title(client: &Client) -> String {
 
 fn submit(claim: &ClaimId) -> Submit {
     let (claim, document) = (claim.clone(), b"MRI, left knee, no contrast".into());
-    Submit { claim, procedure: KNEE_SCAN, billed: BILLED, document, note: Vec::new() }
+    Submit { document, ..Submit::new(claim, vec![Line::new(KNEE_SCAN, BILLED)]) }
 }
 
 fn adjudicate(claim: &ClaimId) -> Adjudicate {
-    Adjudicate { claim: claim.clone(), document: b"in network".into(), note: Vec::new() }
+    Adjudicate { document: b"in network".into(), ..Adjudicate::new(claim.clone()) }
 }
 
 fn pay(claim: &ClaimId) -> Pay {

@@ -1,21 +1,23 @@
 //! `ledgerline claim`: Harbor's operations, whose records are not text that one could `put`.
 
-use std::io;
+mod showing;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use ledgerline_client::{Key, Listed, Listing, Transaction};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, Claim, ClaimId, Contract, ContractId, Coverage, CoverageId,
-    Deductible, Error, FeeSchedule, HOSPITAL, Offer, OfferNumber, Operation, Pay, Payment,
-    Procedure, Record, Refund, Refunded, Response, Ruling, Stage, Submit, claims_at, enrol,
+    Accept, Adjudicate, Cents, ClaimId, Contract, ContractId, Correct, Corrected, Coverage,
+    CoverageId, Deductible, Denial, Error, FeeSchedule, HOSPITAL, Line, Offer, OfferNumber,
+    Operation, Pay, Procedure, Reason, Record, Refund, Reverse, Stage, Submit, Void, claims_at,
+    enrol, is_date,
 };
 use serde_json::json;
 
 use super::Member;
 use super::failure::{Exit, Failure};
-use super::output::{abridged, printable, say, say_json, say_table};
+use super::output::{printable, say, say_json};
 use super::saving::Saving;
 use crate::money::dollars;
+use crate::telling::ruling;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,18 +60,37 @@ enum Action {
     Submit {
         #[command(flatten)]
         claim: Named,
-        /// The billing code.
-        #[arg(long, value_name = "CODE")]
-        procedure: Procedure,
-        /// What you ask for.
-        #[arg(long, value_name = "DOLLARS", value_parser = parse_dollars)]
-        billed: Cents,
-        /// Anything that the insurer should see with it.
-        #[arg(long, value_name = "TEXT")]
-        document: Option<String>,
+        #[command(flatten)]
+        bill: Billing,
     },
-    /// As the insurer: price a claim by the contract and the plan, or deny it.
-    Adjudicate(Named),
+    /// As the hospital: void a claim, and submit another in its place.
+    Correct {
+        #[command(flatten)]
+        claim: Named,
+        /// The number that you choose for the new one.
+        number: u64,
+        #[command(flatten)]
+        bill: Billing,
+    },
+    /// As the hospital: withdraw a claim, and give back whatever was paid for it.
+    Void(Named),
+    /// As the insurer: price each line by the contract and the plan, or deny it.
+    Adjudicate {
+        #[command(flatten)]
+        claim: Named,
+        /// Deny one line, with a group and a reason code, such as 2=CO-97.
+        #[arg(long, value_name = "LINE=REASON", value_parser = parse_denial)]
+        deny: Vec<Denial>,
+    },
+    /// As the insurer: deny a whole claim.
+    Deny {
+        #[command(flatten)]
+        claim: Named,
+        /// A group and a reason code, such as CO-50.
+        reason: Reason,
+    },
+    /// As the insurer: close a voided claim, and restore what it took of the deductible.
+    Reverse(Named),
     /// As the insurer: pay what was approved.
     Pay(Named),
     /// As the hospital: give back some or all of a payment.
@@ -81,13 +102,60 @@ enum Action {
     },
     /// As either: see how far a claim has got.
     Show(Named),
+    /// As either: see all that has happened to a claim and its corrections.
+    History(Named),
     /// As either: list your claims at one stage, oldest first, as they were a few seconds ago.
     List(Wanted),
 }
 
 #[derive(clap::Args)]
+struct Billing {
+    /// A service and its charge, such as 73721:26:LT=1850 or J1100=80,4,2030-01-31. Repeat it for each.
+    #[arg(long, value_name = "CODE[:MODIFIER]=DOLLARS[,UNITS[,DATE]]", value_parser = parse_line)]
+    #[arg(required_unless_present = "procedure", conflicts_with = "procedure")]
+    line: Vec<Line>,
+    /// The billing code, for a claim of one line.
+    #[arg(long, value_name = "CODE", requires = "billed")]
+    procedure: Option<Procedure>,
+    /// What you ask for it.
+    #[arg(long, value_name = "DOLLARS", requires = "procedure", value_parser = parse_dollars)]
+    billed: Option<Cents>,
+    /// Your own name for the claim, which its remittance repeats.
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+    /// Anything that the insurer should see with it.
+    #[arg(long, value_name = "TEXT")]
+    document: Option<String>,
+}
+
+impl Billing {
+    fn submit(self, claim: ClaimId) -> Submit {
+        let Billing { line: mut lines, procedure, billed, reference, document } = self;
+        lines.extend(procedure.zip(billed).map(|(procedure, billed)| Line::new(procedure, billed)));
+        let document = document.unwrap_or_default().into_bytes();
+        Submit { reference, document, ..Submit::new(claim, lines) }
+    }
+}
+
+fn parse_line(text: &str) -> Result<Line, &'static str> {
+    let (service, rest) = text.split_once('=').ok_or("it is not a line such as 73721:LT=1850")?;
+    let (mut codes, mut rest) = (service.split(':').map(str::to_owned), rest.splitn(3, ','));
+    let procedure = codes.next().unwrap_or_default();
+    let billed = parse_dollars(rest.next().unwrap_or_default())?;
+    let units: f64 = rest.next().map_or(Ok(1.0), str::parse).map_err(|_| "units are a number")?;
+    let (units, date) = (units.try_into()?, rest.next().map(parse_date).transpose()?);
+    Ok(Line { procedure, modifiers: codes.collect(), units, billed, date })
+}
+
+fn parse_denial(text: &str) -> Result<Denial, &'static str> {
+    let parts = text.split_once('=').and_then(|(line, reason)| Some((line.parse().ok()?, reason)));
+    let (line, reason) = parts.ok_or("it is not a line's number and a reason, such as 2=CO-97")?;
+    Ok(Denial { line: Some(line), reason: reason.parse()? })
+}
+
+#[derive(clap::Args)]
 struct Wanted {
-    /// submitted, approved, denied or paid.
+    /// submitted, approved, denied, paid, voided or reversed.
     #[arg(value_parser = parse_stage)]
     stage: Stage,
     /// Only those that reached it on this day or later, in UTC.
@@ -99,12 +167,11 @@ struct Wanted {
 }
 
 fn parse_stage(text: &str) -> Result<Stage, &'static str> {
-    Stage::from_word(text).ok_or("it is not submitted, approved, denied or paid")
+    Stage::from_word(text).ok_or("it is not submitted, approved, denied, paid, voided or reversed")
 }
 
 fn parse_date(text: &str) -> Result<String, &'static str> {
-    let midnight = humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
-    midnight.map(|_| text.to_owned()).map_err(|_| "it is not a date such as 2030-01-31")
+    is_date(text).then(|| text.to_owned()).ok_or("it is not a date such as 2030-01-31")
 }
 
 #[derive(clap::Args)]
@@ -127,7 +194,7 @@ fn parse_dollars(text: &str) -> Result<Cents, &'static str> {
 
 fn parse_fee(text: &str) -> Result<(Procedure, Cents), &'static str> {
     let (procedure, fee) = text.split_once('=').ok_or("it is not a fee such as 73721=1200")?;
-    Ok((procedure.parse().map_err(|_| "a billing code is a number")?, parse_dollars(fee)?))
+    Ok((procedure.to_owned(), parse_dollars(fee)?))
 }
 
 pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> anyhow::Result<()> {
@@ -151,7 +218,7 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             let tell = |Contract { agreed, schedule, .. }| {
                 let fees =
                     schedule.fees.iter().map(|(code, fee)| format!("{code} at {}", dollars(*fee)));
-                format!("Accepted offer {agreed}: {}.", Vec::from_iter(fees).join(", "))
+                format!("Accepted offer {agreed}: {}.", printable(Vec::from_iter(fees).join(", ")))
             };
             let contract = ContractId { payer, provider: me };
             clerk.operate(contract.key(), Accept { contract, offer }, tell).await
@@ -163,16 +230,31 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             let work = |transaction: &Transaction| enrol(transaction, &id, &coverage, &plan);
             clerk.write(id.coverage_key(), work).await
         }
-        Action::Submit { claim: Named { id }, procedure, billed, document } => {
-            let (key, document) = (id.claim_key(), document.unwrap_or_default().into_bytes());
-            let submit = Submit { claim: id, procedure, billed, document, note: Vec::new() };
+        Action::Submit { claim: Named { id }, bill } => {
             let tell = |allowed| format!("Submitted. The contract allows {}.", dollars(allowed));
-            clerk.operate(key, submit, tell).await
+            clerk.operate(id.claim_key(), bill.submit(id), tell).await
         }
-        Action::Adjudicate(Named { id }) => {
-            let key = id.response_key();
-            let adjudicate = Adjudicate { claim: id, document: Vec::new(), note: Vec::new() };
-            clerk.operate(key, adjudicate, |it| format!("Adjudicated: {}.", ruling(it))).await
+        Action::Correct { claim: Named { id }, number, bill } => {
+            let correct = Correct { replaces: id.id, with: bill.submit(id.numbered(number)) };
+            let tell = |Corrected { returned, allowed }| {
+                let (returned, allowed) = (dollars(returned), dollars(allowed));
+                format!("Corrected, and returned {returned}. The contract allows {allowed}.")
+            };
+            clerk.operate(id.void_key(), correct, tell).await
+        }
+        Action::Void(Named { id }) => {
+            let (key, void) = (id.void_key(), Void { claim: id, note: Vec::new() });
+            clerk
+                .operate(key, void, |back| format!("Voided, and returned {}.", dollars(back)))
+                .await
+        }
+        Action::Adjudicate { claim: Named { id }, deny } => clerk.adjudicate(id, deny).await,
+        Action::Deny { claim: Named { id }, reason } => {
+            clerk.adjudicate(id, vec![Denial { line: None, reason }]).await
+        }
+        Action::Reverse(Named { id }) => {
+            let tell = |it| format!("Reversed, and restored {} of the deductible.", dollars(it));
+            clerk.operate(id.status_key(), Reverse { claim: id }, tell).await
         }
         Action::Pay(Named { id }) => {
             let (key, pay) = (id.payment_key(), Pay { claim: id, note: Vec::new() });
@@ -183,9 +265,8 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             clerk.operate(key, refund, |total| format!("Refunded {} in all.", dollars(total))).await
         }
         Action::List(wanted) => list(member, wanted).await,
-        Action::Show(Named { id }) => {
-            show(member, &id).await.map_err(|error| member.explain(error, ["claim"]))
-        }
+        Action::Show(Named { id }) => showing::show(member, &id).await,
+        Action::History(Named { id }) => showing::history(member, &id).await,
     }
 }
 
@@ -205,6 +286,12 @@ impl Clerk<'_> {
         saved.map_err(|error| self.member.explain(error, [key.as_str()]))
     }
 
+    async fn adjudicate(&self, claim: ClaimId, denials: Vec<Denial>) -> anyhow::Result<()> {
+        let (key, adjudicate) =
+            (claim.response_key(), Adjudicate { denials, ..Adjudicate::new(claim) });
+        self.operate(key, adjudicate, |it| format!("Adjudicated: {}.", ruling(it))).await
+    }
+
     async fn operate<O: Operation>(
         &self,
         key: Key,
@@ -217,6 +304,11 @@ impl Clerk<'_> {
         let saved = self.saving.save(self.member, operation.request(), work, tell).await;
         saved.map_err(|error| self.member.explain(error, [key.as_str()]))
     }
+}
+
+pub async fn save<O: Operation>(member: &Member, operation: &O) -> Result<O::Output, Error> {
+    let work = |transaction: Transaction| async move { operation.run(&transaction).await };
+    Ok(member.client.transact_with(member.options(), work).await?.value)
 }
 
 pub fn advised(error: Error) -> anyhow::Error {
@@ -233,11 +325,12 @@ pub fn advised(error: Error) -> anyhow::Error {
             "The insurer must first run `ledgerline claim contract`, and the hospital `claim accept`.",
         ),
         Error::Missing(_) => (Exit::NotFound, "A claim is submitted, adjudicated, and then paid."),
-        Error::WrongStage { .. } | Error::ClaimDenied => {
+        Error::NoOriginal => (Exit::NotFound, "Name it as it was first sent, or by its number."),
+        Error::WrongStage { .. } | Error::ClaimDenied | Error::Voided => {
             (Exit::Conflict, "`ledgerline claim show` says how far it has got.")
         }
         Error::IdentifierReused => {
-            (Exit::Conflict, "The first one stands. A correction needs an identifier of its own.")
+            (Exit::Conflict, "The first one stands. A correction must say which claim it replaces.")
         }
         _ => (Exit::Other, ""),
     };
@@ -255,69 +348,4 @@ async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyho
         }
     };
     super::list::each(member, listing, tell).await
-}
-
-async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
-    let keys = &[id.claim_key(), id.response_key(), id.payment_key(), id.refund_key()];
-    let read = |transaction: Transaction| async move { transaction.get_many(keys).await };
-    let values = member.client.transact_with(member.options(), read).await?.value;
-    let claim = decoded::<Claim>(values[0].as_deref())?;
-    let claim = claim.ok_or(Failure::new(Exit::NotFound, "there is no such claim"))?;
-    let progress = Progress {
-        offer: id.contract().offer_key(claim.offer),
-        ruled: decoded::<Response>(values[1].as_deref())?.map(|it| it.ruling),
-        paid: decoded::<Payment>(values[2].as_deref())?.map(|it| it.amount),
-        refunded: decoded::<Refunded>(values[3].as_deref())?.map(|it| it.total),
-    };
-    Ok(describe(member, &claim, progress)?)
-}
-
-fn decoded<R: Record>(value: Option<&[u8]>) -> anyhow::Result<Option<R>> {
-    value.map(|value| R::from_value(value).context(Error::Malformed(R::NAME))).transpose()
-}
-
-struct Progress {
-    offer: Key,
-    ruled: Option<Ruling>,
-    paid: Option<Cents>,
-    refunded: Option<Cents>,
-}
-
-fn describe(member: &Member, claim: &Claim, progress: Progress) -> io::Result<()> {
-    let Progress { offer, ruled, paid, refunded } = progress;
-    if member.json {
-        let ruling = ruled.map(|ruling| match ruling {
-            Ruling::Approved { insurer_owes, patient_owes, adjustment } => json!({
-                "insurer_owes_cents": insurer_owes,
-                "patient_owes_cents": patient_owes,
-                "adjustment_cents": adjustment,
-            }),
-            Ruling::Denied => json!("denied"),
-        });
-        return say_json(&json!({
-            "procedure": claim.procedure, "billed_cents": claim.billed, "priced_by": offer.as_str(),
-            "ruling": ruling, "paid_cents": paid, "refunded_cents": refunded,
-        }));
-    }
-    let billed = format!("{} for procedure {}", dollars(claim.billed), claim.procedure);
-    let mut rows = vec![
-        ["billed".into(), billed],
-        ["document".into(), abridged(&claim.document)],
-        ["contract".into(), offer.to_string()],
-        ["ruling".into(), ruled.map_or("not yet".into(), ruling)],
-        ["paid".into(), paid.map_or("no".into(), dollars)],
-    ];
-    rows.extend(refunded.map(|total| ["refunded".into(), dollars(total)]));
-    say_table(&rows)
-}
-
-pub fn ruling(ruling: Ruling) -> String {
-    let Ruling::Approved { insurer_owes, patient_owes, adjustment } = ruling else {
-        return "denied".into();
-    };
-    let owed = format!("insurer owes {}, patient {}", dollars(insurer_owes), dollars(patient_owes));
-    match adjustment {
-        0 => owed,
-        _ => format!("{owed}, which is {} below the contract", dollars(adjustment)),
-    }
 }

@@ -3,13 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use ledgerline_client::{Error::AlreadyExists, Transaction};
-use ledgerline_harbor::fhir::{Action, Bill, Directory, Settle};
-use ledgerline_harbor::{Error, Operation};
+use ledgerline_harbor::fhir::{self, Action, Settle};
+use ledgerline_harbor::{Billed, Directory, Effect};
 use serde_json::json;
 
 use super::Member;
-use super::claim::{Named, advised};
+use super::claim::{Named, advised, save};
 use super::output::{printable, say, say_json};
 
 #[derive(clap::Args)]
@@ -22,7 +21,7 @@ pub struct Arguments {
 enum Command {
     /// As a hospital: bill each Claim in a file, exactly once. Run it again to resume.
     Submit {
-        /// JSON or NDJSON. Nothing is submitted unless every resource in it can be mapped.
+        /// Claims or Bundles, as JSON or NDJSON. Nothing is submitted unless every resource in it can be mapped.
         file: PathBuf,
         /// What your references and codes mean on the exchange. See docs/fhir.md.
         #[arg(long, value_name = "FILE")]
@@ -51,32 +50,23 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
 
 async fn submit(member: &Member, file: &Path, directory: &Path) -> anyhow::Result<()> {
     let directory = read(directory, Directory::from_json)?;
-    for bill in read(file, |text| Bill::read_all(text, &directory))? {
-        let key = bill.id().claim_key();
-        let is_new = match save(member, &bill).await {
-            Ok(_) => true,
-            Err(Error::Ledger(AlreadyExists { key: taken })) if taken == key => false,
-            Err(error) => {
-                let error = advised(error).context(printable(key.as_str()));
-                return Err(member.explain(error, ["claim"]));
-            }
-        };
+    for bill in read(file, |text| fhir::read_all(text, &directory))? {
+        let Billed { claim, effect } = save(member, &bill).await.map_err(|error| {
+            let error = advised(error).context(printable(bill.id().claim_key().as_str()));
+            member.explain(error, ["claim"])
+        })?;
+        let key = claim.claim_key();
         if member.json {
-            say_json(&json!({ "claim": key.as_str(), "already_submitted": !is_new }))?;
+            say_json(&json!({ "claim": key.as_str(), "result": effect.word() }))?;
         } else {
-            let words = if is_new { "submitted" } else { "already submitted" };
+            let words = if effect == Effect::Repeated { "already saved" } else { effect.word() };
             say(format!("{}  {words}", printable(key.as_str())))?;
         }
     }
     Ok(())
 }
 
-async fn save<O: Operation>(member: &Member, operation: &O) -> Result<O::Output, Error> {
-    let work = |transaction: Transaction| async move { operation.run(&transaction).await };
-    Ok(member.client.transact_with(member.options(), work).await?.value)
-}
-
-fn read<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> anyhow::Result<T>
+pub fn read<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> anyhow::Result<T>
 where
     anyhow::Error: From<E>,
 {

@@ -3,13 +3,13 @@
 use ledgerline_client::{Client, Error, Options, Saved, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, FeeSchedule,
-    Offer, Operation, Pay, Procedure, Submit, account_key, enrol,
+    Line, Offer, Operation, Pay, Submit, account_key, enrol,
 };
 
 use super::{PATIENCE, TestCluster, patiently};
 
 /// The one procedure in the contract, which allows 10,000 for it.
-pub const PROCEDURE: Procedure = 7;
+pub const PROCEDURE: &str = "7";
 
 pub struct Exchange {
     pub insurer: Client,
@@ -24,7 +24,7 @@ impl Exchange {
         let (hospital, other_hospital) = (cluster.client(2).await, cluster.client(3).await);
         let contract =
             ContractId { payer: insurer.name().into(), provider: hospital.name().into() };
-        let schedule = FeeSchedule { fees: [(PROCEDURE, 10_000)].into() };
+        let schedule = FeeSchedule { fees: [(PROCEDURE.into(), 10_000)].into() };
         save(&insurer, Offer { contract: contract.clone(), schedule }).await.unwrap();
         save(&hospital, Accept { contract, offer: None }).await.unwrap();
         Exchange { insurer, other_insurer, hospital, other_hospital }
@@ -56,12 +56,16 @@ impl Exchange {
 }
 
 pub fn submit(claim: &ClaimId) -> Submit {
-    let (claim, document) = (claim.clone(), b"the bill".into());
-    Submit { claim, procedure: PROCEDURE, billed: 15_000, document, note: Vec::new() }
+    submit_for(claim, 15_000)
+}
+
+pub fn submit_for(claim: &ClaimId, billed: Cents) -> Submit {
+    let lines = vec![Line::new(PROCEDURE, billed)];
+    Submit { document: b"the bill".into(), ..Submit::new(claim.clone(), lines) }
 }
 
 pub fn adjudicate(claim: &ClaimId) -> Adjudicate {
-    Adjudicate { claim: claim.clone(), document: b"the reasons".into(), note: Vec::new() }
+    Adjudicate { document: b"the reasons".into(), ..Adjudicate::new(claim.clone()) }
 }
 
 pub fn pay(claim: &ClaimId) -> Pay {

@@ -77,7 +77,7 @@ fn a_known_claim_identifier_is_refused_with_other_content() {
         desk.said(words);
     }
     let directory = json!({
-        "currency": "USD", "members": {"h": "m7", "i": "m0"}, "procedures": {"scan": 1},
+        "currency": "USD", "members": {"h": "m7", "i": "m0"}, "procedures": {"scan": "1"},
         "patients": {"ada": {"region": "r0", "id": "ada"}, "bob": {"region": "r1", "id": "bob"}},
     });
     desk.write("directory", directory.to_string());
@@ -95,10 +95,10 @@ fn a_known_claim_identifier_is_refused_with_other_content() {
     desk.said(submit);
     for corrected in [claim("ada", 90), claim("bob", 100)] {
         desk.write("claim", corrected.to_string());
-        desk.fails(submit, 4, "different Claim with this identifier");
+        desk.fails(submit, 4, "different claim with this identifier");
     }
     desk.write("claim", format!("{:#}", claim("ada", 100)));
-    assert!(desk.said(submit).contains("already submitted"));
+    assert!(desk.said(submit).contains("already saved"));
 }
 
 #[test]

@@ -1,48 +1,37 @@
-//! The hospital's side: from a Claim resource to Harbor's lines.
+//! The hospital's side: from a Claim resource to a [`Bill`].
 
-use borsh::BorshSerialize;
-use futures::future::try_join_all;
-use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
+use std::collections::BTreeMap;
+
 use serde::de::IgnoredAny;
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
-use super::resource::Resource;
-use super::{Directory, Patient};
-use crate::{ClaimId, Error, Operation, Submit};
+use super::bundle::Entries;
+use super::resource::{Item, Reference, Resource};
+use crate::bill::{Name, Purpose};
+use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit};
 
-/// The most items in a Claim. Settling one touches four keys, and a part holds a thousand.
-pub const ITEMS: usize = 200;
-
-/// Each Claim has this many ids to itself, so that two collide at their first lines or not at all.
-const ID_SPACING: u64 = 256;
-
-/// Ids stay below 2^53, so that they survive every JSON reader.
-const ID_BITS: u32 = 53;
-
-/// A Claim resource, mapped and ready to submit. Submitting it again ends in `AlreadyExists`, and
-/// submitting another with its identifier in [`Error::IdentifierReused`].
-#[derive(Clone, Debug, BorshSerialize)]
-pub struct Bill {
-    pub(super) lines: Vec<Submit>,
-    /// The digest of its identifier.
-    name: [u8; 32],
-    /// The digest of what it says, and of what the directory made of that.
-    content: [u8; 32],
-}
+/// A code of one of these is a procedure as it stands.
+const STANDARD_SYSTEMS: [&str; 5] = [
+    "http://www.ama-assn.org/go/cpt",
+    "https://www.cms.gov/Medicare/Coding/HCPCSReleaseCodeSets",
+    "http://www.cms.gov/Medicare/Coding/HCPCSReleaseCodeSets",
+    "https://www.nubc.org/CodeSystem/RevenueCodes",
+    "http://www.ada.org/cdt",
+];
 
 /// What is wrong with a resource. Only [`Flaw::Json`] can quote a patient's data.
 #[derive(Debug, thiserror::Error)]
 pub enum Flaw {
     #[error("not a FHIR Claim: {0}")]
     Json(#[from] serde_json::Error),
-    #[error("it is a {0}, not a Claim")]
+    #[error("it is a {0}, not a Claim or a Bundle with Claims")]
     OtherResource(String),
-    #[error("only a Claim whose status is `active` and whose use is `claim` asks for payment")]
+    #[error("only a Claim whose use is `claim`, and whose status is `active`, asks for payment")]
     NotPayable,
     #[error("it has a modifierExtension, which may change what it means")]
     Modified,
-    #[error("it needs 1 to {ITEMS} items, each with a sequence of its own")]
+    #[error("it needs 1 to {LINES} items, each with a sequence of its own")]
     Items,
     #[error("item {0} needs a net or a unitPrice that comes to whole cents, from 0 to 42949672.95")]
     Amount(u16),
@@ -60,6 +49,16 @@ pub enum Flaw {
     Contained(&'static str),
     #[error("the productOrService of item {0} is not in the directory")]
     UnlistedCode(u16),
+    #[error("item {0} needs a quantity above 0, with at most three decimal places")]
+    Quantity(u16),
+    #[error("item {0} has a modifier without a code")]
+    Modifier(u16),
+    #[error(
+        "each `related` needs a relationship, and only one may be `prior`, which must name a claim"
+    )]
+    Related,
+    #[error("entry {0} of the Bundle: {1}")]
+    Entry(usize, Box<Flaw>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -69,104 +68,130 @@ pub struct Rejected {
     pub flaw: Flaw,
 }
 
-/// Whether a Harbor claim's document is a Claim resource, as that of a first line is.
+/// Whether a Harbor claim's document is a Claim resource.
 pub fn is_claim(document: &[u8]) -> bool {
     Resource::parse(document).is_ok()
 }
 
-impl Bill {
-    /// Maps every resource in JSON or NDJSON text, or else says which is the first that is wrong.
-    pub fn read_all(text: &str, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
-        let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
-        let (mut bills, mut end) = (Vec::new(), 0);
-        while let Some(value) = values.next() {
-            let start = text.len() - text[end..].trim_ascii_start().len();
-            end = values.byte_offset();
-            let bill =
-                value.map_err(Flaw::from).and_then(|_| Bill::new(&text[start..end], directory));
-            let line = || text[..start].matches('\n').count() + 1;
-            bills.push(bill.map_err(|flaw| Rejected { line: line(), flaw })?);
-        }
+/// Maps every Claim in JSON or NDJSON text, or else says which is the first that is wrong.
+pub fn read_all(text: &str, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    let (mut bills, mut end) = (Vec::new(), 0);
+    while let Some(value) = values.next() {
+        let start = text.len() - text[end..].trim_ascii_start().len();
+        end = values.byte_offset();
+        let found = value.map_err(Flaw::from).and_then(|_| read(&text[start..end], directory));
+        let line = || text[..start].matches('\n').count() + 1;
+        bills.extend(found.map_err(|flaw| Rejected { line: line(), flaw })?);
+    }
+    Ok(bills)
+}
+
+/// Maps one Claim, or all the Claims in one Bundle.
+pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
+    let value: Value = serde_json::from_str(document)?;
+    if value["resourceType"] != "Bundle" {
+        return Ok(vec![map(&value, Some(document), Entries::default(), directory)?]);
+    }
+    let entries = Entries::of(&value);
+    let entry = |(place, claim)| {
+        map(claim, None, entries, directory).map_err(|flaw| Flaw::Entry(place + 1, flaw.into()))
+    };
+    let bills: Vec<Bill> = entries.claims().map(entry).collect::<Result<_, _>>()?;
+    if bills.is_empty() {
+        Err(Flaw::OtherResource("Bundle without Claims".into()))
+    } else {
         Ok(bills)
-    }
-
-    pub fn new(document: &str, directory: &Directory) -> Result<Bill, Flaw> {
-        let resource = Resource::parse(document.as_bytes())?;
-        if let Some(other) = resource.currencies().find(|found| *found != directory.currency) {
-            return Err(Flaw::Currency(other.to_owned()));
-        }
-        let Patient { region, id: patient } = directory.patient(&resource.patient)?;
-        let name = Sha256::digest(resource.name().ok_or(Flaw::Nameless)?).into();
-        let first = ClaimId {
-            region,
-            patient,
-            provider: directory.member("provider", &resource.provider)?,
-            payer: directory.member("insurer", &resource.insurer)?,
-            id: first_id(&name),
-        };
-        let mut unplaced = document.as_bytes().to_vec();
-        let line = |(item, claim)| {
-            Ok(Submit {
-                claim,
-                procedure: directory.procedure(item)?,
-                billed: item.billed()?,
-                document: std::mem::take(&mut unplaced),
-                note: Vec::new(),
-            })
-        };
-        let lines = resource.item.iter().zip(line_ids(&first)).map(line);
-        let lines: Vec<Submit> = lines.collect::<Result<_, Flaw>>()?;
-        Ok(Bill { name, content: content_of(document, &lines)?, lines })
-    }
-
-    /// Where the hospital notes the content that it has submitted under this identifier. The claim's
-    /// own key would not do, since it changes with the patient and the insurer.
-    fn note_key(&self) -> Key {
-        let (hospital, name) = (&self.id().provider, hex::encode(self.name));
-        format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into()
-    }
-
-    /// Of its first line. The same identifier always gives the same id.
-    pub fn id(&self) -> &ClaimId {
-        &self.lines[0].claim
     }
 }
 
-impl Operation for Bill {
-    const NAME: &str = "bill";
-
-    /// The cents that the contract allows for all its items.
-    type Output = u64;
-
-    async fn run(&self, transaction: &Transaction) -> Result<u64, Error> {
-        let key = self.id().claim_key();
-        match &transaction.get_many([self.note_key(), key.clone()]).await?[..] {
-            [None, None] => transaction.create(self.note_key(), self.content.to_vec()),
-            [Some(noted), _] if noted[..] == self.content => {
-                return Err(ledgerline_client::Error::AlreadyExists { key }.into());
-            }
-            _ => return Err(Error::IdentifierReused),
-        }
-        let allowed = try_join_all(self.lines.iter().map(|line| line.run(transaction))).await?;
-        Ok(allowed.into_iter().map(u64::from).sum())
+/// The claim's document is the `text` as it was sent, unless it must be changed to stand alone.
+fn map(
+    sent: &Value,
+    text: Option<&str>,
+    entries: Entries,
+    directory: &Directory,
+) -> Result<Bill, Flaw> {
+    let mut whole = sent.clone();
+    if let (None, Some(payor)) = (sent.get("insurer"), entries.payor(sent)) {
+        whole["insurer"] = payor.clone();
     }
+    let mut said = whole.clone();
+    entries.detach(&mut said);
+    let document = text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
+    let mut resource = Resource::parse(document.as_bytes())?;
+    for (role, reference) in resource.parties() {
+        reference
+            .aliases
+            .extend(entries.target(&whole[role]).into_iter().flat_map(Reference::identifiers_of));
+    }
+    if let Some(other) = resource.currencies().find(|found| *found != directory.currency) {
+        return Err(Flaw::Currency(other.to_owned()));
+    }
+
+    let Patient { region, id: patient } =
+        look_up(&directory.patients, "patient", &resource.patient)?;
+    let provider = look_up(&directory.members, "provider", &resource.provider)?;
+    let payer = look_up(&directory.members, "insurer", &resource.insurer)?;
+    let line = |item: &Item| item.line(procedure(directory, item)?);
+    let lines: Vec<Line> = resource.item.iter().map(line).collect::<Result<_, _>>()?;
+    let content = content_of(said, json!([region, patient, provider, payer, lines]));
+
+    let reference = resource.name().ok_or(Flaw::Nameless)?;
+    let (purpose, name) = purpose(&resource, &reference, content)?;
+    let claim = ClaimId { region, patient, provider, payer, id: name.id() };
+    let (reference, document) = (Some(reference), document.into_bytes());
+    let submit = Submit { reference, document, ..Submit::new(claim, lines) };
+    Ok(Bill { submit, name, content, purpose })
+}
+
+/// What it asks for, and the name under which it is saved once.
+fn purpose(resource: &Resource, own: &str, content: [u8; 32]) -> Result<(Purpose, Name), Flaw> {
+    let prior = resource.prior()?;
+    let ids = |names: Vec<String>| names.iter().flat_map(|name| ids_for(name)).collect();
+    if resource.is_cancelled() {
+        let served = resource.id.iter().map(|id| format!("Claim/{id}"));
+        let names = [own.to_owned()].into_iter().chain(served).chain(prior);
+        return Ok((Purpose::Void(ids(names.collect())), Name::of(own)));
+    }
+    if prior.is_empty() {
+        return Ok((Purpose::Original, Name::of(own)));
+    }
+    // A correction that keeps the identifier of the first Claim is told from it by what it says.
+    let keeps_name = prior.iter().any(|name| name == own);
+    let name = if keeps_name { format!("{own}|{}", hex::encode(content)) } else { own.into() };
+    Ok((Purpose::Replace(ids(prior)), Name::of(&name)))
+}
+
+/// The id that a Claim of this name was given, and the one at the end of an id that we have served.
+fn ids_for(name: &str) -> impl Iterator<Item = u64> + use<> {
+    let served = name.rsplit_once("Claim/").and_then(|(_, id)| super::served::number_in(id));
+    [Name::of(name).id()].into_iter().chain(served)
 }
 
 /// Leaves out what changes when a Claim is exported again: its layout, and a server's `id` and `meta`.
-fn content_of(document: &str, lines: &[Submit]) -> Result<[u8; 32], Flaw> {
-    let mut said: Map<String, Value> = serde_json::from_str(document)?;
-    said.retain(|field, _| field != "id" && field != "meta");
-    let mapped = |line: &Submit| json!([line.claim.claim_key().as_str(), line.procedure]);
-    let mut content = json!([said, lines.iter().map(mapped).collect::<Value>()]);
+fn content_of(mut said: Value, mapped: Value) -> [u8; 32] {
+    if let Some(fields) = said.as_object_mut() {
+        fields.retain(|field, _| field != "id" && field != "meta");
+    }
+    let mut content = json!([said, mapped]);
     content.sort_all_objects();
-    Ok(Sha256::digest(content.to_string()).into())
+    Sha256::digest(content.to_string()).into()
 }
 
-fn first_id(name: &[u8; 32]) -> u64 {
-    let id = u64::from_be_bytes(name.as_chunks().0[0]) >> (u64::BITS - ID_BITS);
-    id - id % ID_SPACING
+fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
+    let service = &item.product_or_service;
+    let listed = service.names().find_map(|name| directory.procedures.get(&name).cloned());
+    let standard = || STANDARD_SYSTEMS.iter().find_map(|system| service.code_in(system));
+    listed.or_else(standard).ok_or(Flaw::UnlistedCode(item.sequence.get()))
 }
 
-pub(super) fn line_ids(first: &ClaimId) -> impl Iterator<Item = ClaimId> {
-    (0..).map(|place| ClaimId { id: first.id.wrapping_add(place), ..first.clone() })
+fn look_up<T: Clone + PartialEq>(
+    table: &BTreeMap<String, T>,
+    role: &'static str,
+    reference: &Reference,
+) -> Result<T, Flaw> {
+    let mut found = reference.names().filter_map(|name| table.get(&name));
+    let first = found.next().ok_or(Flaw::Unlisted(role))?;
+    found.all(|other| other == first).then(|| first.clone()).ok_or(Flaw::Ambiguous(role))
 }

@@ -7,11 +7,12 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use super::{Flaw, ITEMS};
-use crate::Cents;
+use super::Flaw;
+use crate::lines::whole;
+use crate::{Cents, LINES, Line, Procedure, Units, is_date};
 
-/// Far above the error of multiplying three doubles below `Cents::MAX`, and far below a cent.
-const ROUNDING_CENTS: f64 = 1e-4;
+/// The relationships by which one Claim takes the place of another.
+const REPLACING: [&str; 2] = ["prior", "replaces"];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -25,10 +26,13 @@ pub(super) struct Resource {
     #[serde(rename = "use")]
     purpose: String,
     #[serde(rename = "type")]
-    pub kind: Concept,
+    _kind: Concept,
+    #[serde(default)]
+    related: Vec<Related>,
     pub patient: Reference,
     pub provider: Reference,
     pub insurer: Reference,
+    #[serde(default)]
     pub item: Vec<Item>,
     total: Option<Money>,
     modifier_extension: Option<IgnoredAny>,
@@ -39,6 +43,10 @@ pub(super) struct Resource {
 pub(super) struct Item {
     pub sequence: NonZeroU16,
     pub product_or_service: Concept,
+    #[serde(default)]
+    modifier: Vec<Concept>,
+    serviced_date: Option<String>,
+    serviced_period: Option<Period>,
     quantity: Option<Quantity>,
     unit_price: Option<Money>,
     factor: Option<f64>,
@@ -65,19 +73,28 @@ pub(super) struct Reference {
     pub aliases: Vec<Identifier>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub(super) struct Concept {
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default)]
     coding: Vec<Coding>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    text: Option<String>,
 }
 
-#[derive(Clone, Debug, Deserialize, Serialize)]
+#[derive(Clone, Debug, Deserialize)]
 struct Coding {
-    #[serde(skip_serializing_if = "Option::is_none")]
     system: Option<String>,
     code: String,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Related {
+    claim: Option<Reference>,
+    reference: Option<Identifier>,
+    relationship: Option<Concept>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Period {
+    start: Option<String>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -92,7 +109,7 @@ struct Money {
 }
 
 impl Resource {
-    /// Accepts only a request for payment whose meaning is certain.
+    /// Accepts only a request for payment, or to cancel one, whose meaning is certain.
     pub fn parse(document: &[u8]) -> Result<Resource, Flaw> {
         #[derive(Deserialize)]
         #[serde(rename_all = "camelCase")]
@@ -104,14 +121,48 @@ impl Resource {
             return Err(Flaw::OtherResource(resource_type));
         }
         let mut resource: Resource = serde_json::from_slice(document)?;
-        resource.patient.resolve("patient", &resource.contained)?;
-        resource.provider.resolve("provider", &resource.contained)?;
-        resource.insurer.resolve("insurer", &resource.contained)?;
+        let contained = std::mem::take(&mut resource.contained);
+        for (role, reference) in resource.parties() {
+            reference.resolve(role, &contained)?;
+        }
         resource.check().map(|()| resource)
     }
 
+    pub fn parties(&mut self) -> [(&'static str, &mut Reference); 3] {
+        let Resource { patient, provider, insurer, .. } = self;
+        [("patient", patient), ("provider", provider), ("insurer", insurer)]
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.status == "cancelled"
+    }
+
+    /// The hospital wrote both, and must not show one amount and be paid for another.
+    pub fn bills(&self, lines: &[Line]) -> bool {
+        let shown = self.item.iter().map(|item| item.billed().ok().zip(item.units().ok()));
+        shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
+    }
+
+    /// The names of the claim that it replaces, if it replaces one.
+    pub fn prior(&self) -> Result<Vec<String>, Flaw> {
+        let mut names = Vec::new();
+        for Related { claim, reference, relationship } in &self.related {
+            let codings = relationship.as_ref().map(|it| &it.coding).filter(|it| !it.is_empty());
+            if !codings.ok_or(Flaw::Related)?.iter().any(|it| REPLACING.contains(&&*it.code)) {
+                continue;
+            }
+            let is_first = names.is_empty();
+            names.extend(claim.iter().flat_map(Reference::names));
+            names.extend(reference.as_ref().and_then(Identifier::token));
+            if !is_first || names.is_empty() {
+                return Err(Flaw::Related);
+            }
+        }
+        Ok(names)
+    }
+
     fn check(&self) -> Result<(), Flaw> {
-        if self.status != "active" || self.purpose != "claim" {
+        if (self.status != "active" && !self.is_cancelled()) || self.purpose != "claim" {
             return Err(Flaw::NotPayable);
         }
         let mut modifiers = self.item.iter().map(|item| &item.modifier_extension);
@@ -119,7 +170,8 @@ impl Resource {
             return Err(Flaw::Modified);
         }
         let sequences: BTreeSet<_> = self.item.iter().map(|item| item.sequence).collect();
-        if !(1..=ITEMS).contains(&self.item.len()) || sequences.len() != self.item.len() {
+        let fewest = usize::from(!self.is_cancelled());
+        if !(fewest..=LINES).contains(&self.item.len()) || sequences.len() != self.item.len() {
             return Err(Flaw::Items);
         }
         let sum = self.item.iter().map(|item| item.billed().map(u64::from));
@@ -143,6 +195,21 @@ impl Resource {
 }
 
 impl Item {
+    pub fn line(&self, procedure: Procedure) -> Result<Line, Flaw> {
+        let modifiers = self.modifier.iter().map(|it| Some(it.coding.first()?.code.clone()));
+        let modifiers =
+            modifiers.collect::<Option<_>>().ok_or(Flaw::Modifier(self.sequence.get()))?;
+        let start = self.serviced_period.as_ref().and_then(|period| period.start.as_ref());
+        let date = self.serviced_date.as_ref().or(start).and_then(|time| time.get(..10));
+        let date = date.filter(|date| is_date(date)).map(str::to_owned);
+        Ok(Line { procedure, modifiers, units: self.units()?, billed: self.billed()?, date })
+    }
+
+    fn units(&self) -> Result<Units, Flaw> {
+        let quantity = self.quantity.as_ref().map_or(1.0, |quantity| quantity.value);
+        Units::try_from(quantity).map_err(|_| Flaw::Quantity(self.sequence.get()))
+    }
+
     pub fn billed(&self) -> Result<Cents, Flaw> {
         let quantity = self.quantity.as_ref().map_or(1.0, |quantity| quantity.value);
         let product = |price: &Money| price.value * quantity * self.factor.unwrap_or(1.0);
@@ -152,11 +219,8 @@ impl Item {
     }
 }
 
-/// `None` unless it is a whole number of cents: money is never rounded on someone's behalf.
 fn cents(amount: f64) -> Option<Cents> {
-    let whole = (amount * 100.0).round();
-    let is_whole = (amount * 100.0 - whole).abs() < ROUNDING_CENTS;
-    (is_whole && (0.0..=Cents::MAX.into()).contains(&whole)).then_some(whole as Cents)
+    whole(amount * 100.0)
 }
 
 /// As FHIR's search spells it: `system|value`, or the value alone if there is no system.
@@ -171,6 +235,10 @@ impl Identifier {
 }
 
 impl Reference {
+    pub fn identifiers_of(resource: &Value) -> Vec<Identifier> {
+        Vec::deserialize(&resource["identifier"]).unwrap_or_default()
+    }
+
     /// Turns a reference to a contained resource into one by identifier. The text `#patient-1` means
     /// nothing outside its own Claim: in the next one it is someone else.
     fn resolve(&mut self, role: &'static str, contained: &[Value]) -> Result<(), Flaw> {
@@ -180,8 +248,7 @@ impl Reference {
         let [target] = contained.iter().filter(|it| it["id"] == id).collect::<Vec<_>>()[..] else {
             return Err(Flaw::Contained(role));
         };
-        let own = Option::<Vec<Identifier>>::deserialize(&target["identifier"])?;
-        let all = self.identifier.take().into_iter().chain(own.unwrap_or_default());
+        let all = self.identifier.take().into_iter().chain(Reference::identifiers_of(target));
         let mut usable = all.filter(|identifier| identifier.value.is_some());
         let identifier = Some(usable.next().ok_or(Flaw::Contained(role))?);
         *self = Reference { reference: None, identifier, aliases: usable.collect() };
@@ -195,6 +262,11 @@ impl Reference {
 }
 
 impl Concept {
+    pub fn code_in(&self, system: &str) -> Option<String> {
+        let coding = self.coding.iter().find(|coding| coding.system.as_deref() == Some(system));
+        coding.map(|coding| coding.code.clone())
+    }
+
     pub fn names(&self) -> impl Iterator<Item = String> {
         self.coding.iter().map(|coding| token(coding.system.as_deref(), &coding.code))
     }

@@ -1,27 +1,20 @@
 //! Saying where a claim stands, as a ClaimResponse resource.
 
 use std::fmt;
-use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
-use super::resource::{Reference, Resource};
-use crate::{Cents, ClaimId, Ruling};
+use super::served::{claim_resource, sent, status};
+use crate::{Cents, Line, LineRuling, Reason, Version};
 
 const ADJUDICATION: &str = "http://terminology.hl7.org/CodeSystem/adjudication";
 const OUR_ADJUDICATION: &str = "urn:ledgerline:adjudication";
 const PAYMENT_TYPE: &str = "http://terminology.hl7.org/CodeSystem/ex-paymenttype";
+const GROUPS: &str = "https://x12.org/codes/claim-adjustment-group-codes";
+const REASONS: &str = "https://x12.org/codes/claim-adjustment-reason-codes";
 
 /// The system of identifiers that are keys in the ledger.
-const KEYS: &str = "urn:ledgerline:key";
-
-/// What the ledger holds about one item.
-pub(super) struct Line {
-    pub billed: Cents,
-    pub ruling: Option<Ruling>,
-    pub paid: Option<Cents>,
-    pub refunded: Cents,
-}
+pub(super) const KEYS: &str = "urn:ledgerline:key";
 
 /// It is made from the ledger's records each time and never stored, so it cannot disagree with
 /// them. It displays as one line of JSON.
@@ -35,94 +28,112 @@ impl fmt::Display for ClaimResponse {
 }
 
 impl ClaimResponse {
-    pub(super) fn new(id: &ClaimId, claim: &Resource, lines: &[Line], now: SystemTime) -> Self {
-        let currency = claim.currencies().next();
-        let ruled = lines.iter().filter(|line| line.ruling.is_some()).count();
-        let denied = lines.iter().filter(|line| line.ruling == Some(Ruling::Denied)).count();
-        let request = Reference {
-            reference: claim.id.as_ref().map(|id| format!("Claim/{id}")),
-            identifier: claim.identifier.first().cloned(),
-            ..Reference::default()
+    pub fn new(version: &Version) -> ClaimResponse {
+        let (claim, sent) = (claim_resource(version), sent(version));
+        let currency = sent.as_ref().and_then(|sent| sent.currencies().next());
+        // A contained party is named by its identifier.
+        let [patient, insurer, provider] = match &sent {
+            Some(sent) => [&sent.patient, &sent.insurer, &sent.provider].map(|it| json!(it)),
+            None => ["patient", "insurer", "provider"].map(|role| claim[role].clone()),
         };
-        let items = claim.item.iter().zip(lines).map(|(item, line)| {
-            let adjudication = amounts(std::slice::from_ref(line), currency);
-            json!({ "itemSequence": item.sequence, "adjudication": adjudication })
-        });
+        let lines: Vec<_> = version.lines().collect();
+        let item = |(place, (line, ruling)): (usize, &Ruled)| {
+            let mut adjudication = amounts(&[(line, *ruling)], currency);
+            let reductions = ruling.iter().flat_map(|ruling| ruling.reductions(line.billed));
+            adjudication.extend(reductions.map(|reduction| explain(reduction, currency)));
+            json!({ "itemSequence": claim["item"][place]["sequence"], "adjudication": adjudication })
+        };
+        let is_waiting = version.response.is_none() && version.void.is_none();
         let mut response = json!({
             "resourceType": "ClaimResponse",
-            "identifier": [{ "system": KEYS, "value": id.response_key().as_str() }],
-            "status": "active",
-            "type": claim.kind,
+            "id": claim["id"],
+            "meta": claim["meta"],
+            "identifier": [{ "system": KEYS, "value": version.id.response_key().as_str() }],
+            "status": status(version),
+            "type": claim["type"],
             "use": "claim",
-            "patient": claim.patient,
-            "created": humantime::format_rfc3339_seconds(now).to_string(),
-            "insurer": claim.insurer,
-            "requestor": claim.provider,
-            "request": request,
-            "outcome": match ruled {
-                0 => "queued",
-                _ if ruled < lines.len() => "partial",
-                _ => "complete",
+            "patient": patient,
+            "created": version.status.time(),
+            "insurer": insurer,
+            "requestor": provider,
+            "request": {
+                "reference": format!("Claim/{}", super::resource_id(&version.id)),
+                "identifier": claim["identifier"][0],
             },
-            "disposition": format!(
-                "Items approved: {}, denied: {denied}, waiting: {}.",
-                ruled - denied,
-                lines.len() - ruled,
-            ),
-            "item": items.collect::<Value>(),
-            "total": amounts(lines, currency),
+            "outcome": if is_waiting { "queued" } else { "complete" },
+            "disposition": disposition(version, &lines),
+            "item": lines.iter().enumerate().map(item).collect::<Value>(),
+            "total": amounts(&lines, currency),
         });
-        if lines.iter().any(|line| line.paid.is_some()) {
-            response["payment"] = payment(lines, currency);
+        if let Some(payment) = payment(version, currency) {
+            response["payment"] = payment;
         }
         ClaimResponse(response)
     }
 }
 
-/// What was billed, and once there is a ruling, what is allowed and the insurer's share of that.
-fn amounts(lines: &[Line], currency: Option<&str>) -> Value {
-    let (mut eligible, mut benefit, mut adjusted) = (0, 0, 0);
-    for line in lines {
-        if let Some(Ruling::Approved { insurer_owes, patient_owes, adjustment }) = line.ruling {
-            adjusted += u64::from(adjustment);
-            eligible += u64::from(insurer_owes) + u64::from(patient_owes);
-            benefit += u64::from(insurer_owes);
-        }
+type Ruled<'a> = (&'a Line, Option<&'a LineRuling>);
+
+fn disposition(version: &Version, lines: &[Ruled]) -> String {
+    if let Some(correction) = version.replaced_by() {
+        return format!("Replaced by Claim/{}.", super::resource_id(&correction));
     }
-    let mut amounts = vec![("submitted", lines.iter().map(|line| u64::from(line.billed)).sum())];
-    if lines.iter().any(|line| line.ruling.is_some()) {
-        amounts.extend([("eligible", eligible), ("benefit", benefit)]);
+    if version.void.is_some() {
+        return "Voided.".into();
     }
-    let entry = |(category, cents)| json!({ "category": concept(ADJUDICATION, category), "amount": money(cents, currency) });
-    // FHIR's own categories have none for an amount that is taken off what the contract allows.
-    let adjustment = json!({ "category": concept(OUR_ADJUDICATION, "adjustment"), "amount": money(adjusted, currency) });
-    amounts.into_iter().map(entry).chain((adjusted > 0).then_some(adjustment)).collect()
+    let rulings = || lines.iter().filter_map(|(_, ruling)| *ruling);
+    let (ruled, denied) = (rulings().count(), rulings().filter(|it| it.denial.is_some()).count());
+    format!(
+        "Items approved: {}, denied: {denied}, waiting: {}.",
+        ruled - denied,
+        lines.len() - ruled
+    )
 }
 
-fn payment(lines: &[Line], currency: Option<&str>) -> Value {
-    let is_settled = |line: &Line| match line.ruling {
-        Some(Ruling::Approved { insurer_owes, .. }) => line.paid >= Some(insurer_owes),
-        Some(Ruling::Denied) => true,
-        None => false,
+/// What was billed, and once there is a ruling, what is allowed and the insurer's share of that.
+fn amounts(lines: &[Ruled], currency: Option<&str>) -> Vec<Value> {
+    let entry = |system, category, cents| json!({ "category": concept(system, category), "amount": money(cents, currency) });
+    let ruled = |amount: fn(&LineRuling) -> Cents| {
+        lines.iter().map(|(_, ruling)| ruling.map(amount)).sum::<Option<Cents>>()
     };
-    let kind = if lines.iter().all(is_settled) { "complete" } else { "partial" };
-    let paid = lines.iter().filter_map(|line| line.paid).map(u64::from).sum();
-    let mut payment =
-        json!({ "type": concept(PAYMENT_TYPE, kind), "amount": money(paid, currency) });
-    let refunded: u64 = lines.iter().map(|line| u64::from(line.refunded)).sum();
-    if refunded > 0 {
-        payment["adjustment"] = money(refunded, currency);
+    let billed = lines.iter().map(|(line, _)| line.billed).sum();
+    let mut amounts = vec![entry(ADJUDICATION, "submitted", billed)];
+    amounts.extend(ruled(LineRuling::eligible).map(|it| entry(ADJUDICATION, "eligible", it)));
+    amounts.extend(ruled(|line| line.benefit).map(|it| entry(ADJUDICATION, "benefit", it)));
+    // FHIR's own categories have none for an amount that is taken off what the contract allows.
+    let adjusted = ruled(|line| line.adjustment).filter(|cents| *cents > 0);
+    amounts.extend(adjusted.map(|cents| entry(OUR_ADJUDICATION, "adjustment", cents)));
+    amounts
+}
+
+fn explain((reason, cents): (Reason, Cents), currency: Option<&str>) -> Value {
+    let (category, reason) =
+        (concept(GROUPS, reason.group().code()), concept(REASONS, reason.code()));
+    json!({ "category": category, "reason": reason, "amount": money(cents, currency) })
+}
+
+fn payment(version: &Version, currency: Option<&str>) -> Option<Value> {
+    let paid = version.payment.as_ref()?;
+    let mut payment = json!({
+        "type": concept(PAYMENT_TYPE, "complete"),
+        "date": paid.time()[..10],
+        "amount": money(paid.record.amount, currency),
+    });
+    let refunded = version.refund.as_ref().map_or(0, |refund| refund.record.total);
+    let returned = refunded + version.void.as_ref().map_or(0, |void| void.record.returned);
+    if returned > 0 {
+        payment["adjustment"] = money(returned, currency);
         payment["adjustmentReason"] = concept(OUR_ADJUDICATION, "refunded");
     }
-    payment
+    Some(payment)
 }
 
-fn concept(system: &str, code: &str) -> Value {
+pub(super) fn concept(system: &str, code: &str) -> Value {
     json!({ "coding": [{ "system": system, "code": code }] })
 }
 
-/// A sum has at most 13 digits, so the double nearest to it prints as exactly that decimal.
-fn money(cents: u64, currency: Option<&str>) -> Value {
-    let value = cents as f64 / 100.0;
+/// It has at most 10 digits, so the double nearest to it prints as exactly that decimal.
+pub(super) fn money(cents: Cents, currency: Option<&str>) -> Value {
+    let value = f64::from(cents) / 100.0;
     currency.map_or(json!({ "value": value }), |code| json!({ "value": value, "currency": code }))
 }

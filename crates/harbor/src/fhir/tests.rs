@@ -2,10 +2,25 @@ use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
-use super::resource::Resource;
-use super::response::Line;
 use super::*;
-use crate::{Cents, Ruling};
+use crate::bill::Purpose;
+use crate::{
+    Bill, ClaimId, Dated, Directory, LINES, LineRuling, Payment, Response, Stage, Status, Version,
+};
+
+fn bill(resource: &Value) -> Result<Bill, Flaw> {
+    read(&resource.to_string(), &directory()).map(|mut bills| bills.remove(0))
+}
+
+fn dated<R>(record: R) -> Dated<R> {
+    Dated { at: SystemTime::UNIX_EPOCH, record }
+}
+
+fn submitted(bill: Bill) -> Version {
+    let status = dated(Status { stage: Stage::Submitted, note: Vec::new() });
+    let (id, claim) = (bill.id().clone(), dated(bill.submit.under(1)));
+    Version { id, claim, status, response: None, payment: None, refund: None, void: None }
+}
 
 fn directory() -> Directory {
     let directory = json!({
@@ -17,7 +32,7 @@ fn directory() -> Directory {
             "urn:mrn|1": { "region": "r0", "id": "ada" },
             "urn:mrn|2": { "region": "r0", "id": "bob" },
         },
-        "procedures": { "urn:codes|exam": 1, "xray": 2 },
+        "procedures": { "urn:codes|exam": "1", "xray": "2" },
     });
     Directory::from_json(&directory.to_string()).unwrap()
 }
@@ -53,48 +68,108 @@ fn claim() -> Value {
 fn changed(pointer: &str, value: Value) -> Result<Bill, Flaw> {
     let (mut claim, (parent, field)) = (claim(), pointer.rsplit_once('/').unwrap());
     claim.pointer_mut(parent).unwrap()[field] = value;
-    Bill::new(&claim.to_string(), &directory())
+    bill(&claim)
 }
 
 #[test]
-fn each_item_becomes_a_line_and_the_first_holds_the_resource() {
-    let document = claim().to_string();
-    let bill = Bill::new(&document, &directory()).unwrap();
-    let [first, second] = &bill.lines[..] else { panic!("{bill:?}") };
-    assert_eq!((first.procedure, first.billed), (1, 13_557));
-    assert_eq!((second.procedure, second.billed), (2, 330));
-    assert_eq!((&first.document[..], &second.document[..]), (document.as_bytes(), &[][..]));
-    assert_eq!(second.claim.id, first.claim.id + 1);
+fn each_item_becomes_a_line_and_the_resource_is_the_document() {
+    let submit = bill(&claim()).unwrap().submit;
+    let lines =
+        submit.lines.iter().map(|it| format!("{} {} {}", it.service(), it.units, it.billed));
+    assert_eq!(Vec::from_iter(lines), ["1 1 13557", "2 6 330"]);
+    assert_eq!(submit.document, claim().to_string().as_bytes());
+
+    let cpt =
+        json!({ "coding": [{ "system": "http://www.ama-assn.org/go/cpt", "code": "0001U" }] });
+    let standard = changed("/item/0/productOrService", cpt).unwrap();
+    assert_eq!(standard.submit.lines[0].procedure, "0001U");
+    let modified = changed("/item/0/modifier", json!([{ "coding": [{ "code": "LT" }] }])).unwrap();
+    assert_eq!(modified.submit.lines[0].service(), "1:LT");
+}
+
+#[test]
+fn only_a_prior_claim_is_replaced_and_a_cancelled_one_is_voided() {
+    let first = bill(&claim()).unwrap();
+    let related = |code, claim| {
+        let relationship = json!({ "coding": [{ "code": code }] });
+        changed("/related", json!([{ "relationship": relationship, "claim": claim }])).unwrap()
+    };
+    let by_identifier = json!({ "identifier": claim()["identifier"][0] });
+    let by_id = json!({ "reference": format!("Claim/{}", resource_id(first.id())) });
+    for reference in [&by_identifier, &by_id] {
+        let Purpose::Replace(ids) = related("prior", reference).purpose else { panic!() };
+        assert!(ids.contains(&first.id().id));
+    }
+    assert_ne!(related("prior", &by_identifier).id(), first.id());
+    assert_eq!(related("associated", &by_id).purpose, Purpose::Original);
+    let cancelled = changed("/status", json!("cancelled")).unwrap();
+    assert_eq!(cancelled.purpose, Purpose::Void(vec![first.id().id]));
+}
+
+#[test]
+fn a_bundle_supplies_the_parties_and_its_urns_do_not_count_as_content() {
+    let bundle = |urn: &str| {
+        let mut claim = claim();
+        claim["patient"] = json!({ "reference": urn });
+        claim["insurance"] = json!([{ "focal": true, "coverage": { "reference": "Coverage/c" } }]);
+        let payor = claim.as_object_mut().unwrap().remove("insurer");
+        let identifiers = json!([{ "value": "unlisted" }, { "system": "urn:mrn", "value": "2" }]);
+        json!({ "resourceType": "Bundle", "entry": [
+            { "fullUrl": urn, "resource": { "resourceType": "Patient", "identifier": identifiers } },
+            { "resource": { "resourceType": "Coverage", "id": "c", "payor": [payor] } },
+            { "resource": claim },
+        ] })
+    };
+    let [first, again] = ["urn:uuid:1", "urn:uuid:2"].map(|urn| bill(&bundle(urn)).unwrap());
+    assert_eq!((&*first.id().patient, &*first.id().payer), ("bob", "m0"));
+    assert_eq!(first.content, again.content);
+    assert!(is_claim(&first.submit.document));
+}
+
+#[test]
+fn every_claim_has_an_id_that_fhir_allows() {
+    for patient in ["ada", "a.b-c_é", &"x".repeat(90)] {
+        let id = ClaimId { patient: patient.into(), ..bill(&claim()).unwrap().id().clone() };
+        let text = resource_id(&id);
+        assert!(
+            text.len() <= 64
+                && text.chars().all(|it| it.is_ascii_alphanumeric() || ".-".contains(it))
+        );
+        assert_eq!(number_in(&text), Some(id.id));
+        assert_eq!(claim_named(&text), (patient.len() < 90).then_some(id));
+    }
 }
 
 /// If ids changed between versions, a file that was submitted again would be billed twice.
 #[test]
 fn the_id_depends_on_the_identifier_alone_and_for_good() {
     let key = |bill: Result<Bill, Flaw>| bill.unwrap().id().claim_key().to_string();
-    assert_eq!(key(changed("/id", json!("any"))), "claim/r0/p9/m5/m0/5888584075994880");
+    assert_eq!(key(changed("/id", json!("any"))), "claim/r0/p9/m5/m0/5888584075995039");
     assert_ne!(key(changed("/identifier/0/value", json!("2"))), key(changed("/id", json!("any"))));
 }
 
 #[test]
 fn a_resource_whose_meaning_is_in_doubt_is_rejected() {
-    let many: Value = (1..=ITEMS + 1)
+    let many: Value = (1..=LINES + 1)
         .map(|sequence| json!({ "sequence": sequence, "productOrService": {} }))
         .collect();
     for (pointer, value, expected) in [
-        ("/resourceType", json!("Bundle"), "it is a Bundle"),
+        ("/resourceType", json!("Patient"), "it is a Patient"),
         ("/patient", json!(7), "not a FHIR Claim"),
-        ("/status", json!("cancelled"), "asks for payment"),
+        ("/status", json!("draft"), "asks for payment"),
         ("/use", json!("preauthorization"), "asks for payment"),
         ("/modifierExtension", json!([{}]), "modifierExtension"),
         ("/item/1/modifierExtension", json!([{}]), "modifierExtension"),
-        ("/item", json!([]), "1 to 200 items"),
-        ("/item", many, "1 to 200 items"),
+        ("/item", json!([]), "1 to 450 items"),
+        ("/item", many, "1 to 450 items"),
         ("/item/1/sequence", json!(1), "sequence of its own"),
         ("/item/0/net/value", json!(135.575), "item 1 needs"),
         ("/item/0/net/value", json!(-0.01), "item 1 needs"),
         ("/item/0/net/value", json!(42_949_672.96), "item 1 needs"),
         ("/item/1/factor", json!(1e308), "item 4 needs"),
         ("/item/1/unitPrice", Value::Null, "item 4 needs"),
+        ("/related", json!([{ "claim": { "reference": "Claim/1" } }]), "needs a relationship"),
+        ("/item/0/quantity", json!({ "value": 0 }), "item 1 needs a quantity"),
         ("/total/value", json!(138.88), "not the sum"),
         ("/total/currency", json!("EUR"), "in EUR"),
         ("/identifier", json!([]), "billed twice"),
@@ -122,7 +197,7 @@ fn containing(numbers: &[&str]) -> Value {
 
 #[test]
 fn contained_patients_are_told_apart_by_their_identifiers_or_refused() {
-    let patient = |claim: Value| match Bill::new(&claim.to_string(), &directory()) {
+    let patient = |claim: Value| match bill(&claim) {
         Ok(bill) => bill.id().patient.clone(),
         Err(flaw) => flaw.to_string(),
     };
@@ -141,43 +216,42 @@ fn contained_patients_are_told_apart_by_their_identifiers_or_refused() {
 
 #[test]
 fn a_response_names_a_contained_patient_by_identifier() {
-    let document = containing(&["2"]).to_string();
-    let resource = Resource::parse(document.as_bytes()).unwrap();
-    let bill = Bill::new(&document, &directory()).unwrap();
-    let response = ClaimResponse::new(bill.id(), &resource, &[], SystemTime::UNIX_EPOCH).0;
+    let response = ClaimResponse::new(&submitted(bill(&containing(&["2"])).unwrap())).0;
     assert_eq!(response["patient"], json!({ "identifier": { "system": "urn:mrn", "value": "2" } }));
 }
 
 #[test]
 fn json_and_ndjson_are_read_alike_and_a_fault_names_its_line() {
     let (claim, directory) = (claim(), directory());
-    let read = |text: String| Bill::read_all(&text, &directory);
+    let read = |text: String| read_all(&text, &directory);
     assert_eq!(read(format!("{claim:#}")).unwrap().len(), 1);
     let bills = read(format!("{claim}\r\n\n{claim}\n")).unwrap();
-    assert_eq!(bills[1].lines[0].document, claim.to_string().as_bytes());
+    assert_eq!(bills[1].submit.document, claim.to_string().as_bytes());
     assert_eq!(read(format!("{claim}\n\n{{}}\n{claim}")).unwrap_err().line, 3);
     assert_eq!(read(format!("{claim}\n{{\"cut\": \"é")).unwrap_err().line, 2);
 }
 
 #[test]
-fn the_response_says_how_far_the_lines_have_got() {
-    let resource = Resource::parse(claim().to_string().as_bytes()).unwrap();
-    let bill = Bill::new(&claim().to_string(), &directory()).unwrap();
-    let respond = |states: [(Option<Ruling>, Option<Cents>); 2]| {
-        let lines = states.map(|(ruling, paid)| Line { billed: 1_010, ruling, paid, refunded: 0 });
-        ClaimResponse::new(bill.id(), &resource, &lines, SystemTime::UNIX_EPOCH).0
-    };
-    let approved = Some(Ruling::Approved { insurer_owes: 707, patient_owes: 101, adjustment: 0 });
-
-    let queued = respond([(None, None); 2]);
+fn the_response_says_how_far_the_claim_has_got() {
+    let mut version = submitted(bill(&claim()).unwrap());
+    let queued = ClaimResponse::new(&version).0;
     assert_eq!((&queued["outcome"], &queued["payment"]), (&json!("queued"), &Value::Null));
-    assert_eq!(respond([(approved, None), (None, None)])["outcome"], "partial");
-    let short = respond([(approved, Some(706)), (Some(Ruling::Denied), None)]);
-    assert_eq!(short["payment"]["type"]["coding"][0]["code"], "partial");
 
-    let paid = respond([(approved, Some(707)), (Some(Ruling::Denied), None)]);
+    let approved = LineRuling { benefit: 707, coinsurance: 101, ..LineRuling::default() };
+    let lines = vec![approved, LineRuling::denied("CO-97".parse().unwrap())];
+    version.response = Some(dated(Response { lines, document: Vec::new() }));
+    version.payment = Some(dated(Payment { amount: 707, note: Vec::new() }));
+    let paid = ClaimResponse::new(&version).0;
     let totals = paid["total"].as_array().unwrap().iter().map(|it| &it["amount"]["value"]);
-    assert_eq!(totals.map(Value::to_string).collect::<Vec<_>>(), ["20.2", "8.08", "7.07"]);
-    assert_eq!(paid["payment"]["type"]["coding"][0]["code"], "complete");
+    assert_eq!(totals.map(Value::to_string).collect::<Vec<_>>(), ["138.87", "8.08", "7.07"]);
+    assert_eq!(paid["payment"]["amount"]["value"], 7.07);
     assert_eq!(paid["item"][1]["itemSequence"], 4);
+    assert_eq!(paid["item"][1]["adjudication"][3]["reason"]["coding"][0]["code"], "97");
+}
+
+#[test]
+fn a_resource_that_shows_other_amounts_than_its_claim_bills_is_not_served() {
+    let mut version = submitted(bill(&claim()).unwrap());
+    version.claim.record.lines[0].billed = 99_900;
+    assert_eq!(claim_resource(&version)["item"][0]["net"]["value"], 999.0);
 }

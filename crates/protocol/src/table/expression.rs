@@ -1,9 +1,11 @@
 //! What a rule says, and whether a write makes it true.
 //!
-//! An expression has no loop, no call and no side effect, and [`parse`](super::parse) bounds its size.
+//! An expression has no call and no side effect, and [`parse`](super::parse) bounds its size. Its only
+//! loop is one pass over lists, which are part of the transaction.
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use super::Segments;
@@ -25,6 +27,10 @@ pub(crate) enum Expression {
     /// Reads a word as a number.
     AsNumber(Box<Expression>),
     Binary(Operator, Box<[Expression; 2]>),
+    /// Each entry of a list in turn.
+    Entries(Box<Expression>),
+    Sum(Box<Expression>),
+    Each(Box<Expression>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +61,49 @@ pub(crate) enum Term<'a> {
     Truth(bool),
     Number(i128),
     Text(&'a str),
+}
+
+/// What part of an expression comes to inside `sum` or `each`.
+enum Column<'a> {
+    Same(Term<'a>),
+    /// A term for each place in the lists.
+    Varying(Vec<Term<'a>>),
+}
+
+impl<'a> Column<'a> {
+    fn map(self, change: impl Fn(Term<'a>) -> Term<'a>) -> Column<'a> {
+        match self {
+            Column::Same(term) => Column::Same(change(term)),
+            Column::Varying(terms) => Column::Varying(terms.into_iter().map(change).collect()),
+        }
+    }
+
+    /// Lists of different lengths have no places in common, which leaves no terms at all.
+    fn combine(self, operator: Operator, right: Column<'a>) -> Column<'a> {
+        use Column::*;
+        match (operator, self, right) {
+            (Operator::Price, Same(Term::Text(list)), Varying(codes)) if codes.len() > 1 => {
+                let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
+                Varying(codes).map(|code| match code {
+                    Term::Text(code) => {
+                        prices.get(code).copied().map_or(Term::Unknown, Term::Number)
+                    }
+                    _ => Term::Unknown,
+                })
+            }
+            (_, Same(left), right) => right.map(|right| operator.apply(left, right)),
+            (_, left, Same(right)) => left.map(|left| operator.apply(left, right)),
+            (_, Varying(left), Varying(right)) if left.len() == right.len() => {
+                Varying(left.into_iter().zip(right).map(|(a, b)| operator.apply(a, b)).collect())
+            }
+            _ => Varying(Vec::new()),
+        }
+    }
+
+    fn reduce(self, operator: Operator) -> Term<'a> {
+        let Column::Varying(terms) = self else { return Term::Unknown };
+        terms.into_iter().reduce(|a, b| operator.apply(a, b)).unwrap_or(Term::Unknown)
+    }
 }
 
 /// A key with expressions for its segments.
@@ -130,20 +179,51 @@ impl<'a> Subject<'a> {
                 self.record(*source)?.and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
             }
             Expression::Exists(source) => Term::Truth(self.record(*source)?.is_some()),
-            Expression::IsMember(name, role) => match self.evaluate(name)? {
-                Term::Text(name) => Term::Truth(self.is_member(name, role.as_deref())),
-                _ => Term::Unknown,
-            },
-            Expression::Not(inner) => match self.evaluate(inner)? {
-                Term::Truth(truth) => Term::Truth(!truth),
-                _ => Term::Unknown,
-            },
-            Expression::AsNumber(inner) => match self.evaluate(inner)? {
-                Term::Text(text) => fields::number(text).map_or(Term::Unknown, Term::Number),
-                _ => Term::Unknown,
-            },
+            Expression::IsMember(inner, _)
+            | Expression::Not(inner)
+            | Expression::AsNumber(inner) => self.convert(expression, self.evaluate(inner)?),
             Expression::Binary(operator, operands) => self.combine(*operator, operands)?,
+            Expression::Entries(_) => {
+                unreachable!("the parser keeps lists inside `sum` and `each`")
+            }
+            Expression::Sum(inner) => {
+                self.column(inner)?.reduce(Operator::Arithmetic(i128::checked_add))
+            }
+            Expression::Each(inner) => self.column(inner)?.reduce(Operator::And),
         })
+    }
+
+    /// Evaluates all places of the lists at once, so that each field is found and split only once.
+    fn column(&self, expression: &'a Expression) -> Result<Column<'a>, Violation> {
+        Ok(match expression {
+            Expression::Entries(field) => Column::Varying(match self.evaluate(field)? {
+                Term::Text(list) => list.split(',').map(Term::Text).collect(),
+                _ => Vec::new(),
+            }),
+            Expression::IsMember(inner, _)
+            | Expression::Not(inner)
+            | Expression::AsNumber(inner) => {
+                self.column(inner)?.map(|term| self.convert(expression, term))
+            }
+            Expression::Binary(operator, operands) => {
+                self.column(&operands[0])?.combine(*operator, self.column(&operands[1])?)
+            }
+            _ => Column::Same(self.evaluate(expression)?),
+        })
+    }
+
+    /// Applies an expression that has one operand.
+    fn convert(&self, expression: &Expression, operand: Term) -> Term<'a> {
+        match (expression, operand) {
+            (Expression::IsMember(_, role), Term::Text(name)) => {
+                Term::Truth(self.is_member(name, role.as_deref()))
+            }
+            (Expression::Not(_), Term::Truth(truth)) => Term::Truth(!truth),
+            (Expression::AsNumber(_), Term::Text(text)) => {
+                fields::number(text).map_or(Term::Unknown, Term::Number)
+            }
+            _ => Term::Unknown,
+        }
     }
 
     fn is_member(&self, name: &str, role: Option<&str>) -> bool {
@@ -159,14 +239,21 @@ impl<'a> Subject<'a> {
     ) -> Result<Term<'a>, Violation> {
         use {Operator::*, Term::*};
         let left = self.evaluate(left)?;
-        match (operator, left) {
-            (And, Truth(false)) | (Or, Truth(true)) => return Ok(left),
-            (Otherwise, Number(_) | Text(_)) => return Ok(left),
-            _ => {}
-        }
-        Ok(match (operator, left, self.evaluate(right)?) {
-            (And, _, right @ Truth(false)) | (Or, _, right @ Truth(true)) => right,
-            (And | Or, Truth(_), right) | (Otherwise, _, right) => right,
+        Ok(match (operator, left) {
+            (And, Truth(false)) | (Or, Truth(true)) | (Otherwise, Number(_) | Text(_)) => left,
+            _ => operator.apply(left, self.evaluate(right)?),
+        })
+    }
+}
+
+impl Operator {
+    fn apply<'a>(self, left: Term<'a>, right: Term<'a>) -> Term<'a> {
+        use {Operator::*, Term::*};
+        match (self, left, right) {
+            (And, Truth(false), _) | (Or, Truth(true), _) => left,
+            (Otherwise, Number(_) | Text(_), _) => left,
+            (And, _, Truth(false)) | (Or, _, Truth(true)) => right,
+            (And | Or, Truth(_), _) | (Otherwise, ..) => right,
             (Compare(holds), Number(left), Number(right)) => Truth(holds(left.cmp(&right))),
             (Compare(holds), Text(left), Text(right)) => Truth(holds(left.cmp(right))),
             (Arithmetic(apply), Number(left), Number(right)) => {
@@ -174,6 +261,6 @@ impl<'a> Subject<'a> {
             }
             (Price, Text(list), Text(code)) => fields::price(list, code).map_or(Unknown, Number),
             _ => Unknown,
-        })
+        }
     }
 }

@@ -69,7 +69,7 @@ fn is_word(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic() && !b"/,".contains(&byte))
 }
 
-fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
+pub(crate) fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
     text.split(',').filter(move |_| !text.is_empty()).map(|entry| {
         let (code, price) = entry.rsplit_once(':')?;
         is_word(code).then_some((code, number(price)?))
@@ -92,10 +92,20 @@ pub(crate) enum FieldType {
     /// A number for each of some words: `73721:1200,99213:150`.
     Prices,
     OneOf(Vec<String>),
+    /// One or more numbers, words or choices, with commas between them.
+    List(Box<FieldType>),
 }
 
 impl FieldType {
     pub fn parse(text: &str) -> Result<FieldType, String> {
+        if let Some(entry) = text.strip_prefix("list of ") {
+            return match entry.trim() {
+                entry if entry == "prices" || entry.starts_with("list of ") => {
+                    Err("a list holds numbers, words or choices".into())
+                }
+                entry => Ok(FieldType::List(FieldType::parse(entry)?.into())),
+            };
+        }
         let choices: Vec<&str> = text.split('|').map(str::trim).collect();
         match choices[..] {
             ["number"] => Ok(FieldType::Number),
@@ -105,7 +115,8 @@ impl FieldType {
                 Ok(FieldType::OneOf(choices.into_iter().map(String::from).collect()))
             }
             _ => Err(format!(
-                "`{text}` is not a type: use number, word, prices, or choices such as `open | shut`"
+                "`{text}` is not a type: use number, word, prices, choices such as `open | shut`, or \
+                 a list such as `list of number`"
             )),
         }
     }
@@ -115,6 +126,7 @@ impl FieldType {
             FieldType::Number => number(text).is_some(),
             FieldType::Word => is_word(text),
             FieldType::OneOf(choices) => choices.iter().any(|choice| choice == text),
+            FieldType::List(of) => text.split(',').all(|entry| of.fits(entry)),
             FieldType::Prices => {
                 let codes: Option<Vec<_>> = prices(text).map(|entry| Some(entry?.0)).collect();
                 codes.is_some_and(|mut codes| {

@@ -51,7 +51,7 @@ enum Column {
 impl Column {
     fn named(name: &str, table: &Table) -> Result<Column, String> {
         match table.fields.iter().find(|(field, _)| field == name) {
-            Some((_, FieldType::Prices)) => Err("a list of prices has no order".into()),
+            Some((_, FieldType::Prices | FieldType::List(_))) => Err("a list has no order".into()),
             Some((_, FieldType::Number)) => Ok(Column::Number(name.into())),
             Some(_) => Ok(Column::Word(name.into())),
             None => match table.place(name) {

@@ -7,10 +7,13 @@
 //! test      = "not" test | "exists" RECORD | value [ COMPARISON value | "is" ROLE ]
 //! value     = sum [ "otherwise" sum ]
 //! sum       = product { ( "+" | "-" ) product }
-//! product   = atom { "*" atom }
+//! product   = atom { ( "*" | "/" ) atom }
 //! atom      = NUMBER | 'WORD' | {SEGMENT} | "author" | [ RECORD "." ] FIELD [ "[" value "]" ]
 //!           | ( "min" | "max" ) "(" value "," value ")" | "(" condition ")"
+//!           | "sum" "(" value ")" | "each" "(" condition ")"
 //! ```
+//!
+//! A list may be named only inside `sum` or `each`, where it stands for each of its entries in turn.
 
 use std::cmp::Ordering;
 
@@ -20,9 +23,10 @@ use super::{Table, braced};
 use crate::{MemberTerms, limits};
 
 /// These cannot name a field or a consulted record.
-pub(super) const RESERVED: [&str; 14] = [
+pub(super) const RESERVED: [&str; 16] = [
     "and",
     "author",
+    "each",
     "exists",
     "if",
     "is",
@@ -33,6 +37,7 @@ pub(super) const RESERVED: [&str; 14] = [
     "or",
     "otherwise",
     "shard",
+    "sum",
     "then",
     "time",
 ];
@@ -60,6 +65,7 @@ impl Type {
             Type::Of(FieldType::Number) => "a number",
             Type::Of(FieldType::Word | FieldType::OneOf(_)) => "a word",
             Type::Of(FieldType::Prices) => "a list of prices",
+            Type::Of(FieldType::List(_)) => "a list",
         }
     }
 }
@@ -130,7 +136,7 @@ impl Names<'_> {
 
     fn parse(&self, text: &str) -> Parsed {
         let tokens = tokens(text)?;
-        let mut parser = Parser { names: self, tokens: &tokens };
+        let mut parser = Parser { names: self, tokens: &tokens, lists: None };
         let parsed = parser.condition()?;
         parser.tokens.first().map_or(Ok(parsed), |extra| Err(format!("`{extra}` is out of place")))
     }
@@ -172,6 +178,8 @@ fn quoted(token: &str) -> Option<&str> {
 struct Parser<'a> {
     names: &'a Names<'a>,
     tokens: &'a [&'a str],
+    /// Inside `sum` or `each`, how many lists it has named so far.
+    lists: Option<usize>,
 }
 
 impl<'a> Parser<'a> {
@@ -273,7 +281,9 @@ impl<'a> Parser<'a> {
     }
 
     fn product(&mut self) -> Parsed {
-        self.series(Self::atom, &[("*", Operator::Arithmetic(i128::checked_mul))], NUMBER)
+        let multiply = ("*", Operator::Arithmetic(i128::checked_mul));
+        let divide = ("/", Operator::Arithmetic(i128::checked_div));
+        self.series(Self::atom, &[multiply, divide], NUMBER)
     }
 
     fn atom(&mut self) -> Parsed {
@@ -291,8 +301,24 @@ impl<'a> Parser<'a> {
             "author" => Ok(Typed(Expression::Author, WORD)),
             "min" => self.pair(|a, b| Some(a.min(b))),
             "max" => self.pair(|a, b| Some(a.max(b))),
+            "sum" => self.over_lists(Expression::Sum, NUMBER),
+            "each" => self.over_lists(Expression::Each, Type::Truth),
             "(" => self.condition().and_then(|inner| self.require(")").map(|()| inner)),
             _ => self.field(token),
+        }
+    }
+
+    /// They do not nest, so a rule costs no more than its length times that of its lists.
+    fn over_lists(&mut self, gather: fn(Box<Expression>) -> Expression, of: Type) -> Parsed {
+        if self.lists.replace(0).is_some() {
+            return Err("`sum` and `each` cannot be inside one another".into());
+        }
+        self.require("(")?;
+        let inner = self.condition()?.expect(&of)?;
+        self.require(")")?;
+        match self.lists.take() {
+            Some(1..) => Ok(Typed(gather(inner.into()), of)),
+            _ => Err("`sum` and `each` need a list to go through".into()),
         }
     }
 
@@ -313,6 +339,16 @@ impl<'a> Parser<'a> {
         let declared = table.fields.iter().find(|(declared, _)| declared == name);
         let (_, of) = declared.ok_or(format!("{} has no field `{name}`", table.name))?;
         let field = Expression::Field(source, name.into());
+        let (field, of) = match (of, &mut self.lists) {
+            (FieldType::List(entry), Some(lists)) => {
+                *lists += 1;
+                (Expression::Entries(field.into()), &**entry)
+            }
+            (FieldType::List(_), None) => {
+                return Err(format!("`{name}` is a list, so it must be inside `sum` or `each`"));
+            }
+            _ => (field, of),
+        };
         match of {
             FieldType::Number => Ok(Typed(Expression::AsNumber(field.into()), NUMBER)),
             FieldType::Prices if self.take("[") => {

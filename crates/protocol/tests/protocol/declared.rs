@@ -52,6 +52,19 @@ write = ["{seller}"]
 fields = { prices = "prices" }
 
 [[tables]]
+pattern = "basket/{seller}"
+kind = "record"
+group = ["seller"]
+read = ["anyone"]
+write = ["anyone"]
+fields = { goods = "list of word", tenths = "list of number", total = "number" }
+consults = { shelf = "list/{seller}" }
+
+[tables.rules]
+"no empty lines" = "each(tenths > 0 or goods = 'gift')"
+"the total" = "total = sum((shelf.prices[goods] otherwise 100) * tenths / 10)"
+
+[[tables]]
 pattern = "embargo/{item}"
 kind = "record"
 group = ["item"]
@@ -193,6 +206,24 @@ fn a_rule_that_rests_on_something_unknown_is_broken() {
         ("receipt/HOME/m0/SELLER/1", put("amount=0")),
     ];
     breaks(build(BUYER, &unlisted), "the listed price");
+}
+
+#[test]
+fn sum_and_each_go_through_lists_side_by_side() {
+    let basket = |fields: &str| build(BUYER, &[("basket/SELLER", put(fields))]);
+    for fields in ["goods=gauze tenths=15 total=15", "goods=gauze,gift,tape tenths=30,0,1 total=40"]
+    {
+        assert_eq!(basket(fields).check(&CHARTER), Ok(()));
+    }
+    breaks(basket("goods=gauze,tape tenths=30,1 total=30"), "the total");
+    for fields in
+        ["goods=gauze,tape tenths=1,0", "goods=gauze tenths=1,1", "goods=gift,gift tenths=1"]
+    {
+        breaks(basket(&format!("{fields} total=1")), "no empty lines");
+    }
+    for fields in ["goods= tenths=", "goods=a,,b tenths=1,1,1", "goods=a,b tenths=1,01"] {
+        denied(basket(&format!("{fields} total=0")), Violation::Fields);
+    }
 }
 
 #[test]
@@ -347,6 +378,10 @@ fn a_limit_goes_by_name_and_then_by_role() {
 fn a_mistake_is_refused_with_its_line() {
     for (right, wrong, why) in [
         ("state = 'paid' then", "state = 'payed' then", "'payed' is not one of open, paid"),
+        ("each(tenths > 0 or goods = 'gift')", "tenths > 0", "must be inside `sum` or `each`"),
+        ("each(tenths > 0 or goods = 'gift')", "each(total > 0)", "need a list"),
+        ("each(tenths > 0", "each(sum(tenths) > 0", "cannot be inside one another"),
+        ("list of word", "list of prices", "a list holds numbers, words or choices"),
         ("exists receipt", "exists reciept", "`reciept` is not a record"),
         ("order.units *", "order.unit *", "order has no field `unit`"),
         ("order.units *", "order.item *", "it has a word where a number must be"),

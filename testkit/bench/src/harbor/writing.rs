@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ledgerline_client::{Key, Transaction};
 use ledgerline_harbor::{
-    self as harbor, Cents, ClaimId, Operation, Procedure, Record as _, Ruling, Status,
+    self as harbor, Cents, ClaimId, Line, LineRuling, Operation, Record as _, Ruling, Status,
 };
 use rand::{Rng, RngExt};
 
@@ -15,7 +15,7 @@ use crate::filler::filler;
 const NOTE_BYTES: usize = 190;
 
 /// Makes a fee schedule about 200 bytes.
-const PROCEDURES: Range<Procedure> = 0..25;
+const PROCEDURES: Range<u32> = 0..25;
 
 const FEES: Range<Cents> = 5_000..500_000;
 
@@ -29,8 +29,11 @@ fn note(random: &mut impl Rng) -> Vec<u8> {
 fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
     harbor::Submit {
         claim,
-        procedure: random.random_range(PROCEDURES),
-        billed: random.random_range(FEES),
+        lines: vec![Line::new(
+            random.random_range(PROCEDURES).to_string(),
+            random.random_range(FEES),
+        )],
+        reference: None,
         document: filler(random, bytes as usize),
         note: note(random),
     }
@@ -40,8 +43,7 @@ impl Task {
     /// The key at which Harbor lets it share a transaction.
     pub fn batch_on(&self, names: &Names) -> Option<Key> {
         let Stage::Adjudicate { .. } = self.stage else { return None };
-        let (claim, document, note) = (names.claim(self.claim), Vec::new(), Vec::new());
-        harbor::Adjudicate { claim, document, note }.batch_on()
+        harbor::Adjudicate::new(names.claim(self.claim)).batch_on()
     }
 
     pub async fn run(
@@ -55,7 +57,11 @@ impl Task {
             Stage::Submit { bytes } => bill(random, claim, bytes).run(transaction).await.map(drop),
             Stage::Adjudicate { bytes } => {
                 let (document, note) = (filler(random, bytes as usize), note(random));
-                harbor::Adjudicate { claim, document, note }.run(transaction).await.map(drop)
+                let denials = Vec::new();
+                harbor::Adjudicate { claim, denials, document, note }
+                    .run(transaction)
+                    .await
+                    .map(drop)
             }
             Stage::Pay => {
                 harbor::Pay { claim, note: note(random) }.run(transaction).await.map(drop)
@@ -76,7 +82,7 @@ pub(crate) async fn pay_again(
 ) -> Result<(), harbor::Error> {
     let claim = names.claim(claim);
     let response = transaction.get(claim.response_key()).await?;
-    let ruling = response.and_then(|it| harbor::Response::from_value(&it)).map(|it| it.ruling);
+    let ruling = response.and_then(|it| harbor::Response::from_value(&it)).map(|it| it.ruling());
     let Some(Ruling::Approved { insurer_owes: amount, .. }) = ruling else {
         return Err(harbor::Error::ClaimDenied);
     };
@@ -116,7 +122,7 @@ impl Record {
                 harbor::enrol(transaction, &names.plan(plan), &coverage, &deductible);
             }
             Record::Offer { payer, provider } => {
-                let fees = PROCEDURES.map(|procedure| (procedure, random.random_range(FEES)));
+                let fees = PROCEDURES.map(|code| (code.to_string(), random.random_range(FEES)));
                 let schedule = harbor::FeeSchedule { fees: fees.collect() };
                 harbor::Offer { contract: names.contract(payer, provider), schedule }
                     .run(transaction)
@@ -133,16 +139,14 @@ impl Record {
             // It leaves the deductible alone, so that the loads of one patient do not conflict.
             Record::Approval { claim, bytes } => {
                 let claim = names.claim(claim);
-                let allowed = harbor::price(transaction, &claim).await?.unwrap_or_default();
-                let patient_owes = allowed / 5;
-                let response = harbor::Response {
-                    ruling: Ruling::Approved {
-                        insurer_owes: allowed - patient_owes,
-                        patient_owes,
-                        adjustment: 0,
-                    },
-                    document: filler(random, bytes as usize),
+                let (bill, schedule) = harbor::price(transaction, &claim).await?;
+                let approve = |line| {
+                    let allowed = schedule.allowed(line).unwrap_or_default();
+                    let coinsurance = allowed / 5;
+                    LineRuling { benefit: allowed - coinsurance, coinsurance, ..Default::default() }
                 };
+                let lines = bill.lines.iter().map(approve).collect();
+                let response = harbor::Response { lines, document: filler(random, bytes as usize) };
                 let status = Status { stage: harbor::Stage::Approved, note: note(random) };
                 transaction.create(claim.response_key(), response.to_value());
                 transaction.put(claim.status_key(), status.to_value());

@@ -1,0 +1,60 @@
+//! `claim show` and `claim history`.
+
+use ledgerline_harbor::{ClaimId, Inquire, Story, StoryForm};
+
+use super::{advised, save};
+use crate::money::dollars;
+use crate::shell::Member;
+use crate::shell::output::{abridged, printable, say_json, say_table};
+use crate::telling::{self, Step};
+
+async fn read(member: &Member, id: &ClaimId) -> anyhow::Result<Story> {
+    let story = save(member, &Inquire { claim: id.clone() }).await;
+    story.map_err(|error| member.explain(advised(error), ["claim"]))
+}
+
+/// The one version that is named.
+pub async fn show(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
+    let mut story = read(member, id).await?;
+    story.versions.retain(|version| version.id == *id);
+    if member.json {
+        return Ok(say_json(&serde_json::json!(StoryForm::from(&story))["versions"][0])?);
+    }
+    let (version, mut rows) = (story.latest(), Vec::new());
+    let (claim, mut add) = (&version.claim.record, |name: &str, text: Option<String>| {
+        rows.extend(text.map(|text| [name.to_owned(), text]));
+    });
+    let billed = format!("{} for {}", dollars(claim.billed()), telling::services(version));
+    add("billed", Some(printable(billed)));
+    add("reference", claim.reference.as_ref().map(printable));
+    add("document", (!claim.document.is_empty()).then(|| abridged(&claim.document)));
+    add("contract", Some(printable(id.contract().offer_key(claim.offer).as_str())));
+    add("replaces", version.replaces().map(|id| printable(id.claim_key().as_str())));
+    for ((line, ruling), number) in version.lines().zip(1..) {
+        if claim.lines.len() > 1 || ruling.is_some_and(|ruling| ruling.denial.is_some()) {
+            add(&format!("line {number}"), Some(printable(telling::line(line, ruling))));
+        }
+    }
+    let ruling = version.response.as_ref().map(|it| telling::ruling(it.record.ruling()));
+    add("ruling", ruling.or(Some("not yet".into())));
+    add("paid", version.payment.as_ref().map(|it| dollars(it.record.amount)).or(Some("no".into())));
+    add("refunded", version.refund.as_ref().map(|it| dollars(it.record.total)));
+    add(
+        "voided",
+        version.void.as_ref().map(|it| format!("{} returned", dollars(it.record.returned))),
+    );
+    add("replaced by", version.replaced_by().map(|id| printable(id.claim_key().as_str())));
+    Ok(say_table(&rows)?)
+}
+
+pub async fn history(member: &Member, id: &ClaimId) -> anyhow::Result<()> {
+    let story = read(member, id).await?;
+    if member.json {
+        return Ok(say_json(&StoryForm::from(&story))?);
+    }
+    let row = |Step { at, title, detail, key }| {
+        let number = key.rsplit('/').next().unwrap_or_default();
+        [at, format!("claim {number}"), title.to_lowercase(), printable(detail)]
+    };
+    Ok(say_table(&Vec::from_iter(telling::steps(&story).into_iter().map(row)))?)
+}

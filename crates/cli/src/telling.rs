@@ -1,0 +1,90 @@
+//! A claim's story in words, for the shell and the console.
+
+use ledgerline_client::Key;
+use ledgerline_harbor::{Line, LineRuling, Ruling, Stage, Story, Version};
+use serde::Serialize;
+
+use crate::money::dollars;
+
+/// One of a claim's records.
+#[derive(Serialize)]
+pub struct Step {
+    pub at: String,
+    pub title: &'static str,
+    pub detail: String,
+    pub key: String,
+}
+
+/// Version by version, in the order in which each one's records were written.
+pub fn steps(story: &Story) -> Vec<Step> {
+    story.versions.iter().flat_map(steps_of).collect()
+}
+
+fn steps_of(version: &Version) -> Vec<Step> {
+    let Version { id, claim, status, response, payment, refund, void } = version;
+    let (payer, provider, mut steps) = (&id.payer, &id.provider, Vec::new());
+    let mut add =
+        |at, title, key: Key, detail| steps.push(Step { at, title, detail, key: key.to_string() });
+    let title = if claim.record.replaces.is_some() { "Corrected" } else { "Submitted" };
+    let detail = format!("{} billed for {}", dollars(claim.record.billed()), services(version));
+    add(claim.time(), title, id.claim_key(), detail);
+    if let Some(response) = response {
+        let lines = response.record.lines.iter().zip(1..);
+        let denials = lines.filter_map(|(line, at)| {
+            Some(format!("; line {at} denied as {}", line.denial.as_ref()?))
+        });
+        let detail = ruling(response.record.ruling()) + &denials.collect::<String>();
+        add(response.time(), "Adjudicated", id.response_key(), detail);
+    }
+    if let Some(payment) = payment {
+        let detail = format!("{} from {payer} to {provider}", dollars(payment.record.amount));
+        add(payment.time(), "Paid", id.payment_key(), detail);
+    }
+    if let Some(refund) = refund {
+        let detail = format!("{} in all from {provider} to {payer}", dollars(refund.record.total));
+        add(refund.time(), "Refunded", id.refund_key(), detail);
+    }
+    if let Some(void) = void {
+        let detail = format!("{} back from {provider} to {payer}", dollars(void.record.returned));
+        add(void.time(), "Voided", id.void_key(), detail);
+    }
+    if version.stage() == Stage::Reversed {
+        add(status.time(), "Reversed", id.status_key(), format!("closed by {payer}"));
+    }
+    steps
+}
+
+pub fn services(version: &Version) -> String {
+    match &version.claim.record.lines[..] {
+        [line] => format!("procedure {}", service(line)),
+        lines => format!("{} lines", lines.len()),
+    }
+}
+
+fn service(line: &Line) -> String {
+    let units = (line.units != Default::default()).then(|| format!(" x{}", line.units));
+    let date = line.date.as_ref().map(|date| format!(" on {date}"));
+    [Some(line.service()), units, date].into_iter().flatten().collect()
+}
+
+pub fn line(line: &Line, ruling: Option<&LineRuling>) -> String {
+    let billed = format!("{} for {}", dollars(line.billed), service(line));
+    let Some(ruling) = ruling else { return billed };
+    if let Some(reason) = &ruling.denial {
+        return format!("{billed}: denied as {reason}");
+    }
+    let reductions = ruling.reductions(line.billed).into_iter();
+    let reductions = reductions.map(|(reason, cents)| format!(", {reason} {}", dollars(cents)));
+    format!("{billed}: insurer owes {}{}", dollars(ruling.benefit), reductions.collect::<String>())
+}
+
+pub fn ruling(ruling: Ruling) -> String {
+    let Ruling::Approved { insurer_owes, patient_owes, adjustment } = ruling else {
+        return "denied".into();
+    };
+    let owed = format!("insurer owes {}, patient {}", dollars(insurer_owes), dollars(patient_owes));
+    match adjustment {
+        0 => owed,
+        _ => format!("{owed}, which is {} below the contract", dollars(adjustment)),
+    }
+}

@@ -1,0 +1,13 @@
+//! A claim's whole life, on real clusters with a liar in every shard.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod life;
+
+use common::TestCluster;
+use ledgerline_cluster::Plan;
+
+fn cluster() -> TestCluster {
+    // It votes both ways on everything, so a cheat always has its commit vote.
+    TestCluster::start(&Plan::new(2, 8).with_liars(|_| "equivocate".into()))
+}

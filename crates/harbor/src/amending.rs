@@ -1,0 +1,145 @@
+//! Taking a claim back.
+//!
+//! Only a hospital can debit its own account, and only an insurer can change a deductible. So the
+//! money goes back when the hospital voids or corrects, and the deductible when the insurer reverses.
+
+use borsh::BorshSerialize;
+use futures::try_join;
+use ledgerline_client::{Key, Transaction};
+
+use crate::operations::{expect, find, require, transfer};
+use crate::{
+    Cents, Claim, ClaimId, Deductible, Error, Operation, Payment, REVISIONS, Record, Refunded,
+    Response, Stage, Status, Submit, Voided,
+};
+
+/// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
+/// learns how much that is.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Void {
+    pub claim: ClaimId,
+    pub note: Vec<u8>,
+}
+
+impl Operation for Void {
+    const NAME: &str = "void";
+
+    type Output = Cents;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+        withdraw(transaction, &self.claim, None, &self.note).await
+    }
+}
+
+/// The hospital voids a claim and submits another in its place, under the same contract as the first.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Correct {
+    /// The id of the earlier claim, which has the same patient and insurer.
+    pub replaces: u64,
+    pub with: Submit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Corrected {
+    /// What went back to the insurer.
+    pub returned: Cents,
+    /// What the contract allows for the new bill.
+    pub allowed: Cents,
+}
+
+impl Operation for Correct {
+    const NAME: &str = "correct";
+
+    type Output = Corrected;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Corrected, Error> {
+        let Correct { replaces, with } = self;
+        let id = with.claim.numbered(*replaces);
+        let Claim { offer, revision, .. } = require(transaction, id.claim_key()).await?;
+        if revision >= REVISIONS {
+            return Err(Error::Revisions);
+        }
+        let (returned, schedule) = try_join!(
+            withdraw(transaction, &id, Some(with.claim.id), &with.note),
+            require(transaction, id.contract().offer_key(offer)),
+        )?;
+        let claim = Claim { replaces: Some(id.id), revision: revision + 1, ..with.under(offer) };
+        Ok(Corrected { returned, allowed: with.file(transaction, &claim, &schedule)? })
+    }
+}
+
+async fn withdraw(
+    transaction: &Transaction,
+    id: &ClaimId,
+    replaced_by: Option<u64>,
+    note: &[u8],
+) -> Result<Cents, Error> {
+    let (status, payment, refunded) = try_join!(
+        find::<Status>(transaction, id.status_key()),
+        find::<Payment>(transaction, id.payment_key()),
+        find::<Refunded>(transaction, id.refund_key()),
+    )?;
+    if status.ok_or(Error::Missing(Claim::NAME))?.stage.is_void() {
+        return Err(Error::Voided);
+    }
+    let returned = payment.map_or(0, |it| it.amount) - refunded.map_or(0, |it| it.total);
+    let (void, stage) = (Voided { returned, replaced_by, note: note.to_vec() }, Stage::Voided);
+    transaction.create(id.void_key(), void.to_value());
+    transaction.put(id.status_key(), Status { stage, note: Vec::new() }.to_value());
+    transfer(transaction, &id.provider, &id.payer, returned);
+    Ok(returned)
+}
+
+/// The insurer closes a voided claim. What it took of the deductible is restored, and returned.
+///
+/// Adjudicating a correction does this for the claims that it replaces.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Reverse {
+    pub claim: ClaimId,
+}
+
+impl Operation for Reverse {
+    const NAME: &str = "reverse";
+
+    type Output = Cents;
+
+    fn batch_on(&self) -> Option<Key> {
+        Some(self.claim.coverage().deductible_key())
+    }
+
+    async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
+        let (id, key) = (&self.claim, self.claim.coverage().deductible_key());
+        let (status, deductible) = try_join!(
+            require::<Status>(transaction, id.status_key()),
+            find::<Deductible>(transaction, key.clone()),
+        )?;
+        expect(&status, Stage::Voided)?;
+        let restored = reverse_from(transaction, id.clone()).await?;
+        if let Some(mut deductible) = deductible.filter(|_| restored > 0) {
+            deductible.restore(restored);
+            transaction.put(key, deductible.to_value());
+        }
+        Ok(restored)
+    }
+}
+
+/// Reverses a voided claim and those that it replaced, and returns what they took of the deductible.
+pub(crate) async fn reverse_from(transaction: &Transaction, last: ClaimId) -> Result<Cents, Error> {
+    let (mut taken, mut next): (Cents, _) = (0, Some(last));
+    while let Some(id) = next {
+        let (claim, status, response) = try_join!(
+            require::<Claim>(transaction, id.claim_key()),
+            require::<Status>(transaction, id.status_key()),
+            find::<Response>(transaction, id.response_key()),
+        )?;
+        if status.stage != Stage::Voided {
+            break;
+        }
+        let lines = response.iter().flat_map(|response| &response.lines);
+        taken = taken.saturating_add(lines.map(|line| line.deductible).sum());
+        let reversed = Status { stage: Stage::Reversed, note: Vec::new() };
+        transaction.put(id.status_key(), reversed.to_value());
+        next = claim.replaces.map(|earlier| id.numbered(earlier));
+    }
+    Ok(taken)
+}

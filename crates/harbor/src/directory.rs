@@ -1,0 +1,46 @@
+//! What a hospital's own references and codes mean on the exchange.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use crate::Procedure;
+
+/// For FHIR, each table is keyed by a literal reference (`Organization/1`), or by an identifier or a
+/// code with its system (`http://hl7.org/fhir/sid/us-npi|1234567893`). For X12, by the bare identifier.
+///
+/// Nothing is guessed. Every hospital has a `Patient/1`, and a guess would bill for the wrong one.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Directory {
+    /// The one that the exchange's cents are of. A claim that names another is rejected.
+    pub currency: String,
+    /// Hospitals and insurers, by their names in the charter.
+    pub members: BTreeMap<String, String>,
+    pub patients: BTreeMap<String, Patient>,
+    /// If given, an X12 subscriber who is not listed is enrolled here, under their member id.
+    pub region: Option<String>,
+    /// Codes that are not CPT, HCPCS or revenue codes, or that the contract knows by another name.
+    pub procedures: BTreeMap<String, Procedure>,
+}
+
+/// A patient as the insurer enrolled them.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Patient {
+    pub region: String,
+    pub id: String,
+}
+
+impl Default for Directory {
+    fn default() -> Directory {
+        let (members, patients, procedures) = Default::default();
+        Directory { currency: "USD".into(), members, patients, region: None, procedures }
+    }
+}
+
+impl Directory {
+    pub fn from_json(text: &str) -> Result<Directory, serde_json::Error> {
+        serde_json::from_str(text)
+    }
+}

@@ -1,0 +1,65 @@
+//! Taking the Claims out of a Bundle, so that each means the same by itself.
+
+use serde_json::{Value, json};
+
+/// The resources that came with a Claim.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Entries<'a>(&'a [Value]);
+
+impl<'a> Entries<'a> {
+    pub fn of(bundle: &'a Value) -> Entries<'a> {
+        Entries(bundle["entry"].as_array().map_or(&[], Vec::as_slice))
+    }
+
+    /// Each with its place among the entries.
+    pub fn claims(self) -> impl Iterator<Item = (usize, &'a Value)> {
+        let resources = self.0.iter().map(|entry| &entry["resource"]);
+        resources.enumerate().filter(|(_, resource)| resource["resourceType"] == "Claim")
+    }
+
+    /// What a Reference refers to, if that is exactly one of them.
+    pub fn target(self, reference: &Value) -> Option<&'a Value> {
+        let wanted = reference["reference"].as_str()?;
+        let mut found = self.0.iter().filter(|entry| {
+            entry["fullUrl"] == wanted
+                || local_name(&entry["resource"]).is_some_and(|it| it == wanted)
+        });
+        found.next().filter(|_| found.next().is_none()).map(|entry| &entry["resource"])
+    }
+
+    /// A Claim may leave its insurer to be found in its focal Coverage.
+    pub fn payor(self, claim: &'a Value) -> Option<&'a Value> {
+        let focal = claim["insurance"].as_array()?.iter().find(|it| it["focal"] == true)?;
+        let contained = || {
+            let id = focal["coverage"]["reference"].as_str()?.strip_prefix('#')?;
+            claim["contained"].as_array()?.iter().find(|resource| resource["id"] == id)
+        };
+        match &self.target(&focal["coverage"]).or_else(contained)?["payor"].as_array()?[..] {
+            [payor] => Some(payor),
+            _ => None,
+        }
+    }
+
+    /// Replaces each `urn:` reference, which means nothing outside the Bundle and changes with every
+    /// export, by the identifier or the id of its target.
+    pub fn detach(self, value: &mut Value) {
+        let is_urn = value["reference"].as_str().is_some_and(|it| it.starts_with("urn:"));
+        if let Some(target) = is_urn.then(|| self.target(value)).flatten() {
+            match (target["identifier"].get(0), local_name(target)) {
+                (Some(identifier), _) => *value = json!({ "identifier": identifier }),
+                (None, Some(name)) => *value = json!({ "reference": name }),
+                (None, None) => {}
+            }
+            return;
+        }
+        match value {
+            Value::Array(values) => values.iter_mut().for_each(|it| self.detach(it)),
+            Value::Object(fields) => fields.values_mut().for_each(|it| self.detach(it)),
+            _ => {}
+        }
+    }
+}
+
+fn local_name(resource: &Value) -> Option<String> {
+    Some(format!("{}/{}", resource["resourceType"].as_str()?, resource["id"].as_str()?))
+}

@@ -1,0 +1,135 @@
+//! Any claim as a Claim resource, however it was submitted.
+
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+
+use super::resource::Resource;
+use super::response::{KEYS, concept, money};
+use crate::{ClaimId, Line, Version};
+
+/// FHIR's limit.
+const ID_BYTES: usize = 64;
+const DIGEST_BYTES: usize = 20;
+
+const CLAIM_TYPE: &str = "http://terminology.hl7.org/CodeSystem/claim-type";
+const PRIORITY: &str = "http://terminology.hl7.org/CodeSystem/processpriority";
+const RELATIONSHIP: &str = "http://terminology.hl7.org/CodeSystem/ex-relatedclaimrelationship";
+
+/// FHIR's ids have only letters, digits, dots and dashes.
+fn escaped(segment: &str) -> String {
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() {
+        true => char::from(byte).to_string(),
+        false => format!("-{byte:02x}"),
+    };
+    segment.bytes().map(escape).collect()
+}
+
+fn unescaped(text: &str) -> Option<String> {
+    let mut pieces = text.split('-');
+    let mut bytes = pieces.next()?.as_bytes().to_vec();
+    for piece in pieces {
+        let (digits, rest) = piece.split_at_checked(2)?;
+        bytes.extend(hex::decode(digits).ok()?.into_iter().chain(rest.bytes()));
+    }
+    String::from_utf8(bytes).ok()
+}
+
+/// The id of a claim's Claim and ClaimResponse: `r0.ada.m40.m0.7`. If that would be too long, it is
+/// a digest and then the number, and the claim has to be searched for.
+pub fn resource_id(id: &ClaimId) -> String {
+    let segments = [&id.region, &id.patient, &id.provider, &id.payer].map(|it| escaped(it));
+    match format!("{}.{}", segments.join("."), id.id) {
+        text if text.len() <= ID_BYTES => text,
+        text => format!("{}.{}", hex::encode(&Sha256::digest(text)[..DIGEST_BYTES]), id.id),
+    }
+}
+
+/// The claim that a [`resource_id`] spells out, if it does.
+pub fn claim_named(text: &str) -> Option<ClaimId> {
+    let segments: Vec<String> = text.split('.').map(unescaped).collect::<Option<_>>()?;
+    let id = ClaimId::from_key(&format!("claim/{}", segments.join("/")).into())?;
+    (resource_id(&id) == text).then_some(id)
+}
+
+/// The claim's number, if this has either form of a [`resource_id`].
+pub fn number_in(text: &str) -> Option<u64> {
+    let (start, number) = text.rsplit_once('.')?;
+    let is_digest = hex::decode(start).is_ok_and(|digest| digest.len() == DIGEST_BYTES);
+    number.parse().ok().filter(|_| is_digest || claim_named(text).is_some())
+}
+
+/// The resource that the hospital sent, if it did and that shows what the claim bills.
+pub(super) fn sent(version: &Version) -> Option<Resource> {
+    let claim = &version.claim.record;
+    Resource::parse(&claim.document).ok().filter(|resource| resource.bills(&claim.lines))
+}
+
+/// It is the resource that was sent, or else one that is made from the claim's record. Its id, its
+/// status and its last identifier are the ledger's.
+pub fn claim_resource(version: &Version) -> Value {
+    let document = sent(version).and(serde_json::from_slice(&version.claim.record.document).ok());
+    let mut claim = document.filter(Value::is_object).unwrap_or_else(|| made_from(version));
+    claim["id"] = resource_id(&version.id).into();
+    claim["meta"] = json!({ "lastUpdated": version.status.time() });
+    claim["status"] = status(version).into();
+    let own = claim["identifier"].as_array().cloned().unwrap_or_default();
+    let key = json!({ "system": KEYS, "value": version.id.claim_key().as_str() });
+    claim["identifier"] = own.into_iter().chain([key]).collect();
+    claim
+}
+
+pub(super) fn status(version: &Version) -> &'static str {
+    if version.stage().is_void() { "cancelled" } else { "active" }
+}
+
+fn made_from(version: &Version) -> Value {
+    let (id, claim) = (&version.id, &version.claim.record);
+    let member =
+        |name: &str| json!({ "identifier": { "system": "urn:ledgerline:member", "value": name } });
+    let coverage =
+        json!({ "identifier": { "system": KEYS, "value": id.coverage().coverage_key().as_str() } });
+    let mut resource = json!({
+        "resourceType": "Claim",
+        "type": concept(CLAIM_TYPE, kind(&claim.document)),
+        "use": "claim",
+        "patient": { "reference": format!("Patient/{}.{}", escaped(&id.region), escaped(&id.patient)) },
+        "created": version.claim.time(),
+        "insurer": member(&id.payer),
+        "provider": member(&id.provider),
+        "priority": concept(PRIORITY, "normal"),
+        "insurance": [{ "sequence": 1, "focal": true, "coverage": coverage }],
+        "item": claim.lines.iter().zip(1..).map(item).collect::<Value>(),
+        "total": money(claim.billed(), None),
+    });
+    if let Some(reference) = &claim.reference {
+        resource["identifier"] = json!([{ "value": reference }]);
+    }
+    if let Some(earlier) = version.replaces() {
+        let claim = json!({ "reference": format!("Claim/{}", resource_id(&earlier)) });
+        resource["related"] =
+            json!([{ "claim": claim, "relationship": concept(RELATIONSHIP, "prior") }]);
+    }
+    resource
+}
+
+/// Only an 837P says that it is not a hospital's own.
+fn kind(document: &[u8]) -> &'static str {
+    if document.windows(5).any(|it| it == b"~SV1*") { "professional" } else { "institutional" }
+}
+
+fn item((line, sequence): (&Line, u32)) -> Value {
+    let code = |code: &String| json!({ "coding": [{ "code": code }] });
+    let mut item = json!({
+        "sequence": sequence,
+        "productOrService": code(&line.procedure),
+        "quantity": { "value": line.units },
+        "net": money(line.billed, None),
+    });
+    if !line.modifiers.is_empty() {
+        item["modifier"] = line.modifiers.iter().map(code).collect();
+    }
+    if let Some(date) = line.date.as_deref().filter(|date| crate::is_date(date)) {
+        item["servicedDate"] = date.into();
+    }
+    item
+}

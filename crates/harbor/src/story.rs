@@ -1,0 +1,255 @@
+//! All that has happened to a claim. It is made from the records that the rules protect, and never
+//! stored, so it cannot disagree with them.
+
+use std::time::SystemTime;
+
+use borsh::BorshSerialize;
+use futures::try_join;
+use ledgerline_client::{Entry, Key, Snapshot, Transaction};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use crate::{
+    Claim, ClaimId, Error, Line, LineRuling, Operation, Payment, Reason, Record, Refunded,
+    Response, Ruling, Stage, Status, Voided,
+};
+
+/// A record, and the timestamp of the transaction that wrote it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Dated<R> {
+    pub at: SystemTime,
+    pub record: R,
+}
+
+/// A transaction or a snapshot.
+pub trait Source: Sync {
+    fn dated(
+        &self,
+        key: Key,
+    ) -> impl Future<Output = Result<Option<Dated<ledgerline_client::Value>>, Error>> + Send;
+}
+
+impl Source for Snapshot {
+    async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+        let Entry::Record { stamp, value } = self.entry(key).await? else { return Ok(None) };
+        Ok(Some(Dated { at: stamp.ts.date(), record: value }))
+    }
+}
+
+impl Source for Transaction {
+    /// What the transaction has written itself has no timestamp yet, and is dated now.
+    async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
+        let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
+        let at = match self.entry(key).await? {
+            Entry::Record { stamp, value } if value == record => stamp.ts,
+            _ => self.client().now(),
+        };
+        Ok(Some(Dated { at: at.date(), record }))
+    }
+}
+
+async fn find<R: Record>(source: &impl Source, key: Key) -> Result<Option<Dated<R>>, Error> {
+    let Some(Dated { at, record }) = source.dated(key).await? else { return Ok(None) };
+    Ok(Some(Dated { at, record: R::from_value(&record).ok_or(Error::Malformed(R::NAME))? }))
+}
+
+/// A claim as it was first submitted, or one correction of it, with all its records.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    pub id: ClaimId,
+    pub claim: Dated<Claim>,
+    pub status: Dated<Status>,
+    pub response: Option<Dated<Response>>,
+    pub payment: Option<Dated<Payment>>,
+    pub refund: Option<Dated<Refunded>>,
+    pub void: Option<Dated<Voided>>,
+}
+
+impl Version {
+    pub async fn read(source: &impl Source, id: ClaimId) -> Result<Version, Error> {
+        let (claim, status, response, payment, refund, void) = try_join!(
+            find(source, id.claim_key()),
+            find(source, id.status_key()),
+            find(source, id.response_key()),
+            find(source, id.payment_key()),
+            find(source, id.refund_key()),
+            find(source, id.void_key()),
+        )?;
+        let (claim, status) = claim.zip(status).ok_or(Error::Missing(Claim::NAME))?;
+        Ok(Version { id, claim, status, response, payment, refund, void })
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.status.record.stage
+    }
+
+    pub fn replaces(&self) -> Option<ClaimId> {
+        Some(self.id.numbered(self.claim.record.replaces?))
+    }
+
+    pub fn replaced_by(&self) -> Option<ClaimId> {
+        Some(self.id.numbered(self.void.as_ref()?.record.replaced_by?))
+    }
+
+    /// Each line, with its ruling once there is one.
+    pub fn lines(&self) -> impl Iterator<Item = (&Line, Option<&LineRuling>)> {
+        let rulings = self.response.iter().flat_map(|it| &it.record.lines).map(Some);
+        self.claim.record.lines.iter().zip(rulings.chain(std::iter::repeat(None)))
+    }
+}
+
+/// Every version of a claim, oldest first. All but the last are void.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Story {
+    pub versions: Vec<Version>,
+}
+
+impl Story {
+    /// The id may be that of any version.
+    pub async fn read(source: &impl Source, id: ClaimId) -> Result<Story, Error> {
+        let mut story = Story { versions: vec![Version::read(source, id).await?] };
+        // A transaction's reads may disagree until it is checked, but claims never change, so these
+        // links form no loop.
+        while let Some(earlier) = story.versions[0].replaces() {
+            story.versions.insert(0, Version::read(source, earlier).await?);
+        }
+        while let Some(later) = story.latest().replaced_by() {
+            story.versions.push(Version::read(source, later).await?);
+        }
+        Ok(story)
+    }
+
+    pub fn latest(&self) -> &Version {
+        self.versions.last().expect("a story has a version")
+    }
+}
+
+/// Either party reads the story of a claim.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Inquire {
+    pub claim: ClaimId,
+}
+
+impl Operation for Inquire {
+    const NAME: &str = "inquire";
+
+    type Output = Story;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Story, Error> {
+        Story::read(transaction, self.claim.clone()).await
+    }
+}
+
+/// A story as the shell, the gateway and Python show it. Amounts are in cents, and times in UTC.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct StoryForm {
+    /// Oldest first. All but the last are void.
+    versions: Vec<VersionForm>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct VersionForm {
+    claim: String,
+    /// submitted, approved, denied, paid, voided or reversed.
+    stage: &'static str,
+    /// The hospital's own name for the claim.
+    reference: Option<String>,
+    /// The key of the offer whose fees price it.
+    priced_by: String,
+    submitted_at: String,
+    billed_cents: u32,
+    lines: Vec<LineForm>,
+    ruling: Option<RulingForm>,
+    payment: Option<Movement>,
+    /// All that was refunded, and when the last of it was.
+    refund: Option<Movement>,
+    /// What the void gave back.
+    void: Option<Movement>,
+    replaces: Option<String>,
+    replaced_by: Option<String>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct LineForm {
+    #[serde(flatten)]
+    line: Line,
+    #[schema(value_type = Option<String>)]
+    denial: Option<Reason>,
+    /// Once there is a ruling, this and the reductions add up to what was billed.
+    insurer_owes_cents: Option<u32>,
+    reductions: Vec<Reduction>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct Reduction {
+    #[schema(value_type = String, example = "CO-45")]
+    reason: Reason,
+    cents: u32,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct RulingForm {
+    at: String,
+    approved: bool,
+    insurer_owes_cents: u32,
+    /// The deductible and the coinsurance.
+    patient_owes_cents: u32,
+    /// How far it is below the contract.
+    adjustment_cents: u32,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct Movement {
+    at: String,
+    cents: u32,
+}
+
+impl<R> Dated<R> {
+    /// As `2030-01-31T09:30:00Z`.
+    pub fn time(&self) -> String {
+        humantime::format_rfc3339_seconds(self.at).to_string()
+    }
+}
+
+impl From<&Story> for StoryForm {
+    fn from(story: &Story) -> StoryForm {
+        StoryForm { versions: story.versions.iter().map(version_form).collect() }
+    }
+}
+
+fn version_form(version: &Version) -> VersionForm {
+    let (key, claim) = (|id: ClaimId| id.claim_key().to_string(), &version.claim.record);
+    let movement = |at, cents| Movement { at, cents };
+    VersionForm {
+        claim: key(version.id.clone()),
+        stage: version.stage().word(),
+        reference: claim.reference.clone(),
+        priced_by: version.id.contract().offer_key(claim.offer).to_string(),
+        submitted_at: version.claim.time(),
+        billed_cents: claim.billed(),
+        lines: version.lines().map(line_form).collect(),
+        ruling: version.response.as_ref().map(ruling_form),
+        payment: version.payment.as_ref().map(|it| movement(it.time(), it.record.amount)),
+        refund: version.refund.as_ref().map(|it| movement(it.time(), it.record.total)),
+        void: version.void.as_ref().map(|it| movement(it.time(), it.record.returned)),
+        replaces: version.replaces().map(key),
+        replaced_by: version.replaced_by().map(key),
+    }
+}
+
+fn line_form((line, ruling): (&Line, Option<&LineRuling>)) -> LineForm {
+    let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
+    LineForm {
+        line: line.clone(),
+        denial: ruling.and_then(|ruling| ruling.denial.clone()),
+        insurer_owes_cents: ruling.map(|ruling| ruling.benefit),
+        reductions: reductions.map(|(reason, cents)| Reduction { reason, cents }).collect(),
+    }
+}
+
+fn ruling_form(response: &Dated<Response>) -> RulingForm {
+    let ruling = response.record.ruling();
+    let [insurer_owes_cents, patient_owes_cents, adjustment_cents] = ruling.amounts();
+    let (at, approved) = (response.time(), ruling != Ruling::Denied);
+    RulingForm { at, approved, insurer_owes_cents, patient_owes_cents, adjustment_cents }
+}
