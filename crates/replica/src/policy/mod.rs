@@ -23,6 +23,7 @@ use ledgerline_protocol::{
     Decision, Header, MemberId, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
 };
 
+use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, URGENT_GRACES, URGENT_STAGGER,
@@ -182,11 +183,15 @@ impl Policy {
         }
     }
 
-    /// We have voted. Only a commit vote keeps the slots.
-    pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Decision) {
-        self.windows.leave_backlog(header, &mut tab.slots);
-        if vote == Decision::Abort {
-            self.windows.give_back(header.author(), &mut tab.slots, |_| true);
+    /// We have voted. Only a commit vote keeps the slots. A part that was throttled stays in the backlog
+    /// until it is decided or sealed, so that the rest of a flood is refused, which costs us less.
+    pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Vote) {
+        match vote {
+            Vote::Commit | Vote::Slow => self.windows.leave_backlog(header, &mut tab.slots),
+            Vote::Abort(Reason::Throttled) => {
+                self.windows.give_back(header, &mut tab.slots, |_| true)
+            }
+            Vote::Abort(_) => self.close_tab(header, tab),
         }
     }
 
@@ -219,7 +224,7 @@ impl Policy {
     /// that are down, so that no more pile up for those.
     pub fn give_up(&mut self, header: &Header, tab: &mut Tab, is_up: impl FnMut(ShardId) -> bool) {
         tab.is_stuck = true;
-        self.windows.give_back(header.author(), &mut tab.slots, is_up);
+        self.windows.give_back(header, &mut tab.slots, is_up);
     }
 
     /// Settles the tab of a transaction that has been decided. Says whether it had stalled others.
@@ -257,7 +262,8 @@ impl Policy {
 
     /// Gives back all that is on a tab.
     pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
-        self.voted(header, tab, Decision::Abort);
+        self.windows.leave_backlog(header, &mut tab.slots);
+        self.windows.give_back(header, &mut tab.slots, |_| true);
     }
 
     // Memory.

@@ -44,9 +44,9 @@ impl Window {
         self.size(now) - self.taken
     }
 
-    /// However much is lost, a window is open again within [`CREDIT_LIFE`] or so.
+    /// However much is lost, a window is open again within [`CREDIT_LIFE`].
     fn add(&mut self, credit: i64, now: Timestamp) {
-        (self.credit, self.as_of) = ((self.credit(now) + credit).max(-2 * self.floor * SLOT), now);
+        (self.credit, self.as_of) = ((self.credit(now) + credit).max(-4 * self.floor * SLOT), now);
     }
 }
 
@@ -152,13 +152,14 @@ impl Windows {
     /// Gives back the slots that a transaction has in the windows of `these` shards.
     pub fn give_back(
         &mut self,
-        author: MemberId,
+        header: &Header,
         slots: &mut Slots,
         mut these: impl FnMut(ShardId) -> bool,
     ) {
+        self.leave_queue(header, slots);
         slots.shards.retain(|shard| {
             let goes_back = these(*shard);
-            self.of(author, *shard).taken -= i64::from(goes_back);
+            self.of(header.author(), *shard).taken -= i64::from(goes_back);
             !goes_back
         });
     }
@@ -231,7 +232,7 @@ mod tests {
         let mut windows = Windows::new(HOME);
         for mut slots in fill(&mut windows, &[0], TS) {
             windows.penalize(INSURER, &slots, TS);
-            windows.give_back(INSURER, &mut slots, |_| true);
+            windows.give_back(&naming(&[0], 0), &mut slots, |_| true);
         }
         assert!(windows.enter(&naming(&[0], 0), 1, TS + CREDIT_LIFE / 2).is_none());
         assert_eq!(windows.take_turns(TS + CREDIT_LIFE / 2), []);

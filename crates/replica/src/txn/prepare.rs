@@ -321,7 +321,7 @@ impl Transactions {
         for asker in std::mem::take(&mut transaction.pending.vote_askers) {
             cx.send_vote(asker, header, vote);
         }
-        cx.policy.voted(header, &mut transaction.pending.tab, vote.decision());
+        cx.policy.voted(header, &mut transaction.pending.tab, vote);
         // One that has only lost a race here often commits all the same.
         let lost_race = matches!(vote, Vote::Abort(Reason::Overtaken | Reason::StaleRead));
         match transaction.lock {

@@ -142,6 +142,39 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
     world.settle();
 }
 
+#[test]
+fn a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room() {
+    let mut world = two_shards();
+    seats(1).into_iter().for_each(|replica| world.crash(replica));
+    for number in 0..1_000 {
+        let key = format!("rec/r0/g/{number}");
+        plant(&mut world, HONEST, &draft([], [(&key, put("")), (FAR, Write::Delete)]), 0);
+    }
+    let local = world.put(HONEST, X, "needs only shard 0");
+    assert_eq!(refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&local))), None);
+    world.save(&local);
+    world.settle();
+}
+
+#[test]
+fn it_takes_three_replicas_that_lack_a_part_to_show_that_it_was_withheld() {
+    for (lacking, is_charged) in [(2, false), (3, true)] {
+        let (mut world, all) = one_shard();
+        let slow = world.hold_if(|packet| {
+            matches!(packet.request(), Some(Request::LogRelayed { .. } | Request::Log { .. }))
+        });
+        let holder = world.put(RIVAL, X, "slow");
+        world.prepare(&holder, all[lacking..].to_vec());
+        let waiter = world.put(HONEST, X, "waiting");
+        let ticket = world.start_commit(&waiter);
+        world.run_for(ms(150));
+        world.lift(slow);
+        world.wait(ticket);
+        assert_eq!(all.iter().any(|it| world.count(*it, Event::Stalled) > 0), is_charged);
+        world.settle();
+    }
+}
+
 /// For ten seconds, `attack` is called every 10 ms while two honest members keep writing the hot
 /// key. Every write must commit. Lock time comes back, so the attacker gets its way now and then: but
 /// in the last five seconds, for under a twentieth of the time, and no write takes [`PROMISED`].

@@ -235,6 +235,18 @@ fn attack_43_junk_fills_the_room_for_parts() {
     }
 }
 
+#[test]
+fn attack_43_junk_stays_in_memory_until_its_seal() {
+    let (mut world, [replica, ..]) = one_shard();
+    // Together they are more than all the room.
+    for _ in 0..25 {
+        let ts = world.now();
+        let request = junk(&mut world, ATTACKER, 100_000, ts);
+        assert_eq!(refusal(&world.ask(raw(ATTACKER), replica, request)), None);
+    }
+    world.settle();
+}
+
 /// Every 10 ms one of the crowd writes the hot key, and one time in three it stalls.
 #[test]
 fn attack_44_a_crowd_stalls_on_one_transaction_in_three() {
