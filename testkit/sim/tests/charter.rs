@@ -112,6 +112,9 @@ fn a_parked_read_is_not_shown_what_was_written_after_its_grant_ended() {
     enact(&mut world, &change);
     world.run_for((change.terms.begins() - ms(50)).since(world.now()));
 
+    // Or they would end each update before the next is there, and the read would not wait for long.
+    world
+        .hold_if(|packet| matches!(packet.from, Address::Replica(_)) && packet.request().is_some());
     let line_up = |world: &mut World| {
         let update = world.put(AUTHOR, KEY, "value");
         world.prepare(&update, cast());

@@ -198,7 +198,11 @@ impl<S: Store> Replica<S> {
             _ if cx.is_starting() => {}
             Peer::WantHandOver { .. } if cx.is_retired() => {}
             Peer::Position(signed) => lifecycle.on_position(cx, peer, signed),
-            Peer::Witnessed(position) => cx.gate.lease.acknowledge(peer.seat, position),
+            Peer::Witnessed(position) => {
+                if let Some(taken) = cx.gate.lease.acknowledge(peer.seat, position) {
+                    cx.policy.note_round_trip(cx.now.since(taken));
+                }
+            }
             Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
             Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
             Peer::Part { header, part } => txns.on_part(cx, &header, part),

@@ -20,7 +20,7 @@ pub(super) const BACKLOG_UNIT_BYTES: usize = 64 << 10;
 pub(super) const LOCK_TIME: Duration = Duration::from_millis(100);
 
 /// That comes back at one part in so many of the time that passes, and by so much with each commit.
-pub(super) const LOCK_TIME_REFILL: u32 = 400;
+pub(super) const LOCK_TIME_REFILL: u32 = 1_000;
 pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 
 // Time, in graces: so that a charter for a slower network stretches all of it.
@@ -28,16 +28,21 @@ pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 /// How long after its `ts` a part may wait for a write that is in its way.
 pub(super) const WAIT_GRACES: u32 = 2;
 
-/// After how long a prepared transaction is finished: if it is in someone's way, and if it is not. The
-/// second is also how long a part may wait for a slot, which outlasts a holder that waits for a write.
-pub(super) const URGENT_GRACES: f64 = 0.125;
+/// After how long a prepared transaction is finished if it is in no one's way. That is also how long
+/// a part may wait for a slot, which outlasts a holder that waits for a write.
 pub(super) const IDLE_GRACES: f64 = 2.5;
+
+/// The same if it is in someone's way, in round trips to our peers, which no member can stretch. But
+/// it is within these shares of the grace.
+pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
+pub(super) const URGENT_GRACES: [f64; 2] = [0.025, 0.25];
 
 /// The replicas of a shard begin this share of that time apart, so that the first spares the rest.
 pub(super) const URGENT_STAGGER: f64 = 0.5;
 pub(super) const IDLE_STAGGER: f64 = 0.1;
 
-/// A finisher that has got nowhere for so long gives up, and its transaction is stuck.
+/// A finisher that has got nowhere for so long gives up, and its transaction is stuck. A key is reserved
+/// for as long, which outlasts the readers that are in.
 pub(super) const FINISHER_GRACES: u32 = 5;
 
 /// The most finishers that run at once. Those of stuck transactions get half.

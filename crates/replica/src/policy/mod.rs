@@ -7,12 +7,14 @@
 //! |---|---|
 //! | `window` | its transactions that hold keys and are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
+//! | `reservations` | its readers, while a write that they have displaced tries again |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
 
 mod buckets;
 mod limits;
 mod lock_time;
+mod reservations;
 mod room;
 mod window;
 
@@ -20,14 +22,14 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Decision, Header, MemberId, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
+    Decision, Header, MemberId, Part, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
 };
 
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, URGENT_GRACES, URGENT_STAGGER,
-    WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, URGENT_GRACES,
+    URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -106,19 +108,24 @@ impl Tab {
 
 pub(crate) struct Policy {
     grace: Duration,
+    /// To 3 peers and their disks, smoothed.
+    round_trip: Duration,
     windows: window::Windows,
     lock_time: lock_time::LockTime,
+    reservations: reservations::Reservations,
     room: room::Room,
     buckets: buckets::Buckets,
 }
 
 impl Policy {
     pub fn new(home: ShardId, timing: &Timing) -> Policy {
-        let (lock_time, room, buckets) = Default::default();
+        let (round_trip, lock_time, reservations, room, buckets) = Default::default();
         Policy {
             grace: timing.grace(),
             windows: window::Windows::new(home),
+            round_trip,
             lock_time,
+            reservations,
             room,
             buckets,
         }
@@ -183,6 +190,19 @@ impl Policy {
         }
     }
 
+    /// An appeal has turned away a part whose reads are current.
+    pub fn displaced(&mut self, part: &Part, now: Timestamp) {
+        self.reservations.reserve(part, now + self.finisher_life());
+    }
+
+    pub fn is_kept_for_a_write(&mut self, part: &Part, now: Timestamp) -> bool {
+        self.reservations.bar(part, now)
+    }
+
+    pub fn committed(&mut self, part: &Part) {
+        self.reservations.release(part);
+    }
+
     /// We have voted. Only a commit vote keeps the slots. A part that was throttled stays in the backlog
     /// until it is decided or sealed, so that the rest of a flood is refused, which costs us less.
     pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Vote) {
@@ -201,9 +221,14 @@ impl Policy {
         let prepared_at = tab.prepared_at.filter(|_| !tab.is_stuck)?;
         tab.is_in_the_way |= is_waiting;
         // Its time in the queue counts, or a row of stalls would each be waited for in turn.
-        let urgent = self.grace.mul_f64(URGENT_GRACES);
+        let [least, most] = URGENT_GRACES.map(|share| self.grace.mul_f64(share));
+        let urgent = (self.round_trip * URGENT_ROUND_TRIPS).clamp(least, most);
         let first = prepared_at.max(tab.queued_at.unwrap_or(prepared_at) + urgent);
         Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
+    }
+
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.round_trip = (3 * self.round_trip + took.min(self.grace)) / 4;
     }
 
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.

@@ -35,14 +35,14 @@ impl Lease {
         self.sent.push_front((position, now));
     }
 
-    pub fn acknowledge(&mut self, peer: Seat, position: Position) {
+    /// Says when the position was taken, if it has just renewed the lease.
+    pub fn acknowledge(&mut self, peer: Seat, position: Position) -> Option<Timestamp> {
         let taken = self.sent.iter().find(|(sent, _)| *sent == position).map(|(_, taken)| *taken);
         if let Some(newest) = taken.max(self.witnessed.get(peer).copied()) {
             self.witnessed.insert(peer, newest);
         }
-        if let Some(taken) = self.witnessed.reached_by(WITNESSES) {
-            self.expires = taken + LEASE;
-        }
+        let taken = self.witnessed.reached_by(WITNESSES)?;
+        (std::mem::replace(&mut self.expires, taken + LEASE) < taken + LEASE).then_some(taken)
     }
 }
 

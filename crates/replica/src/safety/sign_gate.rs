@@ -272,7 +272,7 @@ mod tests {
     fn witnessed() -> Gate {
         let mut gate = Gate::new(charter(), &charter().replica(replica(0, 0)).key);
         let position = gate.next_position(TS);
-        replica(0, 0).peers().for_each(|peer| gate.lease.acknowledge(peer.seat, position));
+        replica(0, 0).peers().for_each(|peer| _ = gate.lease.acknowledge(peer.seat, position));
         gate
     }
 

@@ -25,10 +25,6 @@ pub(crate) enum Vote {
 }
 
 impl Vote {
-    pub fn decision(self) -> Decision {
-        if let Vote::Abort(_) = self { Decision::Abort } else { Decision::Commit }
-    }
-
     pub fn into_parts(self) -> (VoteKind, Option<Reason>) {
         match self {
             Vote::Commit => (VoteKind::Fast, None),

@@ -250,6 +250,9 @@ impl Transactions {
         let epoch = cx.epoch_of(stamp);
         cx.ledger.debits_mut().note_lock(epoch, part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);
+        if lock == Lock::Committed {
+            cx.policy.committed(part);
+        }
         if matches!(lock, Lock::None | Lock::Committed) {
             self.wake_waiters(stamp);
             if matches!(before, Lock::Queued | Lock::Prepared) {

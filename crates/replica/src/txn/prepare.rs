@@ -270,8 +270,8 @@ impl Transactions {
             return abort(Reason::Overtaken);
         }
         // It might be prepared where the appealed one needs a late vote, and wait here for that one.
-        if self.appeals.rival_of(stamp, part).is_some() {
-            cx.events.note(Event::Displaced);
+        if let Some(appealed) = self.appeals.rival_of(stamp, part) {
+            self.displace(cx, header, part, appealed);
             return abort(Reason::Overtaken);
         }
         let pending = &mut self.load_or_add(cx, header).pending;
@@ -289,7 +289,7 @@ impl Transactions {
             {
                 abort(Reason::Uncovered)
             }
-            ruling => self.review(cx, header, &rivals, &ruling).map(|()| match ruling {
+            ruling => self.review(cx, header, part, &rivals, &ruling).map(|()| match ruling {
                 Ruling::Cast(it) if self.votes_slow(cx, header) => Ruling::Cast(it.slowed()),
                 ruling => ruling,
             }),

@@ -2,13 +2,14 @@
 //! has an end, and whoever is waited for gets finished.
 
 use ledgerline_protocol::quorum::VOUCH;
-use ledgerline_protocol::{Access, Address, Header, Part, Reason, Reply, Stamp, Timestamp};
+use ledgerline_protocol::{Access, Address, Header, Part, Party, Reason, Reply, Stamp, Timestamp};
 
 use super::Transactions;
+use super::prepare::freshness;
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::Objection;
-use crate::safety::vote_rules::{self, Lock, Obstacle, Ruling, Vote};
+use crate::safety::vote_rules::{self, Freshness, Lock, Obstacle, Ruling, Vote};
 
 /// What the locks that conflict with a part come to.
 #[derive(Default)]
@@ -16,8 +17,8 @@ pub(super) struct Rivals {
     /// The worst for the voting rules. The rest is for the policy.
     pub obstacle: Option<Obstacle>,
     exist: bool,
-    /// A later write or add that is waiting its turn.
-    waiting_write: Option<Stamp>,
+    /// Whether a later write or add is waiting its turn.
+    has_waiting_write: bool,
     /// Whether it would have to wait for any that does more than read.
     has_earlier_write: bool,
 }
@@ -31,9 +32,7 @@ impl Rivals {
             rivals.obstacle = rivals.obstacle.max(obstacle);
             rivals.exist |= other != stamp;
             rivals.has_earlier_write |= writes && obstacle == Some(Obstacle::Earlier(other));
-            if writes && lock == Lock::Queued && other > stamp {
-                rivals.waiting_write = Some(other);
-            }
+            rivals.has_waiting_write |= writes && lock == Lock::Queued && other > stamp;
         });
         rivals
     }
@@ -43,8 +42,9 @@ impl Transactions {
     /// Whether a part may have the lock, or the place in the queue, that the voting rules would give it.
     pub(super) fn review(
         &self,
-        cx: &Context,
+        cx: &mut Context,
         header: &Header,
+        part: &Part,
         rivals: &Rivals,
         ruling: &Ruling,
     ) -> Result<(), Objection> {
@@ -55,7 +55,8 @@ impl Transactions {
             _ => return Ok(()),
         };
         // Whatever its timestamp, or a stream of backdated readers could starve the write.
-        let would_pass = rivals.waiting_write.is_some() && known.lock == Lock::None;
+        let would_pass = known.lock == Lock::None
+            && (rivals.has_waiting_write || cx.policy.is_kept_for_a_write(part, cx.now));
         // Readers can be waited out, since no more get in. So a write outlasts all that were before it.
         let is_overdue = rivals.has_earlier_write && cx.clock >= cx.policy.waits_until(header);
         if would_pass || is_overdue || awaited.is_some_and(|it| it.is_stuck()) {
@@ -64,6 +65,22 @@ impl Transactions {
             cx.policy.share_key(header, awaited.is_some(), cx.now, cx.clock)
         } else {
             Ok(())
+        }
+    }
+
+    /// A part must give way to an `appealed` transaction. If it could have committed, it keeps its place.
+    pub(super) fn displace(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+        appealed: Stamp,
+    ) {
+        cx.events.note(Event::Displaced);
+        self.note_blocked(cx, header, appealed);
+        let may_check = cx.policy.check(Party::Member(header.author()), cx.now).is_ok();
+        if may_check && freshness(cx, part) == Freshness::Current {
+            cx.policy.displaced(part, cx.now);
         }
     }
 

@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     Decision, Draft, Header, Item, MemberId, Part, Relayed, ReplicaId, Request, ShardId, Statement,
     Submission, Timestamp, Write, limits,
 };
+use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, World, ms, raw};
 
 use crate::script::*;
@@ -189,6 +190,37 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_accomplices_in_another_shard
         let reader = world.build(member(tick + 7), &draft([(X, Absent)], [(FAR, put("waiting"))]));
         world.start_commit(&reader);
     });
+    world.settle();
+}
+
+/// Each reader is prepared at three replicas, gets an abort vote from a fourth, and appeals at the three.
+#[test]
+fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
+    let mut world = with_a_crowd(1);
+    let (all, mut members) = (seats(0), CROWD.map(MemberId).cycle());
+    let mut appeal = |world: &mut World, holders: &[ReplicaId], other: ReplicaId| {
+        let (member, ts) = (members.next().unwrap(), world.now() - ms(210));
+        let reader = world.build_at(member, &draft([(X, Absent)], []), ts);
+        holders.iter().for_each(|to| world.send(raw(member), *to, prepare(&reader)));
+        world.send(raw(member), other, inquire(&reader.header));
+        world.run_for(ms(3));
+        if holders.iter().all(|it| world.vote(*it, &reader.header) == Some(Decision::Commit)) {
+            let request = world.appeal(&reader.header, ShardId(0));
+            holders.iter().for_each(|to| world.send(raw(member), *to, request.clone()));
+        }
+    };
+    // The victim tries again only after a pause, as the real client does.
+    let mut victim: Option<Victim> = None;
+    for tick in 0..800 {
+        appeal(&mut world, &all[..3], all[3]);
+        appeal(&mut world, &all[3..], all[0]);
+        if tick >= 50 && tick % 20 == 0 {
+            let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
+            victim.step(&mut world);
+            assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
+        }
+    }
+    assert!(world.count(all[0], Event::Displaced) > 0);
     world.settle();
 }
 
