@@ -11,7 +11,7 @@ use crate::txn::Transactions;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Standing {
     pub settled: Epoch,
-    /// Our fence, while we serve.
+    /// Our fence, while we serve and our key is not about to lose its seat.
     votes_after: Option<Timestamp>,
 }
 
@@ -19,7 +19,11 @@ impl Epochs {
     pub fn announce_changes(&mut self, cx: &mut Context, txns: &Transactions) {
         // Before its hand-over, a stale replica does not know what it holds.
         let settled = if cx.gate.stage() == Stage::Running { txns.settled(cx) } else { Epoch(0) };
-        let votes_after = (cx.phase() == Phase::Serving).then_some(cx.gate.hard_state().fence);
+        // Our successor may not start until our time is sealed, so it could not break a tie of its own
+        // time, and that tie could keep an appeal of ours from ending.
+        let stays = cx.clock + cx.charter.timing().epoch() < cx.gate.tenure.retired_at();
+        let votes_after =
+            (cx.phase() == Phase::Serving && stays).then_some(cx.gate.hard_state().fence);
         let standing = Standing { settled, votes_after };
         if std::mem::replace(&mut self.standing, standing) != standing {
             self.send_beacons(cx);
