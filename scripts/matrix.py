@@ -111,7 +111,10 @@ def rows():
         yield fault, 15, {"faults": fault}, with_quorum
     for fault in ["quorum-loss", "restart-all"]:
         yield fault, 20, {"faults": fault}, [all_end, service_comes_back]
-    # A fault beside a liar is two faults, which may cost availability.
+    for fault in ["kill-each", "pause-each", "slow-each"]:
+        yield f"liar+{fault}", 15, {"liars": "silent", "faults": fault}, [all_end, saves(0.995), no_second_is_slow]
+    yield "liar+rolling", 40, {"liars": "silent", "faults": "rolling-restart"}, [all_end, saves(1)]
+    # A lost disk beside a liar may strand a transaction.
     faults = "kill,pause,partition,wipe,rollback,corrupt,restart-all"
     yield "everything", 25, {"liars": "mixed", "hostile-percent": 6, "faults": faults}, []
 
@@ -158,6 +161,7 @@ COLUMNS = {
     "worst s": lambda result: milliseconds(max(result["p99_ms_each_second"])),
     "end ms": lambda result: milliseconds(result["longest_to_end_ms"]),
     "seal s": lambda result: f"{result['seal_age_max_s']:.1f}",
+    "stranded": lambda result: result["stranded"],
     "held %": lambda result: f"{100 * result['hostile_held_share']:.0f}",
     "cpu us": lambda result: f"{result['cpu_us_per_tx']:.0f}",
     "verified": lambda result: f"{result['verifications_per_tx']:.1f}",

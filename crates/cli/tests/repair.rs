@@ -184,6 +184,10 @@ async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_res
         String::from_utf8_lossy(&ledgerline(status).stdout).contains("s0-2 and s0-3 lost the votes")
     });
     let said = ledgerline(status);
+    let wait = format!("Transaction {}, by ", tied.header.id());
+    let table = String::from_utf8_lossy(&said.stdout);
+    let wait = table.lines().find(|line| line.starts_with(&wait));
+    assert!(wait.is_some_and(|it| it.ends_with("waits for the vote of s0-2 or s0-3.")), "{table}");
     assert_eq!(said.status.code(), Some(6));
     assert!(String::from_utf8_lossy(&said.stderr).contains("shard 0 has sealed nothing for "));
     let now = humantime::format_rfc3339(SystemTime::now()).to_string();

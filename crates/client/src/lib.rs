@@ -60,8 +60,8 @@ pub use feed::{Feed, Start};
 pub use ledgerline_protocol::{
     Change, Charter, ClockOffset, Entry, Epoch, Fields, Header, Health, IDEMPOTENCY_TABLE, Key,
     KeyRange, Kind, MemberId, Proof, ProofKind, Proposal, Reason, Refusal, ReplicaId, SecretKey,
-    ShardId, Stamp, Submission, TableTerms, Timestamp, TransactionId, Value, Verified, Violation,
-    Write, limits,
+    ShardId, Stamp, Stranded, Submission, TableTerms, Timestamp, TransactionId, Value, Verified,
+    Violation, Write, limits,
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use listing::{Listed, Listing};

@@ -1,12 +1,12 @@
 //! How the whole cluster is doing, for people and monitors. No transaction relies on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Timestamp, Verifier,
+    Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Stranded, Timestamp, Verifier,
 };
 
 use crate::driver::now;
@@ -29,6 +29,8 @@ pub struct ShardStatus {
     pub seal_lag: Option<Duration>,
     /// [`Outage::SealsStopped`], if they have.
     pub stoppage: Option<Outage>,
+    /// The oldest few transactions that hold up the seals, and whom each waits for, on the word of 2.
+    pub stranded: Vec<Stranded>,
 }
 
 #[derive(Clone, Debug)]
@@ -104,7 +106,8 @@ impl Client {
             let sealed = vouched_epoch(&replicas);
             let seal_lag = sealed.map(|epoch| asked.since(self.charter().end_of(epoch)));
             let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
-            ShardStatus { shard, replicas, sealed, seal_lag, stoppage }
+            let stranded = vouched_stranded(&replicas);
+            ShardStatus { shard, replicas, sealed, seal_lag, stoppage, stranded }
         };
         ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
     }
@@ -135,6 +138,24 @@ fn vouched_epoch(replicas: &[ReplicaStatus]) -> Option<Epoch> {
         replicas.iter().filter_map(|replica| Some(replica.health.as_ref()?.applied)).collect();
     epochs.sort_unstable();
     epochs.into_iter().nth_back(VOUCH - 1)
+}
+
+fn vouched_stranded(replicas: &[ReplicaStatus]) -> Vec<Stranded> {
+    let healths = || replicas.iter().filter_map(|replica| replica.health.as_ref());
+    let mut vouched = BTreeMap::new();
+    let named = healths().flat_map(|health| health.stranded.iter().take(Stranded::NAMED));
+    for Stranded { header, awaited } in named {
+        let is_vouched = |replica: &ReplicaId| {
+            let says = |it: &Stranded| it.header == *header && it.awaited.contains(replica);
+            healths().filter(|health| health.stranded.iter().any(says)).count() >= VOUCH
+        };
+        let awaited = BTreeSet::from_iter(awaited.iter().copied().filter(is_vouched));
+        if !awaited.is_empty() {
+            let awaited = Vec::from_iter(awaited);
+            vouched.insert(header.stamp(), Stranded { header: header.clone(), awaited });
+        }
+    }
+    vouched.into_values().collect()
 }
 
 #[cfg(test)]

@@ -44,7 +44,16 @@ struct Shard {
     seal_lag_ms: Option<u64>,
     /// If so, its snapshots, receipts and feeds wait.
     seals_stopped: bool,
+    /// The oldest few transactions that hold them up.
+    stranded: Vec<Stranded>,
     replicas: Vec<Replica>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Stranded {
+    transaction: String,
+    /// The replicas whose votes it lacks.
+    waits_for: Vec<String>,
 }
 
 /// All but the name, the operator and the evidence is the replica's own word.
@@ -108,6 +117,10 @@ impl Lie {
 }
 
 fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
+    let stranded = status.stranded.iter().map(|it| Stranded {
+        transaction: it.header.id().to_string(),
+        waits_for: it.awaited.iter().map(ToString::to_string).collect(),
+    });
     Shard {
         shard: status.shard.0,
         region: charter.shard(status.shard).region.clone(),
@@ -115,6 +128,7 @@ fn shard(charter: &Charter, status: &ShardStatus) -> Shard {
         spare_faults: status.spare_faults(),
         seal_lag_ms: status.seal_lag.map(|lag| lag.as_millis() as u64),
         seals_stopped: status.stoppage.is_some(),
+        stranded: stranded.collect(),
         replicas: status.replicas.iter().map(|status| replica(charter, status)).collect(),
     }
 }

@@ -56,7 +56,9 @@ pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};
 pub use keypair::{ExchangeKey, PublicKey, SecretKey};
-pub use message::{Health, Message, Phase, Reason, Refusal, Reply, Request, Subject, Tag};
+pub use message::{
+    Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
+};
 pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
 pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{
     Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Epoch,
     Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
-    Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
+    ReplicaId, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -310,9 +310,22 @@ pub struct Health {
     /// Of those, the ones that are prepared and undecided.
     pub undecided: u64,
     /// The oldest few of those, if their epochs have closed: they hold up the seals.
-    pub stranded: Vec<Header>,
+    pub stranded: Vec<Stranded>,
     pub verifications: u64,
     /// How often each notable event has happened since it started.
     pub events: Vec<(String, u64)>,
     pub contradictions: Vec<Contradiction>,
+}
+
+/// A transaction that is undecided although its epoch has closed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stranded {
+    pub header: Header,
+    /// Once finishing it has failed: who has not voted, in the shards whose votes fall short.
+    pub awaited: Vec<ReplicaId>,
+}
+
+impl Stranded {
+    /// The most that a replica names.
+    pub const NAMED: usize = 8;
 }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use ledgerline_adversary::open_key;
 use ledgerline_client::{Client, Error, Transaction};
 use ledgerline_cluster::Usage;
-use ledgerline_protocol::{Epoch, Health, MemberId, Phase, ReplicaId, ShardId};
+use ledgerline_protocol::{Epoch, Health, MemberId, Phase, ReplicaId, ShardId, TransactionId};
 use tokio::time::{sleep, timeout};
 
 use crate::clock::wall_clock;
@@ -31,6 +31,8 @@ pub(crate) enum Count {
     GeneratorCpuUs,
     WrittenBytes,
     Verifications,
+    /// Transactions that an honest replica named as waiting for a vote. It names only a few at a time.
+    Stranded,
     Event(String),
 }
 
@@ -91,6 +93,7 @@ struct Meter {
     sealed: BTreeMap<ShardId, Epoch>,
     /// As each honest replica last said.
     transactions: BTreeMap<ReplicaId, u64>,
+    stranded: BTreeSet<TransactionId>,
 }
 
 impl Meter {
@@ -189,6 +192,10 @@ impl<'a> Monitor<'a> {
         for (name, count) in health.events {
             meter.observe(process, Count::Event(name), count);
         }
+        let stranded = health.stranded.iter().filter(|it| !it.awaited.is_empty());
+        meter.stranded.extend(stranded.map(|it| it.header.id()));
+        let stranded = meter.stranded.len() as u64;
+        meter.observe(0, Count::Stranded, stranded);
         meter.transactions.insert(replica, health.transactions);
         let sealed = meter.sealed.entry(replica.shard).or_default();
         *sealed = health.applied.max(*sealed);

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification, KeyRange,
     LastViews, Listed, Message, Page, PageQuery, Part, Past, Peer, Phase, Place, Position, Query,
     Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement,
-    Subject, Tallies, Target, Version, Violation, Walk, Welcome,
+    Stranded, Subject, Tallies, Target, Version, Violation, Walk, Welcome,
 };
 
 use crate::{
@@ -121,7 +121,7 @@ fn replies() -> Named<Reply> {
         applied: Epoch(1),
         transactions: 5,
         undecided: 6,
-        stranded: vec![header.clone()],
+        stranded: vec![Stranded { header: header.clone(), awaited: vec![replica(0, 5)] }],
         fence: TS,
         verifications: 7,
         events: vec![("sealed".into(), 8)],

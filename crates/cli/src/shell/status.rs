@@ -1,13 +1,14 @@
 //! `ledgerline status`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus};
+use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus, Stranded};
 use ledgerline_gateway::json::Status;
-use ledgerline_protocol::Phase;
+use ledgerline_protocol::{Phase, ReplicaId};
 
 use super::Member;
 use super::failure::{Exit, Failure, SEALS_STOPPED};
@@ -56,6 +57,9 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         say_table(&[HEADINGS.map(String::from)].into_iter().chain(rows).collect::<Vec<_>>())?;
         accusations.iter().try_for_each(say)?;
         status.shards.iter().filter_map(|shard| stoppage(charter, shard)).try_for_each(say)?;
+        let stranded = status.shards.iter().flat_map(|shard| &shard.stranded);
+        let stranded = BTreeMap::from_iter(stranded.map(|it| (it.header.stamp(), it)));
+        stranded.values().map(|it| wait(charter, it)).try_for_each(say)?;
     }
 
     Ok(verdict(&status)?)
@@ -105,6 +109,16 @@ fn stoppage(charter: &Charter, shard: &ShardStatus) -> Option<String> {
         shard.shard.0,
         time(unsealed),
     ))
+}
+
+fn wait(charter: &Charter, Stranded { header, awaited }: &Stranded) -> String {
+    let awaited = Vec::from_iter(awaited.iter().map(ReplicaId::to_string)).join(" or ");
+    format!(
+        "Transaction {}, by {} at {}, waits for the vote of {awaited}.",
+        header.id(),
+        printable(&charter.member(header.author()).name),
+        time(header.ts()),
+    )
 }
 
 fn trouble(status: &ReplicaStatus) -> Option<String> {

@@ -1,10 +1,12 @@
 //! What a replica holds about one transaction.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Address, Decision, Header, Justification, Justified, Listed, Part, Statement,
+    Address, Decision, Header, Justification, Justified, Listed, Part, Poll, ReplicaId, ShardId,
+    Statement, Stranded, Strength, VoteKind,
 };
 use smallvec::SmallVec;
 
@@ -62,6 +64,8 @@ pub(super) struct Pending {
     pub has_hastened_all: bool,
     /// Whether its author has asked for a slow vote.
     pub wants_slow_vote: bool,
+    /// The votes that our finishers have heard, unverified. They serve only to tell operators.
+    pub votes_heard: BTreeSet<(ReplicaId, VoteKind)>,
 }
 
 pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
@@ -112,6 +116,18 @@ impl Transaction {
     /// Whether it holds its keys, and cannot be finished for now.
     pub fn is_stuck(&self) -> bool {
         self.pending.tab.is_stuck()
+    }
+
+    pub(super) fn as_stranded(&self) -> Stranded {
+        let heard = &self.pending.votes_heard;
+        let falls_short = |shard: &ShardId| {
+            let votes = heard.iter().filter(|(voter, _)| voter.shard == *shard);
+            let poll = Poll::new(&self.header, votes.map(|(voter, kind)| (voter.seat, *kind)));
+            self.is_stuck() && !poll.supports(Decision::Commit, Strength::Justified)
+        };
+        let voters = self.header.shards().filter(falls_short).flat_map(ShardId::replicas);
+        let awaited = voters.filter(|it| heard.iter().all(|(voter, _)| voter != it)).collect();
+        Stranded { header: self.header.clone(), awaited }
     }
 
     /// Charges its author for what it now takes in memory.

@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use ledgerline_commit::{Done, Goal, Session};
 use ledgerline_protocol::{
-    Address, Charter, Epoch, Header, Message, Proof, Reason, Refusal, ReplicaId, Reply, Stamp,
-    Subject, Tag, Timestamp,
+    Address, Charter, Epoch, Header, Message, Proof, Reason, Refusal, ReplicaId, Reply, Signed,
+    Stamp, Subject, Tag, Timestamp,
 };
 
+use super::entry::Pending;
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Event, Timer};
@@ -75,23 +76,30 @@ impl Transactions {
 
     /// Another replica's answer to one of our finishers.
     pub fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
-        let lack = match &reply {
+        match &reply {
             Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
-                Some((*id, false))
+                let stamp = self.finishers.tags.keys().find(|stamp| stamp.id == *id).copied();
+                if let Some(pending) = self.being_finished(stamp, from) {
+                    pending.tab.lacked_by(from, false);
+                }
             }
-            Reply::Signed { signed, reason: Some(Reason::Abandoned), .. } => {
-                signed.statement.stamp().map(|stamp| (stamp.id, true))
+            Reply::Signed { signed: Signed { statement, .. }, reason, .. } => {
+                if let Some(pending) = self.being_finished(statement.stamp(), from) {
+                    pending.votes_heard.extend(statement.vote_kind().map(|kind| (from, kind)));
+                    if *reason == Some(Reason::Abandoned) {
+                        pending.tab.lacked_by(from, true);
+                    }
+                }
             }
-            _ => None,
-        };
-        if let Some((id, past_grace)) = lack
-            && let Some(stamp) = self.finishers.tags.keys().find(|stamp| stamp.id == id)
-            && let Some(known) =
-                self.table.get_mut(stamp).filter(|it| it.header.touches(from.shard))
-        {
-            known.pending.tab.lacked_by(from, past_grace);
+            _ => {}
         }
         self.finishers.session.receive(from, reply);
+    }
+
+    fn being_finished(&mut self, stamp: Option<Stamp>, witness: ReplicaId) -> Option<&mut Pending> {
+        let stamp = stamp.filter(|stamp| self.finishers.tags.contains_key(stamp))?;
+        let known = self.table.get_mut(&stamp)?;
+        known.header.touches(witness.shard).then_some(&mut known.pending)
     }
 
     /// Sets about proving a committed change to the charter, unless that is under way.

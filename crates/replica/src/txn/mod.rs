@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp};
+use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Stranded};
 
 use crate::context::{Context, Name, WalRecord};
 use crate::io::{Event, Timer};
@@ -30,8 +30,6 @@ use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
 pub(crate) use decide::Votes;
 pub(crate) use entry::Transaction;
-
-const STRANDED_NAMED: usize = 8;
 
 pub(crate) struct Transactions {
     table: table::Table,
@@ -89,9 +87,9 @@ impl Transactions {
     }
 
     /// The oldest few that are unsettled although their epochs have closed.
-    pub fn stranded(&self, cx: &Context) -> Vec<Header> {
+    pub fn stranded(&self, cx: &Context) -> Vec<Stranded> {
         let closed = self.unsettled.range(..cx.stamps(cx.closed(), cx.closed()).end);
-        closed.take(STRANDED_NAMED).map(|stamp| self.table[stamp].header.clone()).collect()
+        closed.take(Stranded::NAMED).map(|stamp| self.table[stamp].as_stranded()).collect()
     }
 
     /// The last epoch that we have closed, and through which we hold nothing unsettled.

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::{Decision, Draft, Header, Key, Phase, ReplicaId, Request};
+use ledgerline_protocol::{Decision, Draft, Header, Key, Phase, ReplicaId, Request, Stranded};
 
 use super::errands::NEWCOMER;
 use super::faults::Fault;
@@ -81,7 +81,7 @@ impl Run {
             |world: &World| four.iter().all(|it| world.phase(*it) == Some(Phase::Serving));
         // A change to the charter that waits for a fifth leaves everyone in doubt.
         let stranded = |it: &ReplicaId| self.world.health(*it).stranded;
-        if !four.iter().flat_map(stranded).any(|header| header.changes_charter()) {
+        if !four.iter().flat_map(stranded).any(|it| it.header.changes_charter()) {
             self.world.run_until(is_serving);
             self.commit_on_new_keys();
         }
@@ -99,7 +99,7 @@ impl Run {
             return false;
         }
         let mut stranded = four.iter().flat_map(|it| self.world.health(*it).stranded);
-        stranded.any(|header| {
+        stranded.any(|Stranded { header, .. }| {
             header.ts() <= self.world.health(trouble.replica).fence
                 && self.world.vote(traitor, &header) == Some(Decision::Commit)
                 && self.world.auditor.has_committed_rival(&header, traitor.shard)
@@ -110,7 +110,7 @@ impl Run {
     /// The excuse of each stranded transaction, if there are some and all have one.
     fn excuses(&mut self, four: &[ReplicaId]) -> Option<Vec<Excuse>> {
         let stranded = four.iter().flat_map(|it| self.world.health(*it).stranded);
-        let excuses = stranded.map(|header| self.world.auditor.excuse(&header, four));
+        let excuses = stranded.map(|it| self.world.auditor.excuse(&it.header, four));
         let excuses: Option<Vec<Excuse>> = excuses.collect();
         if excuses.is_none() && self.dice.chance(0.02) {
             self.ask_for_outcomes(four);

@@ -100,7 +100,9 @@ impl World {
                 health.applied,
                 health.transactions,
                 health.undecided,
-                Vec::from_iter(health.stranded.iter().map(|it| crate::trace::stamp(it.stamp())))
+                Vec::from_iter(
+                    health.stranded.iter().map(|it| crate::trace::stamp(it.header.stamp()))
+                )
             ),
         };
         self.charter.replicas().map(line).collect()
