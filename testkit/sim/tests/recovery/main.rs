@@ -10,6 +10,7 @@ mod fallback;
 mod held_up;
 mod lost_disks;
 mod pages;
+mod quorums;
 mod rejoining;
 mod relaying;
 mod script;

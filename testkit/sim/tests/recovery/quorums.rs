@@ -1,0 +1,282 @@
+//! The attacks that broke the drafts of the commit on five votes, and of deciding with four replicas.
+//! `planted/quorums.toml` puts each draft back.
+
+use ledgerline_commit::Goal;
+use ledgerline_protocol::Decision::{Abort, Commit};
+use ledgerline_protocol::{
+    Draft, Evidence, Header, LastViews, Past, Peer, ReplicaId, Request, Statement, Submission,
+    Version, VoteKind, Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
+
+/// The `holders` vote for it. The `objectors` never get their parts, and vote abort after the grace.
+fn divide(
+    world: &mut World,
+    submission: &Submission,
+    holders: &[ReplicaId],
+    objectors: &[ReplicaId],
+) {
+    world.prepare(submission, holders.iter().copied());
+    world.run_for(ms(250));
+    for objector in objectors {
+        world.ask(raw(OTHER), *objector, Request::Inquire { header: submission.header.clone() });
+        assert_eq!(world.vote(*objector, &submission.header), Some(Abort));
+    }
+}
+
+fn divided(world: &mut World, holders: &[ReplicaId], objectors: &[ReplicaId]) -> Header {
+    let submission = world.put(AUTHOR, KEY, "divided");
+    divide(world, &submission, holders, objectors);
+    submission.header
+}
+
+fn appeal(world: &mut World, header: &Header, replicas: &[ReplicaId]) {
+    let appeal = world.appeal(header, SHARD);
+    replicas.iter().for_each(|replica| world.send(raw(header.author()), *replica, appeal.clone()));
+    world.run_for(ms(50));
+}
+
+#[test]
+fn a_liar_and_one_honest_abort_do_not_reverse_a_fast_commit() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    stop_finishers(&mut world);
+    let header = divided(&mut world, &[r, a, b, c], &[d]);
+    assert_eq!(world.outcome(&header), Some(Commit), "its author may hold a proof");
+    log(&mut world, &header, Abort, &[r, a, b, c, d]);
+    assert_eq!(acks(&world, d, &header), []);
+    world.settle();
+}
+
+#[test]
+fn late_votes_make_no_fast_commit() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    stop_finishers(&mut world);
+    let header = divided(&mut world, &[r, a, b], &[c, d]);
+    appeal(&mut world, &header, &[c, d]);
+    assert_eq!(world.vote_kinds(c, &header), [VoteKind::Abort, VoteKind::Slow]);
+
+    let evidence = Evidence::Fast(justification(&world, &header, Commit));
+    world.ask(raw(AUTHOR), r, Request::Decide { header: header.clone(), evidence });
+    log(&mut world, &header, Abort, &[a, b, c, d]);
+    assert_eq!(world.outcome(&header), Some(Abort));
+    world.settle();
+}
+
+#[test]
+fn a_fast_vote_is_never_recast_as_slow() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, cast());
+    world.prepare_slowly(&submission, cast());
+    assert_eq!(world.vote_kinds(r, &submission.header), [VoteKind::Fast]);
+    world.settle();
+}
+
+#[test]
+fn an_appeal_ends_the_wait_of_the_rival_that_keeps_its_late_votes_from_it() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    let earlier = world.put(AUTHOR, KEY, "earlier");
+    world.prepare(&earlier, [r, a, b]);
+    let later = world.put(OTHER, KEY, "later");
+    world.prepare(&later, [r, a, b, c, d]);
+
+    assert_saved(&world.commit(&earlier));
+    let took = world.now().since(later.header.ts());
+    assert!(took < world.charter().timing().grace() + ms(100), "{took:?}");
+    world.settle();
+}
+
+#[test]
+fn there_is_no_late_vote_after_a_report() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, ..] = cast();
+    world.corrupt(l);
+    stop_finishers(&mut world);
+    keep_seals_from(&mut world, &[r, a, b]);
+    let header = divided(&mut world, &[r, a], &[b]);
+    let epoch = world.charter().epoch_of(header.ts());
+    world.run_until(|world| has_reported(world, b, &header) && world.seal(SHARD, epoch).is_some());
+
+    appeal(&mut world, &header, &[b]);
+    assert_eq!(world.vote_kinds(b, &header), [VoteKind::Abort]);
+    world.settle();
+}
+
+#[test]
+fn no_one_reports_while_a_late_vote_may_be_needed() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    let finishers = stop_finishers(&mut world);
+    let header = divided(&mut world, &[r, a, b], &[c, d]);
+    world.run_for(ms(6_000));
+
+    world.lift(finishers);
+    assert!(world.run_within(ms(5_000), |world| are_settled(world, &[r, a, b])));
+    assert_eq!(world.outcome(&header), Some(Commit));
+    world.settle();
+}
+
+#[test]
+fn the_vote_of_a_replica_that_was_handed_over_to_no_longer_counts_in_an_appeal() {
+    for appeals_first in [false, true] {
+        let mut world = World::new(Setup::default());
+        let [l, r, a, b, ..] = cast();
+        world.corrupt(l);
+        stop_finishers(&mut world);
+        let forgotten = world.put(AUTHOR, KEY, "forgotten");
+        world.prepare(&forgotten, [r, a]);
+        // It keeps B from voting late, and from reporting, until after the hand-over.
+        let rival = world.put(OTHER, KEY, "rival");
+        world.prepare(&rival, [b]);
+        world.prepare(&forgotten, [b]);
+        stop_seals(&mut world);
+        if appeals_first {
+            appeal(&mut world, &forgotten.header, &[b]);
+        }
+
+        world.isolate(a);
+        world.wipe(r);
+        start_and_await(&mut world, r);
+        world.run_until(|world| world.count(r, Event::HandedOver) > 0);
+        if !appeals_first {
+            appeal(&mut world, &forgotten.header, &[b]);
+        }
+        world.finish(OTHER, &rival.header, Goal::Outcome);
+        world.run_until(|world| are_settled(world, &[b]));
+        world.run_for(ms(50));
+        assert_eq!(world.vote_kinds(b, &forgotten.header), [VoteKind::Abort]);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_late_voter_that_lacks_what_was_read_asks_who_wrote_it() {
+    let mut world = World::new(Setup::default());
+    let [l, _, _, _, c, d] = cast();
+    stop_seals(&mut world);
+    save(&mut world, KEY, "old");
+    world.run_for(ms(10));
+    let cuts = [c, d].map(|replica| world.isolate(replica));
+    let writes = [(KEY.into(), Write::Delete)].into();
+    let deletion = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+    assert_saved(&world.commit(&deletion));
+    world.run_for(ms(10));
+    cuts.into_iter().for_each(|cut| world.lift(cut));
+
+    world.take_over(l);
+    let reads = [(KEY.into(), Version::Absent)].into();
+    let reader = world.build(OTHER, &Draft { reads, ..Draft::default() });
+    assert_saved(&world.commit(&reader));
+    assert!(world.count(c, Event::WritersAsked) > 0);
+    world.settle();
+}
+
+#[test]
+fn there_is_no_late_vote_behind_a_commit_that_has_been_spilled() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [l, r, a, b, ..] = cast();
+    world.corrupt(l);
+    hold_up_seals(&mut world);
+    stop_finishers(&mut world);
+    let header = divided(&mut world, &[r, a], &[b]);
+    save(&mut world, KEY, "later");
+    world.run_until(|world| world.count(b, Event::Spilled) > 0);
+    world.run_for(ms(5_000));
+
+    appeal(&mut world, &header, &[b]);
+    assert_eq!(world.vote_kinds(b, &header), [VoteKind::Abort]);
+    world.settle();
+}
+
+#[test]
+fn a_change_to_the_charter_gets_no_late_vote() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    stop_finishers(&mut world);
+    let ts = world.now() + ms(2);
+    let change = world.propose(world.next_terms(ts)).submission(AUTHOR, ts);
+    divide(&mut world, &change, &[r, a, b], &[c, d]);
+    assert_eq!(world.vote(r, &change.header), Some(Commit));
+    appeal(&mut world, &change.header, &[c, d]);
+    assert_eq!(world.vote_kinds(c, &change.header), [VoteKind::Abort]);
+    world.settle();
+}
+
+#[test]
+fn old_acks_and_a_liars_word_do_not_reverse_a_decision() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    stop_finishers(&mut world);
+    let submission = led_by(&mut world, l);
+    contest(&mut world, &submission, [c, d]);
+    let (header, stamp) = (submission.header.clone(), submission.header.stamp());
+    let held = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Ack { .. })));
+    log(&mut world, &header, Commit, &[r, a, b]);
+    log(&mut world, &header, Abort, &[c, d]);
+    world.lift(held);
+    let signed = world.sign(l, Statement::Ack { stamp, view: 0, decision: Commit });
+    for replica in [r, a, b] {
+        world.send(l, replica, Peer::Ack { header: header.clone(), signed: signed.clone() });
+    }
+    world.run_until(|world| [a, c, d].iter().all(|it| view(world, *it, &header) == 1));
+    assert_eq!(world.outcome(&header), Some(Commit), "three have confirmed, and the liar can");
+
+    let past = Past { acked: LastViews::default().with(1, Abort), ..Past::default() };
+    let mut view_changes = vec![world.sign(l, Statement::ViewChange { stamp, view: 1, past })];
+    let signed = [a, c, d].into_iter().flat_map(|replica| world.statements(replica).to_vec());
+    view_changes.extend(signed.filter(|it| matches!(it.statement, Statement::ViewChange { .. })));
+    let proposal = Peer::Propose { header: header.clone(), view: 1, decision: Abort, view_changes };
+    world.send(l, c, proposal);
+    world.run_for(ms(3));
+    assert_eq!(acks(&world, c, &header), [(0, Abort)]);
+    world.settle();
+}
+
+#[test]
+fn four_replicas_whose_acks_are_two_against_two_decide() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    let submission = world.put(AUTHOR, KEY, "split");
+    contest(&mut world, &submission, [c, d]);
+    world.crash(r);
+    let held = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Ack { .. })));
+    log(&mut world, &submission.header, Commit, &[a, b]);
+    log(&mut world, &submission.header, Abort, &[c, d]);
+    world.lift(held);
+    assert!(world.run_within(ms(2_000), |world| are_settled(world, &[a, b])));
+    world.settle();
+}
+
+#[test]
+fn two_votes_against_two_wait_for_a_fifth_only_if_cast_before_the_outage_was_noticed() {
+    for is_noticed in [false, true] {
+        let mut world = World::new(Setup::default());
+        let [l, r, a, b, c, d] = cast();
+        world.take_over(l);
+        world.pause(r);
+        world.run_for(ms(if is_noticed { 400 } else { 0 }));
+        let header = divided(&mut world, &[a, b], &[c, d]);
+        world.run_for(ms(5_000));
+        let awaited = world.health(a).stranded.pop().map(|it| it.awaited);
+        assert_eq!(awaited, (!is_noticed).then(|| vec![l, r]));
+
+        world.resume(r);
+        assert!(world.run_within(ms(5_000), |world| are_settled(world, &[a, b])));
+        assert_eq!(world.outcome(&header), Some(Abort));
+        world.settle();
+    }
+}
