@@ -1,0 +1,69 @@
+//! What the documents point at is there.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
+}
+
+fn files(folder: &Path, extension: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let within = |path: PathBuf| match path.extension() {
+        _ if path.is_dir() => files(&path, extension),
+        found => Vec::from_iter((found.is_some_and(|it| it == extension)).then(|| path.clone())),
+    };
+    paths.flat_map(within).collect()
+}
+
+/// Whatever stands between backquotes.
+fn quoted(document: &str) -> Vec<String> {
+    let text = fs::read_to_string(root().join(document)).unwrap();
+    text.split('`').skip(1).step_by(2).map(str::to_owned).collect()
+}
+
+fn has_heading(document: &Path, anchor: &str) -> bool {
+    let text = fs::read_to_string(document).unwrap();
+    text.lines().filter(|line| line.starts_with('#')).any(|heading| {
+        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        words.replace(|it: char| !it.is_alphanumeric() && !"-_".contains(it), "") == anchor
+    })
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let top = ["README.md", "ARCHITECTURE.md", "CONTRIBUTING.md", "SECURITY.md", "CHANGELOG.md"];
+    let below = ["docs", "journal"].into_iter().flat_map(|it| files(&root().join(it), "md"));
+    let mut broken = Vec::new();
+    for document in below.chain(top.map(|name| root().join(name))) {
+        let text = fs::read_to_string(&document).unwrap();
+        let links = text.split("](").skip(1).filter_map(|rest| Some(rest.split_once(')')?.0));
+        for link in links.filter(|link| !link.contains("://")) {
+            let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target =
+                if file.is_empty() { document.clone() } else { document.with_file_name(file) };
+            if !target.exists() || !(anchor.is_empty() || has_heading(&target, anchor)) {
+                broken.push(format!("{}: {link}", document.display()));
+            }
+        }
+    }
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
+#[test]
+fn the_architecture_names_only_files_that_exist() {
+    for path in quoted("ARCHITECTURE.md").iter().filter(|it| it.ends_with(".rs")) {
+        let (name, within) = path.split_once('/').expect("a path begins with its crate");
+        assert!(root().join("crates").join(name).join("src").join(within).exists(), "{path}");
+    }
+}
+
+#[test]
+fn the_page_on_safety_names_only_tests_that_exist() {
+    let sources = ["crates", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "rs"));
+    let source = String::from_iter(sources.map(|path| fs::read_to_string(path).unwrap()));
+    let is_test = |name: &&String| name.contains('_') && !name.contains(['.', ' ']);
+    for name in quoted("docs/safety.md").iter().filter(is_test) {
+        assert!(source.contains(&format!("fn {name}")), "there is no test {name}");
+    }
+}
