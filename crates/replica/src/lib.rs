@@ -7,6 +7,9 @@
 //! 3. [`Effects::persist`] them in the [`Log`], which is the only way to get a [`Durable`];
 //! 4. [`Durable::sign`], and send the messages. Those addressed to the replica go back to step 1.
 //!
+//! Only step 2 needs the replica. A driver can run 3 and 4 on another thread, and there also have a
+//! [`Screen`] check the next batch of parts.
+//!
 //! A [`Recovery`] makes a replica from what is on its disk.
 //!
 //! Each folder uses only those below it in this table, which `tests/layers.rs` checks.
@@ -37,10 +40,10 @@ mod state;
 mod sync;
 mod txn;
 
-pub use context::{DISK_FORMAT, stale_record};
+pub use context::{DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Log, Snapshot, Store, StoreError,
-    Visit,
+    Visit, stale_record,
 };
 pub use node::{Recovery, Replica};
 pub use read::Disclosure;

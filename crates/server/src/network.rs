@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
+use ledgerline_replica::{Screen, Screened};
 use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
 
 use crate::{Config, Intercept};
@@ -95,12 +96,19 @@ impl<I: Intercept> Network<I> {
         write(&mut self.endpoint, &mut self.outgoing);
     }
 
-    /// A job that another thread can do: flushing, and then reading what has arrived.
-    pub fn exchange(&mut self) -> impl FnOnce() -> Result<(), TransportError> + Send {
+    /// A job that another thread can do: flushing, and then reading and screening what has arrived.
+    pub fn exchange(
+        &mut self,
+        screen: Screen,
+    ) -> impl FnOnce() -> Result<Screened, TransportError> + Send {
         let Network { endpoint, arrived, outgoing, .. } = self;
         move || {
             write(endpoint, outgoing);
-            Ok(endpoint.poll(Some(Duration::ZERO), arrived)?)
+            endpoint.poll(Some(Duration::ZERO), arrived)?;
+            Ok(screen.check(arrived.iter().filter_map(|event| match event {
+                Event::Message(from, message) => Some((*from, message)),
+                _ => None,
+            })))
         }
     }
 }

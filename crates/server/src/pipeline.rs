@@ -2,9 +2,9 @@
 //!
 //! ```text
 //!             beat 1      beat 2      beat 3      beat 4
-//! network     read A      read B      read C      write A, read D     TLS, frames and hashes
+//! network     read A      read B      read C      write A, read D     TLS, frames, hashes and rule 1
 //! voter                   step A      step B      step C              the state machine
-//! log                                 commit A    commit B            the sync, MACs and the signature
+//! log                                 commit A    commit B            encoding, the sync, MACs, the signature
 //! ```
 //!
 //! The stages run side by side like this while the replica is busy and the machine has processors to
@@ -15,7 +15,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Signer, Timestamp};
-use ledgerline_replica::Effects;
+use ledgerline_replica::{Effects, Screen, Screened};
 use ledgerline_storage::VoteLog;
 use rayon_core::{ThreadPool, ThreadPoolBuilder};
 
@@ -80,15 +80,17 @@ impl Pipeline {
         self.drain(network, now)
     }
 
-    /// Steps one batch on this thread, while the last is committed and the next is read.
+    /// Steps one batch on this thread, while the last is committed and the next is read. Returns what
+    /// `screen` found in that one.
     pub fn beat(
         &mut self,
         network: &mut Network<impl Intercept>,
+        screen: Screen,
         now: Timestamp,
         step: impl FnOnce() -> Result<Effects, ServerError>,
-    ) -> Result<(), ServerError> {
-        let (last, exchange) = (self.stepped.take(), network.exchange());
-        let (mut exchanged, mut committed) = (Ok(()), Ok(Messages::new()));
+    ) -> Result<Screened, ServerError> {
+        let (last, exchange) = (self.stepped.take(), network.exchange(screen));
+        let (mut exchanged, mut committed) = (Ok(Screened::default()), Ok(Messages::new()));
         let stepped = self.network_thread.in_place_scope(|network_thread| {
             network_thread.spawn(|_| exchanged = exchange());
             self.log_thread.in_place_scope(|log_thread| {
@@ -96,13 +98,13 @@ impl Pipeline {
                 step()
             })
         });
-        exchanged?;
+        let screened = exchanged?;
         // These promise nothing of their own batch, but may rest on the last, which is durable by now.
         let (mut messages, mut effects) = (committed?, stepped?);
         messages.append(&mut effects.take_immediate());
         network.send(now, messages);
         self.stepped = Some(effects);
-        Ok(())
+        Ok(screened)
     }
 
     /// Commits and writes all that is under way.
@@ -167,13 +169,15 @@ mod tests {
                 voter.receive(from, message);
             });
             assert!(!has_answer());
-            pipeline.beat(&mut network, TS, || Ok(voter.step(TS).unwrap())).unwrap();
+            pipeline
+                .beat(&mut network, voter.screen(), TS, || Ok(voter.step(TS).unwrap()))
+                .unwrap();
         }
         // This step cannot end until the answer has been written.
         let step = || {
             while !has_answer() {}
             Ok(Effects::default())
         };
-        pipeline.beat(&mut network, TS, step).unwrap();
+        pipeline.beat(&mut network, voter.screen(), TS, step).unwrap();
     }
 }

@@ -153,9 +153,12 @@ impl Server {
 
         let next_round = self.cadence.next_round(began, arrived);
         let has_processors = next_round <= began + SHORTEST_REST;
+        let screen = replica.screen();
         let step = || self.step(replica, now);
         let ticked = match has_processors && arrived >= BUSY_FROM {
-            true => pipeline.beat(network, now, step),
+            true => {
+                pipeline.beat(network, screen, now, step).map(|it| replica.receive_screened(it))
+            }
             false => pipeline.in_turn(network, now, step),
         };
         if let Err(ServerError::Store(StoreError::Damaged(damage))) = ticked {

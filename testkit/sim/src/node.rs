@@ -181,6 +181,11 @@ impl Node {
         self.store.pass_time(now, hardware);
         process.idle_ticks = if process.inbox.is_empty() { process.idle_ticks + 1 } else { 0 };
         assert!(process.idle_ticks < SPINNING_TICKS, "{} is spinning", self.id);
+        // As a server does or does not, by how busy it is.
+        if self.id.seat.index().is_multiple_of(2) {
+            let batch = process.inbox.iter().map(|(from, message)| (*from, message));
+            process.replica.receive_screened(process.replica.screen().check(batch));
+        }
         for (from, message) in process.inbox.drain(..) {
             let message = match &mut self.liar {
                 Some(liar) => liar.inbound(process.told, from, message),

@@ -16,7 +16,7 @@ mod tests {
     use ledgerline_samples::{TS, contradiction, payment, receipt, replica, signed};
 
     use super::DISK_FORMAT;
-    use crate::context::{Name, WalRecord};
+    use crate::io::{Name, WalRecord};
     use crate::safety::finality::Decided;
     use crate::safety::sign_gate::HardState;
     use crate::safety::txn_state::Fact;

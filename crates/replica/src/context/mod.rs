@@ -3,7 +3,7 @@
 mod background;
 mod format;
 mod guards;
-mod wal_record;
+mod screen;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,8 +23,7 @@ use crate::safety::vote_rules::Vote;
 use crate::state::Ledger;
 pub(crate) use background::{Finding, PAGES_AT_ONCE};
 pub use format::DISK_FORMAT;
-pub use wal_record::stale_record;
-pub(crate) use wal_record::{Name, WalRecord};
+pub use screen::{Screen, Screened};
 
 /// How often to ask the store whether a copy has become durable.
 const DURABILITY_POLL: Duration = Duration::from_millis(20);
@@ -40,6 +39,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     /// The shard's clock, for judging timestamps.
     pub clock: Timestamp,
     pub peers: Peers,
+    /// What the driver has already checked of the tick's messages.
+    pub screened: Screened,
     pub effects: Effects,
     pub events: Events,
     pub timers: Timers,
@@ -69,6 +70,7 @@ impl<S: Store> Context<S> {
             mac_keys,
             now: Timestamp::default(),
             clock: Timestamp::default(),
+            screened: Screened::default(),
             effects: Effects::default(),
             events: Events::default(),
             timers: Timers::default(),
@@ -151,19 +153,13 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {
         let (kind, reason) = vote.into_parts();
-        let statement = kind.statement(header.stamp());
-        let macs = self.mac_keys.macs(header, &statement);
-        self.effects.reply_signed(to, statement, reason, macs);
+        self.effects.reply_signed(to, header, kind.statement(header.stamp()), reason);
     }
 
     /// Sends a confirmation or an outcome, if there is one.
     pub fn send_statement(&mut self, to: Address, header: &Header, statement: Option<Statement>) {
-        let Some(statement) = statement else { return };
-        let macs = if statement.is_relayed() {
-            self.mac_keys.macs(header, &statement)
-        } else {
-            Vec::new()
-        };
-        self.effects.reply_signed(to, statement, None, macs);
+        if let Some(statement) = statement {
+            self.effects.reply_signed(to, header, statement, None);
+        }
     }
 }

@@ -11,8 +11,8 @@ use ledgerline_protocol::{
 };
 
 use super::Epochs;
-use crate::context::{Context, WalRecord};
-use crate::io::{BySeat, Event};
+use crate::context::Context;
+use crate::io::{BySeat, Event, WalRecord};
 use crate::policy::PASSING_WORK_BYTES;
 use crate::safety::seal_rules::{self, RUN_EPOCHS};
 use crate::safety::sign_gate::Stage;
@@ -246,7 +246,7 @@ impl Epochs {
             && !self.seals.contains_key(&epoch)
             && let Ok(seal) = seal.verify(&mut cx.verifier)
         {
-            cx.effects.log(epoch, &WalRecord::Sealed(seal.clone().into_inner()));
+            cx.effects.log(epoch, WalRecord::Sealed(seal.clone().into_inner()));
             self.keep_seal(cx, txns, seal.into_inner());
         }
         epoch <= cx.sealed()

@@ -1,24 +1,30 @@
 //! What a tick asks its driver to do, in types that allow only one order: store, then send.
+//!
+//! A tick only says what is to be logged and signed. Encoding, MACs, Merkle paths and the signature
+//! come afterwards, for the whole batch, on whichever thread the driver likes.
 
 use std::io;
-use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use ledgerline_protocol::{
-    Address, Epoch, Mac, Message, Peer, Reason, ReplicaId, Reply, Signed, Signer, Statement,
+    Address, Epoch, Header, MacKeys, Message, Peer, Reason, ReplicaId, Reply, Signed, Signer,
+    Statement,
 };
 
-use super::Log;
+use super::{Log, WalRecord};
 
-/// The most messages that a tick makes room for beforehand, and about what each adds to the log.
+/// The most messages that a tick makes room for beforehand.
 const EXPECTED_MESSAGES: usize = 1_024;
-const RECORD_BYTES: usize = 512;
+
+/// Enough for the record of most parts.
+const RECORD_BYTES: usize = 8 << 10;
 
 type Messages = Vec<(Address, Message)>;
 
 /// Where a statement goes, once it has been signed.
 enum Envelope {
-    Reply { to: Address, reason: Option<Reason>, macs: Vec<Mac> },
+    Reply { to: Address, header: Header, reason: Option<Reason> },
     Peers(Telling),
 }
 
@@ -30,9 +36,7 @@ type Telling = Box<dyn FnOnce(Signed, &mut Messages) + Send>;
 pub struct Effects {
     immediate: Messages,
     clear_log: bool,
-    /// Places in `encoded`.
-    records: Vec<(Epoch, Range<usize>)>,
-    encoded: Vec<u8>,
+    records: Vec<(Epoch, WalRecord)>,
     prune_through: Option<Epoch>,
     after_sync: Durable,
 }
@@ -43,6 +47,7 @@ pub struct Effects {
 pub struct Durable {
     unsigned: Messages,
     statements: Vec<(Statement, Envelope)>,
+    mac_keys: Option<Arc<MacKeys>>,
 }
 
 fn from_peer(peer: Peer) -> Message {
@@ -66,8 +71,11 @@ impl Effects {
         if self.clear_log {
             log.clear()?;
         }
-        for (epoch, place) in self.records {
-            log.append(epoch, &self.encoded[place])?;
+        let mut encoded = Vec::with_capacity(RECORD_BYTES);
+        for (epoch, record) in self.records {
+            encoded.clear();
+            record.serialize(&mut encoded)?;
+            log.append(epoch, &encoded)?;
         }
         if !durable.is_empty() {
             log.sync()?;
@@ -84,14 +92,11 @@ impl Effects {
         let messages = messages.min(EXPECTED_MESSAGES);
         self.immediate.reserve(messages);
         self.records.reserve(messages);
-        self.encoded.reserve(messages * RECORD_BYTES);
         self.after_sync.statements.reserve(messages);
     }
 
-    pub(crate) fn log(&mut self, needed_through: Epoch, record: &impl BorshSerialize) {
-        let start = self.encoded.len();
-        record.serialize(&mut self.encoded).expect("encoding into memory cannot fail");
-        self.records.push((needed_through, start..self.encoded.len()));
+    pub(crate) fn log(&mut self, needed_through: Epoch, record: WalRecord) {
+        self.records.push((needed_through, record));
     }
 
     pub(crate) fn clear_log(&mut self) {
@@ -126,11 +131,17 @@ impl Effects {
     pub(crate) fn reply_signed(
         &mut self,
         to: Address,
+        header: &Header,
         statement: Statement,
         reason: Option<Reason>,
-        macs: Vec<Mac>,
     ) {
-        self.after_sync.statements.push((statement, Envelope::Reply { to, reason, macs }));
+        let envelope = Envelope::Reply { to, header: header.clone(), reason };
+        self.after_sync.statements.push((statement, envelope));
+    }
+
+    /// The keys for the MACs of those statements that clients relay.
+    pub(crate) fn relay_under(&mut self, mac_keys: Arc<MacKeys>) {
+        self.after_sync.mac_keys = Some(mac_keys);
     }
 
     pub(crate) fn tell_signed(
@@ -168,7 +179,9 @@ impl Durable {
         let statements = self.statements.iter().map(|(statement, _)| *statement).collect();
         for (signed, (_, envelope)) in signer.sign(statements).into_iter().zip(self.statements) {
             match envelope {
-                Envelope::Reply { to, reason, macs } => {
+                Envelope::Reply { to, header, reason } => {
+                    let keys = self.mac_keys.as_ref().filter(|_| signed.statement.is_relayed());
+                    let macs = keys.map_or(Vec::new(), |it| it.macs(&header, &signed.statement));
                     messages.push((to, Reply::Signed { signed, reason, macs }.into()));
                 }
                 Envelope::Peers(telling) => telling(signed, &mut messages),

@@ -5,9 +5,12 @@ mod effects;
 mod events;
 mod peers;
 mod timers;
+mod wal_record;
 
 pub use disk::{BackgroundRead, Change, Log, Snapshot, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};
 pub(crate) use timers::{Timer, Timers};
+pub use wal_record::stale_record;
+pub(crate) use wal_record::{Name, WalRecord};

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
 
-use crate::context::{Context, Finding, WalRecord};
+use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
-use crate::io::{Effects, Event, Events, Store, StoreError, Timer};
+use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
 use crate::lifecycle::Lifecycle;
 use crate::read::{Disclosure, Reads};
 use crate::safety::sign_gate::Moment;
@@ -51,11 +51,22 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Checks parts as this replica would, under the chain of charters that it has now.
+    pub fn screen(&self) -> Screen {
+        Screen { charter: self.cx.charter.clone(), shard: self.cx.me.shard }
+    }
+
+    /// Spares the next [`step`](Self::step) the checks that our [`screen`](Self::screen) has made.
+    pub fn receive_screened(&mut self, screened: Screened) {
+        self.cx.screened = screened;
+    }
+
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         self.cx.begin_tick(now);
         let messages = self.inbox.len();
         self.handle_inbox();
+        self.cx.screened = Screened::default();
         self.beat();
         if self.cx.is_starting() {
             // Peers with new keys cannot be heard until the chain has been followed.
@@ -139,7 +150,7 @@ impl<S: Store> Replica<S> {
         if !cx.is_starting() {
             if let Some(hard_state) = cx.gate.take_unlogged() {
                 // The store is never past `sealed`, so the newest copy is never pruned.
-                effects.log(hard_state.sealed + 1, &WalRecord::HardState(Box::new(hard_state)));
+                effects.log(hard_state.sealed + 1, WalRecord::HardState(Box::new(hard_state)));
             }
             effects.prune_log(cx.ledger.store().durable());
         }
@@ -148,6 +159,7 @@ impl<S: Store> Replica<S> {
         if effects.withhold_unless(|statement| cx.gate.may_sign(statement, &cx.charter, &moment)) {
             cx.events.note(Event::SignatureWithheld);
         }
+        effects.relay_under(cx.mac_keys.clone());
         Ok(effects)
     }
 

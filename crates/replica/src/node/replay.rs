@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
 
 use super::Replica;
-use crate::context::{Context, WalRecord};
-use crate::io::{Effects, Store};
+use crate::context::Context;
+use crate::io::{Effects, Store, WalRecord};
 
 /// A replica that is reading its log.
 pub struct Recovery<S>(Replica<S>);

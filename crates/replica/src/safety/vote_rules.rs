@@ -10,7 +10,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Version, VoteKind,
+    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, TransactionId,
+    Version, Violation, VoteKind,
 };
 
 use super::finality::Decided;
@@ -113,18 +114,39 @@ pub(crate) fn freshness(read: Version, ours: Version) -> Freshness {
     }
 }
 
+/// Rule 1: the part obeys the limits and the tables. The answer depends only on the transaction and
+/// the chain of charters, so it can be found on any thread, and kept until the chain grows.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Verdict {
+    about: (TransactionId, ShardId, u32),
+    answer: Result<(), Violation>,
+}
+
+impl Verdict {
+    /// `part` must be the one that `header` names for `shard`.
+    pub fn of(charter: &Charter, shard: ShardId, header: &Header, part: &Part) -> Verdict {
+        let about = (header.id(), shard, charter.version());
+        Verdict { about, answer: part.check(charter, header, shard) }
+    }
+
+    pub fn holds_for(&self, charter: &Charter, shard: ShardId, header: &Header) -> bool {
+        self.about == (header.id(), shard, charter.version())
+    }
+}
+
 /// A part that obeys rules 1 and 2.
 pub(crate) struct Admitted(());
 
-/// Rule 1: the part obeys the limits and the tables. Rule 2: its epoch is not closed.
+/// Rule 1, and rule 2: its epoch is not closed.
 pub(crate) fn admit(
     charter: &Charter,
     shard: ShardId,
     closed: Epoch,
     header: &Header,
-    part: &Part,
+    verdict: Verdict,
 ) -> Result<Admitted, Reason> {
-    part.check(charter, header, shard).map_err(Reason::Denied)?;
+    assert!(verdict.holds_for(charter, shard, header), "the verdict is another's, or outdated");
+    verdict.answer.map_err(Reason::Denied)?;
     if charter.epoch_of(header.ts()) <= closed {
         return Err(Reason::Closed);
     }
@@ -323,7 +345,9 @@ mod tests {
     fn nothing_is_admitted_into_a_closed_epoch_or_another_shard() {
         let (header, parts) = (payment().header, payment().parts);
         let epoch = charter().epoch_of(header.ts());
-        let refusal = |shard, closed| admit(charter(), shard, closed, &header, &parts[0].1).err();
+        let verdict = |shard| Verdict::of(charter(), shard, &header, &parts[0].1);
+        let refusal =
+            |shard, closed| admit(charter(), shard, closed, &header, verdict(shard)).err();
         assert_eq!(refusal(parts[0].0, epoch - 1), None);
         assert_eq!(refusal(parts[0].0, epoch), Some(Reason::Closed));
         assert!(matches!(refusal(parts[1].0, epoch - 1), Some(Reason::Denied(_))));

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::io::BySeat;
 use crate::policy::{Tab, weight};
 use crate::safety::txn_state::TxnState;
-use crate::safety::vote_rules::Lock;
+use crate::safety::vote_rules::{Lock, Verdict};
 use crate::state::Handles;
 
 /// The most connections that wait for one answer. Anyone beyond them asks again.
@@ -54,6 +54,8 @@ pub(super) struct Pending {
     pub justified: Option<Justified>,
     pub justification: Option<Box<Justification>>,
     pub tab: Tab,
+    /// Kept, since a part that has to wait is judged again and again.
+    pub verdict: Option<Verdict>,
     /// Whether the policy has put off its vote.
     pub is_held_back: bool,
     /// Whether its author has asked for an abort vote.

@@ -23,8 +23,8 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Stranded};
 
-use crate::context::{Context, Name, WalRecord};
-use crate::io::{Event, Timer};
+use crate::context::Context;
+use crate::io::{Event, Name, Timer, WalRecord};
 use crate::safety::seal_rules;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
@@ -175,7 +175,7 @@ impl Transactions {
             true => Name::Header(header.clone()),
             false => Name::Stamp(header.stamp()),
         };
-        cx.effects.log(cx.epoch_of(header.stamp()), &WalRecord::Transaction { name, part, fact });
+        cx.effects.log(cx.epoch_of(header.stamp()), WalRecord::Transaction { name, part, fact });
         self.absorb(cx, header, fact);
     }
 

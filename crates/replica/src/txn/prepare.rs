@@ -18,7 +18,7 @@ use crate::policy::{
 };
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
-use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Ruling, Vote};
+use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Ruling, Verdict, Vote};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
@@ -56,8 +56,10 @@ impl Transactions {
         part: Arc<Part>,
         slow: bool,
     ) -> Result<(), Refusal> {
+        let verdict = cx.screened.verdict(header, &part);
+        let is_named = verdict.is_some() || header.names(cx.me.shard, &part);
         // The author's connection stands in for its signature.
-        if from.party() != Party::Member(header.author()) || !header.names(cx.me.shard, &part) {
+        if from.party() != Party::Member(header.author()) || !is_named {
             return Err(Refusal::Invalid);
         }
         // That connection was admitted by the charter of this moment, but `ts` says whose key counts.
@@ -81,7 +83,8 @@ impl Transactions {
                     .ok_or(Refusal::Throttled)
                     .inspect_err(|_| cx.events.note(Event::PartRefused))?;
                 self.keep_part(cx, header, part);
-                self.load_or_add(cx, header).pending.tab = tab;
+                let pending = &mut self.load_or_add(cx, header).pending;
+                (pending.tab, pending.verdict) = (tab, verdict);
                 self.due.insert(header.stamp());
             }
         }
@@ -256,11 +259,12 @@ impl Transactions {
             cx.policy.check(author, cx.now)?;
             cx.policy.spend(author, Work::Checking, CHANGE_WORK_BYTES, cx.now);
         }
-        let admitted = match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, part)
-        {
-            Ok(admitted) => admitted,
-            Err(reason) => return abort(reason),
-        };
+        let verdict = self.verdict(cx, header, part);
+        let admitted =
+            match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, verdict) {
+                Ok(admitted) => admitted,
+                Err(reason) => return abort(reason),
+            };
         // No reader is cleared past a write that is queued, so a mark cannot be meant for one.
         if cx.marks.bar(part, stamp.ts) && self.table[&stamp].lock != Lock::Queued {
             cx.events.note(Event::BehindReader);
@@ -294,6 +298,12 @@ impl Transactions {
                 ruling => ruling,
             }),
         }
+    }
+
+    fn verdict(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Verdict {
+        let kept = &mut self.load_or_add(cx, header).pending.verdict;
+        kept.take_if(|verdict| !verdict.holds_for(&cx.charter, cx.me.shard, header));
+        *kept.get_or_insert_with(|| Verdict::of(&cx.charter, cx.me.shard, header, part))
     }
 
     /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a
