@@ -8,6 +8,7 @@ mod feed;
 mod locality;
 mod replay;
 mod ties;
+mod trade;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -11,6 +11,7 @@ mod plan;
 mod plots;
 mod schemer;
 mod sweep;
+mod trade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use plan::OUTAGES_FROM;
 use plan::{Plan, Traitor};
 use plots::Move;
 pub use sweep::{Failure, Sweep, sweep};
+pub use trade::FIRST_TRADING_SEED;
 
 const HONEST_MEMBERS: [MemberId; 4] = [MemberId(0), MemberId(1), MemberId(2), MemberId(3)];
 const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];

@@ -23,6 +23,16 @@ fn a_slice_of_seeds_passes() {
 }
 
 #[test]
+fn a_slice_of_seeds_that_trade_passes() {
+    let (first, cores) = (random::FIRST_TRADING_SEED, std::thread::available_parallelism());
+    let sweep =
+        random::sweep(first..first + SEEDS_PER_CORE, cores.map_or(1, NonZeroUsize::get), 1, |_| {});
+    if let Some(failure) = sweep.failures.first() {
+        panic!("{failure}");
+    }
+}
+
+#[test]
 fn a_seed_runs_the_same_every_time_and_on_any_thread() {
     let run_all = || (0..40).map(|seed| random::run(seed, false)).collect::<Vec<_>>();
     let elsewhere = std::thread::spawn(run_all);

@@ -111,6 +111,7 @@ impl Auditor {
         self.check_charters();
         let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
         committed.iter().for_each(|case| case.check_authority());
+        super::trade::check_trade(&committed);
         let (pinned, strict): (Vec<_>, Vec<_>) = (1..)
             .zip(&self.observations.checked)
             .partition(|(_, checked)| checked.check.reads.iter().any(|read| read.pinned));

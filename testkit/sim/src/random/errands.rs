@@ -11,6 +11,7 @@ use ledgerline_protocol::{
 
 use super::paths::Path;
 use super::plan::Cargo;
+use super::trade::{Bill, FIRST_TRADING_SEED};
 use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
 use crate::auditor::covered;
 use crate::{Ticket, ms};
@@ -55,13 +56,27 @@ pub struct Errand {
     checked_at: Timestamp,
     /// Whether that time is the replicas' word, so that it may pin counters.
     pins: bool,
+    /// If it pays one, that makes its draft.
+    bill: Option<Bill>,
 }
 
 impl Errand {
     fn new(member: MemberId, kind: Kind) -> Errand {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (at, checked_at, pins) = Default::default();
-        Errand { member, kind, to_read, draft, reading, attempt, unknown, at, checked_at, pins }
+        let (at, checked_at, pins, bill) = Default::default();
+        Errand {
+            member,
+            kind,
+            to_read,
+            draft,
+            reading,
+            attempt,
+            unknown,
+            at,
+            checked_at,
+            pins,
+            bill,
+        }
     }
 
     fn read(&mut self, key: &Key) {
@@ -81,7 +96,8 @@ impl Errand {
                 if is_taken && self.kind == Kind::Honest {
                     self.draft.writes.remove(&key);
                 }
-                self.draft.reads.insert(key, entry.version());
+                self.draft.reads.insert(key.clone(), entry.version());
+                self.bill.as_mut().map(|bill| bill.seen.insert(key, entry));
             }
             (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
                 let (range, version) = (covered(&range, &rows, more), scan_version(&rows));
@@ -98,6 +114,28 @@ impl Run {
         let spread = ms(self.dice.pick(&[0, 3, 20, 100]));
         for _ in 0..self.dice.within(1..=5) {
             let (delay, errand) = (self.dice.up_to(spread), self.draw_errand());
+            self.schedule(delay, Action::Begin(Box::new(errand)));
+        }
+        if self.plan.setup.seed >= FIRST_TRADING_SEED {
+            self.pay_bills(spread);
+        }
+    }
+
+    /// Several at once, all from one purse.
+    fn pay_bills(&mut self, spread: Duration) {
+        let is_hostile = self.dice.chance(0.5);
+        let payer = if is_hostile { HOSTILE_MEMBERS[0] } else { HONEST_MEMBERS[0] };
+        for _ in 0..self.dice.within(2..=4) {
+            let misbehaviour = self.dice.pick(&Misbehaviour::ALL);
+            let mut errand = Errand::new(
+                payer,
+                if is_hostile { Kind::Hostile(misbehaviour) } else { Kind::Honest },
+            );
+            let key = format!("bill/r{}/g/k{}", self.any_shard().0, self.dice.within(1..=6)).into();
+            let bill = Bill::draw(&mut self.dice, key, payer, is_hostile);
+            bill.keys().iter().for_each(|key| errand.read(key));
+            errand.bill = Some(bill);
+            let delay = self.dice.up_to(spread);
             self.schedule(delay, Action::Begin(Box::new(errand)));
         }
     }
@@ -280,6 +318,9 @@ impl Run {
 
     fn submit(&mut self, index: usize) {
         let errand = &mut self.errands[index];
+        if let Some(bill) = &errand.bill {
+            errand.draft = bill.draft(errand.attempt);
+        }
         let mut ts = self.world.aim(errand.member, errand.attempt);
         match errand.kind {
             Kind::Reader => {

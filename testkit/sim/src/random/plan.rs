@@ -8,8 +8,9 @@ use ledgerline_protocol::{ReplicaId, Timing};
 
 use super::faults::Fault;
 use super::paths::Path;
+use super::trade::FIRST_TRADING_SEED;
 use crate::dice::Dice;
-use crate::{Hardware, Setup, Weather, ms, replica};
+use crate::{Hardware, Setup, Weather, ms, replica, trade_tables};
 
 /// One seed in so many has a liar and an outage together, and so has every seed from this one on.
 const OUTAGE_ONE_IN: u64 = 5;
@@ -116,7 +117,7 @@ impl Plan {
                 shards,
                 members: 8,
                 timing,
-                tables: vec![],
+                tables: if seed >= FIRST_TRADING_SEED { trade_tables() } else { Vec::new() },
                 hardware: hardware(dice, seed),
             },
             weather: weather(dice, is_fair),
