@@ -25,5 +25,17 @@ The first design had the debit that begins a round read the account. A large ins
 It now reads a second counter, of debits alone. Credits can only help, so for them a lower bound will do: the voter checks the stated balance against the committed adds
 that it has from before the debit's stamp. The cost is one more add and one more read in each payment, both in the account's own shard.
 
-A replica counts its budget from the store and from a small map of unsealed debits by epoch. The map may count too much and never too little, which is what lets it ignore
+A replica counts its budget from the store and from a small map of unsealed debits by time. The map may count too much and never too little, which is what lets it ignore
 spilling. Nothing new is on disk, and a wiped replica gets its count back with its hand-over.
+
+## Close to the limit
+
+`bench --shards 3 --rate 1500 --seconds 8 --credit-limit 400000` takes the largest insurer to its limit. These are single runs on a busy machine.
+
+| | payments that ended in a conflict | denied at the limit |
+|---|---|---|
+| Debits summed by epoch | 151 | 0: it never got there |
+| Summed by slices of 4 ms | 2 | 122 |
+
+A new round was being charged for the old round's debits in the same second, which near the limit was its whole budget. Both runs had one client's transactions take turns at
+beginning a round, so that those who wait can join the new one.

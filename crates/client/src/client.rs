@@ -11,6 +11,7 @@ use ledgerline_protocol::{
     Charter, Entry, Header, Health, Key, MemberId, Party, Phase, Proof, Refusal, ReplicaId,
     SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
 };
+use tokio::sync::Mutex;
 
 use crate::chain::SharedChain;
 use crate::clock::Clock;
@@ -38,6 +39,7 @@ struct Shared {
     concurrency: ConcurrencyLimit,
     queues: Queues,
     read_cache: ReadCache,
+    round_turn: Mutex<()>,
 }
 
 /// What became of a transaction, for good.
@@ -65,6 +67,7 @@ impl Client {
             concurrency,
             queues: Queues::default(),
             read_cache: ReadCache::default(),
+            round_turn: Mutex::default(),
         })))
     }
 
@@ -105,6 +108,10 @@ impl Client {
 
     pub(crate) fn queues(&self) -> &Queues {
         &self.0.queues
+    }
+
+    pub(crate) fn round_turn(&self) -> &Mutex<()> {
+        &self.0.round_turn
     }
 
     pub(crate) fn read_cache(&self) -> &ReadCache {

@@ -1,9 +1,13 @@
 //! Fitting a transaction's debits into the rounds of their accounts. See [`CreditLine`].
 
+use std::mem::replace;
+
 use futures::future::BoxFuture;
 use futures::try_join;
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{CreditLine, Draft, Entry, Fields, Key, Round, Write};
+use tokio::sync::MutexGuard;
+use tokio::time::timeout;
 
 use crate::driver::now;
 use crate::reading::{Reading, Recall, total_of};
@@ -16,48 +20,76 @@ struct Debit {
     line: CreditLine,
 }
 
+impl Debit {
+    fn round(&self, entry: &Entry) -> Option<Round> {
+        let record = if let Entry::Record { value, .. } = entry { Fields::of(value) } else { None };
+        self.line.open_round(record).filter(|round| self.amount <= round.budget())
+    }
+}
+
+/// A client's transactions begin rounds one at a time, since all but one would conflict.
+pub(crate) type Turn<'a> = Option<MutexGuard<'a, ()>>;
+
 impl Client {
     /// Has each debit join its account's round, or begin a new one. `refusals` counts the earlier
-    /// attempts for which the replicas found no cover.
+    /// attempts for which the replicas found no cover. Keep the result until the draft is decided.
     pub(crate) async fn cover(
         &self,
         draft: &mut Draft,
         reading: Reading,
         refusals: u32,
-    ) -> Result<(), Error> {
-        let charter = self.charter().at(now());
-        let debit = |(account, write): (&Key, &Write)| {
-            let Write::Add(amount @ ..0) = write else { return None };
-            let line = charter.locate(account).ok()?.credit_line(charter)?;
-            // Any other member's debit is going to be denied, and it may not read the round.
-            let may_debit = charter.locate(account).ok()?.may_write(charter.member(self.member()));
-            may_debit.then(|| Debit {
-                account: account.clone(),
-                amount: -i128::from(*amount),
-                line,
-            })
-        };
-        for debit in Vec::from_iter(draft.writes.iter().filter_map(debit)) {
-            let entry = self.round_entry(&debit.line.round, reading).await?;
-            let record =
-                if let Entry::Record { value, .. } = &entry { Fields::of(value) } else { None };
-            let has_room = match (debit.line.open_round(record), refusals) {
-                (Some(round), 0) => debit.amount <= round.budget(),
-                // Many are refused together, and it is enough that one of them begins a round.
-                (Some(round), 1) => {
-                    let debited =
-                        total_of(&self.read_entry(debit.line.debits.clone(), reading).await?);
-                    debited - round.debited + debit.amount <= round.budget() / 2
-                }
-                _ => false,
-            };
-            if has_room {
+    ) -> Result<Turn<'_>, Error> {
+        let mut turn = None;
+        for debit in self.debits(draft) {
+            let mut entry = self.round_entry(&debit.line.round, reading).await?;
+            let mut joins = self.has_room(&debit, &entry, reading, refusals).await?;
+            if !joins && turn.is_none() {
+                let waiting = timeout(reading.deadline.since(now()), self.round_turn().lock());
+                let taken = waiting.await.map_err(|_| Error::Conflict)?;
+                let afresh = Reading { recall: Recall::Nothing, ..reading };
+                let before =
+                    replace(&mut entry, self.round_entry(&debit.line.round, afresh).await?);
+                joins = entry != before && debit.round(&entry).is_some();
+                turn = (!joins).then_some(taken);
+            }
+            if joins {
                 draft.read(debit.line.round, &entry);
             } else {
                 self.begin_round(draft, debit, reading).await?;
             }
         }
-        Ok(())
+        Ok(turn)
+    }
+
+    /// Those of another member's account are going to be denied, and are left out.
+    fn debits(&self, draft: &Draft) -> Vec<Debit> {
+        let charter = self.charter().at(self.now());
+        let debit = |(account, write): (&Key, &Write)| {
+            let Write::Add(amount @ ..0) = write else { return None };
+            let me = charter.in_good_standing(self.member())?;
+            let line =
+                charter.locate(account).ok().filter(|it| it.may_write(me))?.credit_line(charter)?;
+            Some(Debit { account: account.clone(), amount: -i128::from(*amount), line })
+        };
+        draft.writes.iter().filter_map(debit).collect()
+    }
+
+    async fn has_room(
+        &self,
+        debit: &Debit,
+        entry: &Entry,
+        reading: Reading,
+        refusals: u32,
+    ) -> Result<bool, Error> {
+        Ok(match (debit.round(entry), refusals) {
+            (Some(_), 0) => true,
+            // It may have been refused in a round that is over.
+            (Some(round), 1) => {
+                let debited = total_of(&self.read_entry(debit.line.debits.clone(), reading).await?);
+                debited - round.debited + debit.amount <= round.budget() / 2
+            }
+            _ => false,
+        })
     }
 
     /// Rounds seldom change, and most accounts never leave their first, which has no record. So a

@@ -200,7 +200,8 @@ impl Transaction {
     pub(crate) async fn consult(&self, rw_set: &mut ReadWriteSet) {
         let (client, mut asked) = (&self.0.client, BTreeSet::new());
         while rw_set.failed_write.is_none() {
-            let mut unread = rw_set.as_it_ran().unread(client.charter(), client.member(), now());
+            let mut unread =
+                rw_set.as_it_ran().unread(client.charter(), client.member(), client.now());
             // An account's round is chosen last, in `credit.rs`.
             let is_listed =
                 |key: &Key| client.charter().locate(key).is_ok_and(|it| !it.is_derived());

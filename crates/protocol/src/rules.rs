@@ -84,6 +84,25 @@ pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation
 }
 
 impl Part {
+    /// Roughly how much more its tables' rules may have to read than the part itself holds: every
+    /// record may search the longest line of fields that is in it. It is 0 for a part of the usual size.
+    pub fn rule_work_bytes(&self, charter: &Charter) -> usize {
+        let records = self.writes().filter_map(|(key, write)| match write {
+            Write::Put(value) if !value.is_empty() => Some((key, value)),
+            _ => None,
+        });
+        let count = records.clone().count();
+        let written = records.filter_map(|(key, value)| {
+            let line = Fields::of(value)?.as_str();
+            (count * line.len() > limits::FIELD_BYTES && charter.locate(key).ok()?.has_fields())
+                .then_some(line)
+        });
+        let quoted = self.items.iter().filter_map(|item| item.quote.as_deref());
+        let shared = self.shared.quotes.iter().filter_map(|(_, quote)| quote.as_deref());
+        let longest = quoted.chain(shared).chain(written).map(str::len).max().unwrap_or(0);
+        (count * longest).saturating_sub(limits::FIELD_BYTES)
+    }
+
     /// Checks this as `shard`'s part under `header`, which has passed [`Header::check`].
     pub fn check(
         &self,

@@ -391,7 +391,7 @@ impl Part {
         self.items.binary_search_by(|item| item.key.cmp(key)).ok().map(|place| &self.items[place])
     }
 
-    pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> {
+    pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> + Clone {
         self.items.iter().filter_map(|item| Some((&item.key, item.write.as_ref()?)))
     }
 

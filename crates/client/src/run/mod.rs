@@ -254,7 +254,7 @@ impl<'a> Run<'a> {
     }
 
     async fn vote(&self, mut draft: Draft) -> Result<Commit, Setback> {
-        self.client.cover(&mut draft, self.reading(), self.uncovered).await?;
+        let _turn = self.client.cover(&mut draft, self.reading(), self.uncovered).await?;
         let slots = self.slots_for(&draft).await?;
         let (client, checks, overtaken) = (self.client.clone(), self.checks_rules, self.overtaken);
         let writes_nothing = draft.writes.is_empty();

@@ -368,6 +368,15 @@ fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
 }
 
 #[test]
+fn a_long_list_that_many_records_may_search_is_paid_for() {
+    let work =
+        |it: Submission| it.parts.iter().map(|(_, part)| part.rule_work_bytes(&CHARTER)).max();
+    assert_eq!(work(paying(&[1, 2], 30, 60)), Some(0));
+    let lengthen = |shared: &mut Shared| shared.quotes[0].1 = Some("x".repeat(16_384).into());
+    assert_eq!(work(sharing(paying(&[1, 2], 30, 60), lengthen)), Some(3 * 16_384));
+}
+
+#[test]
 fn a_limit_goes_by_name_and_then_by_role() {
     let limit =
         |text: &str| CHARTER.locate(&text.into()).unwrap().credit_line(&CHARTER).unwrap().limit;

@@ -2,36 +2,50 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Epoch, Key, Part};
+use ledgerline_protocol::{Epoch, Key, Part, Timestamp};
 
 use crate::safety::vote_rules::Lock;
 
-/// For each account and epoch, the sum of the debits that are prepared or committed here.
+/// Debits are summed over slices of this length. A round is charged for those of the last round that
+/// share its first slice, and each debit adds up every slice that is not sealed.
+const SLICE_US: u64 = 4_000;
+
+/// For each account and slice of time, the sum of the debits that are prepared or committed here.
 ///
 /// It may count too much, which only sends debits the slow way, but never too little. So a commit
 /// stays counted until its epoch is in the store, even if it is spilled meanwhile.
 #[derive(Default)]
-pub(crate) struct Debits(BTreeMap<(Key, Epoch), i128>);
+pub(crate) struct Debits(BTreeMap<Key, BTreeMap<(u64, Epoch), i128>>);
 
 impl Debits {
-    pub fn note_lock(&mut self, epoch: Epoch, part: &Part, before: Lock, after: Lock) {
+    pub fn note_lock(
+        &mut self,
+        (ts, epoch): (Timestamp, Epoch),
+        part: &Part,
+        before: Lock,
+        after: Lock,
+    ) {
         let sign = match (before, after) {
             (Lock::None | Lock::Queued, Lock::Prepared | Lock::Committed) => 1,
             (Lock::Prepared, Lock::None) => -1,
             _ => return,
         };
         for (debits, amount) in part.debits() {
-            let sum = self.0.entry((debits.clone(), epoch)).or_default();
+            let slices = self.0.entry(debits.clone()).or_default();
+            let sum = slices.entry((ts.0 / SLICE_US, epoch)).or_default();
             *sum = (*sum + sign * i128::from(amount)).max(0);
         }
     }
 
-    pub fn since(&self, debits: &Key, first: Epoch) -> i128 {
-        let epochs = self.0.range((debits.clone(), first)..=(debits.clone(), Epoch(u64::MAX)));
-        epochs.map(|(_, sum)| sum).sum()
+    pub fn since(&self, debits: &Key, ts: Timestamp) -> i128 {
+        let slices = self.0.get(debits).map(|slices| slices.range((ts.0 / SLICE_US, Epoch(0))..));
+        slices.into_iter().flatten().map(|(_, sum)| sum).sum()
     }
 
     pub fn forget_through(&mut self, applied: Epoch) {
-        self.0.retain(|(_, epoch), _| *epoch > applied);
+        self.0.retain(|_, slices| {
+            slices.retain(|(_, epoch), _| *epoch > applied);
+            !slices.is_empty()
+        });
     }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use ledgerline_protocol::{
-    Charter, Cover, Entry, Epoch, Item, Key, KeyRange, Part, Row, Seal, Selection, Stamp,
-    Timestamp, Version, Write, decode_stored, limits,
+    Cover, Entry, Epoch, Item, Key, KeyRange, Part, Row, Seal, Selection, Stamp, Timestamp,
+    Version, Write, decode_stored, limits,
 };
 
 use super::bloom::Bloom;
@@ -361,11 +361,11 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Whether what is known here covers a debit of the transaction at `stamp`, whose reads are current.
-    pub fn covers(&self, charter: &Charter, stamp: Stamp, cover: &Cover) -> bool {
+    pub fn covers(&self, stamp: Stamp, cover: &Cover) -> bool {
         match cover {
             Cover::Budget { debits, debited, since, amount, budget } => {
                 let sealed = Stored::total(self.stored(debits).as_ref()) - debited;
-                let unsealed = self.debits.since(debits, charter.epoch_of(*since));
+                let unsealed = self.debits.since(debits, *since);
                 sealed.max(0) + unsealed + amount <= *budget
             }
             // In the middle of a catch-up the two counters may be of different seals.

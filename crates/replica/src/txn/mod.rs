@@ -246,7 +246,7 @@ impl Transactions {
         let Some(part) = transaction.part.as_ref().filter(|_| before != lock) else { return };
         cx.ledger.locks_mut().change(stamp, part, &mut transaction.handles, before, lock);
         let epoch = cx.epoch_of(stamp);
-        cx.ledger.debits_mut().note_lock(epoch, part, before, lock);
+        cx.ledger.debits_mut().note_lock((stamp.ts, epoch), part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);
         if lock == Lock::Committed {
             cx.policy.committed(part);

@@ -43,8 +43,7 @@ pub(super) fn freshness(cx: &Context, part: &Part) -> Freshness {
 
 /// Rule 6, for first votes only: each debit is within its account's credit limit.
 fn is_covered(cx: &Context, header: &Header, part: &Part) -> bool {
-    part.covers(&cx.charter, header)
-        .all(|cover| cx.ledger.covers(&cx.charter, header.stamp(), &cover))
+    part.covers(&cx.charter, header).all(|cover| cx.ledger.covers(header.stamp(), &cover))
 }
 
 impl Transactions {
@@ -254,10 +253,13 @@ impl Transactions {
     ) -> Result<Ruling, Objection> {
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         let abort = |reason| Ok(Ruling::Cast(Ballot::abort(reason)));
-        if part.charter_record().is_some() {
-            // Rule 1 is cheap for any other part.
+        // Rule 1 is cheap, unless it checks a charter or goes through long lists many times.
+        let work_bytes = part
+            .charter_record()
+            .map_or_else(|| part.rule_work_bytes(&cx.charter), |_| CHANGE_WORK_BYTES);
+        if work_bytes > 0 {
             cx.policy.check(author, cx.now)?;
-            cx.policy.spend(author, Work::Checking, CHANGE_WORK_BYTES, cx.now);
+            cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
         }
         let verdict = self.verdict(cx, header, part);
         let admitted =
@@ -289,7 +291,8 @@ impl Transactions {
         match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
             Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
             Ruling::Cast(ballot)
-                if ballot.vote() == Vote::Commit && !is_covered(cx, header, part) =>
+                if ballot.vote().decision() == Decision::Commit
+                    && !is_covered(cx, header, part) =>
             {
                 abort(Reason::Uncovered)
             }
