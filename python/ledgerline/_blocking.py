@@ -60,6 +60,17 @@ class Snapshot(BaseSnapshot, _Reader):
 
     _native: _native.Snapshot
 
+    def by_index(
+        self,
+        index: str,
+        *leading: str,
+        limit: int,
+        after: str | None = None,
+        through: str | None = None,
+    ) -> list[tuple[str, str]]:
+        """The first keys in one of a table's indexes, each with its place: the next `after`."""
+        return _wait(self._native.by_index(index, list(leading), after, through, limit))
+
 
 class Feed(BaseFeed[T]):
     """An endless iterator. No exception loses an item: just go on iterating."""

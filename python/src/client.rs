@@ -141,6 +141,22 @@ impl Snapshot {
         let (snapshot, range) = (self.snapshot.clone(), range(prefix, after));
         Call::new(self.runtime, async move { Ok(rows(snapshot.scan(range, limit).await?)) })
     }
+
+    fn by_index(
+        &self,
+        index: String,
+        leading: Vec<String>,
+        after: Option<String>,
+        through: Option<String>,
+        limit: usize,
+    ) -> Call {
+        let (snapshot, listing) =
+            (self.snapshot.clone(), rust::Listing { index, leading, after, through });
+        Call::new(self.runtime, async move {
+            let listed = snapshot.list(&listing, limit).await?.into_iter();
+            Ok(Vec::from_iter(listed.map(|it| (it.key.to_string(), it.place))))
+        })
+    }
 }
 
 pub fn bytes(value: Value) -> Vec<u8> {

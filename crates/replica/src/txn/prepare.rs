@@ -291,8 +291,7 @@ impl Transactions {
         match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
             Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
             Ruling::Cast(ballot)
-                if ballot.vote().decision() == Decision::Commit
-                    && !is_covered(cx, header, part) =>
+                if !matches!(ballot.vote(), Vote::Abort(_)) && !is_covered(cx, header, part) =>
             {
                 abort(Reason::Uncovered)
             }
