@@ -22,13 +22,15 @@ fn a_slice_of_seeds_passes() {
     assert_eq!(sweep.passed, seeds);
 }
 
+/// The second stretch has a liar and an outage together as well.
 #[test]
 fn a_slice_of_seeds_that_trade_passes() {
-    let (first, cores) = (random::FIRST_TRADING_SEED, std::thread::available_parallelism());
-    let sweep =
-        random::sweep(first..first + SEEDS_PER_CORE, cores.map_or(1, NonZeroUsize::get), 1, |_| {});
-    if let Some(failure) = sweep.failures.first() {
-        panic!("{failure}");
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    for first in [random::FIRST_TRADING_SEED, 3 * random::FIRST_TRADING_SEED] {
+        let sweep = random::sweep(first..first + SEEDS_PER_CORE, cores, 1, |_| {});
+        if let Some(failure) = sweep.failures.first() {
+            panic!("{failure}");
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 
 use super::paths::Path;
 use super::plan::Cargo;
-use super::trade::{Bill, FIRST_TRADING_SEED};
+use super::trade::{Bill, trades};
 use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
 use crate::auditor::covered;
 use crate::{Ticket, ms};
@@ -116,14 +116,15 @@ impl Run {
             let (delay, errand) = (self.dice.up_to(spread), self.draw_errand());
             self.schedule(delay, Action::Begin(Box::new(errand)));
         }
-        if self.plan.setup.seed >= FIRST_TRADING_SEED {
+        if trades(self.plan.setup.seed) {
             self.pay_bills(spread);
         }
     }
 
     /// Several at once, all from one purse.
     fn pay_bills(&mut self, spread: Duration) {
-        let is_hostile = self.dice.chance(0.5);
+        // A fair run holds that no honest member is ever throttled, so none may overrun its window.
+        let is_hostile = self.plan.is_fair || self.dice.chance(0.5);
         let payer = if is_hostile { HOSTILE_MEMBERS[0] } else { HONEST_MEMBERS[0] };
         for _ in 0..self.dice.within(2..=4) {
             let misbehaviour = self.dice.pick(&Misbehaviour::ALL);

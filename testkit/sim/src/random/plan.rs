@@ -8,7 +8,7 @@ use ledgerline_protocol::{ReplicaId, Timing};
 
 use super::faults::Fault;
 use super::paths::Path;
-use super::trade::FIRST_TRADING_SEED;
+use super::trade::trades;
 use crate::dice::Dice;
 use crate::{Hardware, Setup, Weather, ms, replica, trade_tables};
 
@@ -117,7 +117,7 @@ impl Plan {
                 shards,
                 members: 8,
                 timing,
-                tables: if seed >= FIRST_TRADING_SEED { trade_tables() } else { Vec::new() },
+                tables: if trades(seed) { trade_tables() } else { Vec::new() },
                 hardware: hardware(dice, seed),
             },
             weather: weather(dice, is_fair),

@@ -7,8 +7,12 @@ use ledgerline_protocol::{Draft, Entry, Fields, Key, MemberId, Round, Write};
 use crate::CREDIT_LIMIT;
 use crate::dice::Dice;
 
-/// The seeds from this one on have bills among their errands.
-pub const FIRST_TRADING_SEED: u64 = 1_000_000_000_000;
+/// The seeds in every second stretch of this length have bills among their errands.
+pub const FIRST_TRADING_SEED: u64 = 500_000_000_000;
+
+pub fn trades(seed: u64) -> bool {
+    (seed / FIRST_TRADING_SEED) % 2 == 1
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Cheat {
