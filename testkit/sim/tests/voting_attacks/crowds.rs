@@ -211,10 +211,11 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
     };
     // The victim tries again only after a pause, as the real client does.
     let mut victim: Option<Victim> = None;
-    for tick in 0..800 {
+    for tick in 0..80 {
         appeal(&mut world, &all[..3], all[3]);
         appeal(&mut world, &all[3..], all[0]);
-        if tick >= 50 && tick % 20 == 0 {
+        world.run_for(ms(94));
+        if tick >= 5 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
             assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
