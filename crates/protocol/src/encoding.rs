@@ -24,7 +24,13 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 /// Fails on anything that [`encode`] would not have produced, trailing bytes included, and on more
 /// than [`limits::FRAME_FIELDS`] fields.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    Ok(borsh::from_reader(&mut Rationed { bytes, fields_left: limits::FRAME_FIELDS })?)
+    decode_counting(bytes).map(|(value, _)| value)
+}
+
+/// [`decode`], which also says how many fields there were.
+pub fn decode_counting<T: BorshDeserialize>(bytes: &[u8]) -> Result<(T, usize), DecodeError> {
+    let mut reader = Rationed { bytes, fields_left: limits::FRAME_FIELDS };
+    Ok((borsh::from_reader(&mut reader)?, limits::FRAME_FIELDS - reader.fields_left))
 }
 
 /// [`decode`] without the limit on fields, for what a replica has itself stored. Whatever got past the

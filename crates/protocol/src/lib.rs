@@ -47,7 +47,7 @@ pub use check::{Check, CheckedRead, Finding};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;
-pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_stored, encode};
+pub use encoding::{DecodeError, WIRE_VERSION, decode, decode_counting, decode_stored, encode};
 pub use evidence::{
     Appeal, Appealed, Certificate, Evidence, Final, Justification, Justified, Votes,
 };

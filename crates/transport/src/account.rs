@@ -18,12 +18,22 @@ pub(crate) struct Account {
     /// Of the poll numbered `round`.
     spent_bytes: usize,
     round: u64,
+    /// It owes the shares until so many bytes have been offered to each member.
+    owes_until: usize,
 }
 
 impl Account {
     /// Whether the party has anything left of its `share` of the poll numbered `round`.
     pub fn may_read(&self, round: u64, share: usize) -> bool {
-        self.round != round || self.spent_bytes < share
+        share > if self.round == round { self.spent_bytes } else { 0 }
+    }
+
+    pub fn owed(&self, offered: usize) -> usize {
+        self.owes_until.saturating_sub(offered)
+    }
+
+    pub fn owe(&mut self, offered: usize, bytes: usize) {
+        self.owes_until = self.owes_until.max(offered) + bytes;
     }
 
     pub fn held_bytes(&self) -> usize {

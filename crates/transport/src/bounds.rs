@@ -46,6 +46,11 @@ pub const POLL_BYTES: usize = 2 << 20;
 /// record costs the same, since one of 27 bytes can make us derive a key.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
+/// What each field of a member's message costs it, beyond those that an ordinary one has. A long list
+/// of empty ones is far more work than its bytes. That shows only afterwards, so later shares pay for it.
+pub const FIELD_CHARGE_BYTES: usize = 64;
+pub const FREE_FIELDS: usize = 512;
+
 /// What a step of a handshake costs of the one share that all handshakes have between them. At
 /// a client the last step costs the whole share.
 pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;

@@ -74,6 +74,8 @@ pub struct Endpoint {
 
     /// Counts polls.
     round: u64,
+    /// The sum of a member's shares of all the polls so far.
+    offered: usize,
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
     staging: Staging,
@@ -106,6 +108,7 @@ impl Endpoint {
             accept_scheduled: false,
             may_be_overfull: false,
             round: 0,
+            offered: 0,
             readable: Vec::new(),
             staging: Staging::default(),
             deferred: BinaryHeap::new(),

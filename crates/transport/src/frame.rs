@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::limits::FRAME_BYTES;
-use ledgerline_protocol::{Message, decode};
+use ledgerline_protocol::{Message, decode_counting};
 
 use crate::Rejection;
+use crate::bounds::FREE_FIELDS;
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -42,17 +43,19 @@ impl Frame<&Message> {
 #[derive(Default)]
 pub struct Inbox {
     unfinished: Vec<u8>,
+    /// The fields that have been decoded beyond the free ones, until someone pays for them.
+    pub(crate) extra_fields: usize,
 }
 
 impl Inbox {
     /// Adds the frames that `bytes` complete to `frames`. After an error the stream is useless.
     pub fn feed(&mut self, bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Rejection> {
         if self.unfinished.is_empty() {
-            self.unfinished = decode_whole_frames(bytes, frames)?.to_vec();
+            self.unfinished = decode_whole_frames(bytes, frames, &mut self.extra_fields)?.to_vec();
             return Ok(());
         }
         self.unfinished.extend_from_slice(bytes);
-        let rest = decode_whole_frames(&self.unfinished, frames)?;
+        let rest = decode_whole_frames(&self.unfinished, frames, &mut self.extra_fields)?;
         if rest.len() < self.unfinished.len() {
             self.unfinished = rest.to_vec();
         }
@@ -68,6 +71,7 @@ impl Inbox {
 fn decode_whole_frames<'a>(
     mut bytes: &'a [u8],
     frames: &mut Vec<Frame>,
+    extra_fields: &mut usize,
 ) -> Result<&'a [u8], Rejection> {
     while let Some((prefix, rest)) = bytes.split_first_chunk() {
         let length = u32::from_le_bytes(*prefix) as usize;
@@ -75,7 +79,9 @@ fn decode_whole_frames<'a>(
             return Err(Rejection::Oversized);
         }
         let Some((body, rest)) = rest.split_at_checked(length) else { break };
-        frames.push(decode(body).map_err(|_| Rejection::Malformed)?);
+        let (frame, fields) = decode_counting(body).map_err(|_| Rejection::Malformed)?;
+        frames.push(frame);
+        *extra_fields += fields.saturating_sub(FREE_FIELDS);
         bytes = rest;
     }
     Ok(bytes)

@@ -5,12 +5,14 @@ mod common;
 use std::collections::HashSet;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::Instant;
 
 use common::*;
-use ledgerline_protocol::limits::FRAME_BYTES;
+use ledgerline_protocol::limits::{FRAME_BYTES, PART_ITEMS};
 use ledgerline_protocol::{
-    Address, ConsortiumId, Key, MemberId, Message, Party, Peer, Query, Request, SecretKey, Target,
+    Address, ConsortiumId, Item, Key, MemberId, Message, Part, Party, Peer, Query, Request,
+    SecretKey, Submission, Target,
 };
 use ledgerline_transport::bounds::{
     CONNECTION_OUTPUT_BYTES, ENDPOINT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES,
@@ -334,6 +336,27 @@ fn a_crowd_of_flooders_cannot_make_a_poll_long() {
     // Each is read to the end of a TLS record, which may hold a thousand of these.
     assert!(server.events.len() < 40 * 1_500, "{}", server.events.len());
     assert!(server.sender_of(&health(1)).is_some());
+}
+
+#[test]
+fn a_member_pays_for_long_lists_of_empty_fields() {
+    let mut server = Node::server();
+    let mut member = server.member(0);
+    introduce(&mut server, &mut member, 0);
+    let Submission { header, parts } = ledgerline_samples::payment();
+    let items = vec![Item::new("", None, None); PART_ITEMS];
+    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let junk = Message::from(Request::Prepare { header, part, slow: false });
+    // All of them together have fewer bytes than a share.
+    (0..20).for_each(|_| member.tell_server(&junk));
+    let mut heard = 0;
+    while heard < 20 {
+        server.events.clear();
+        member.turn();
+        server.turn();
+        assert!(server.messages().count() <= 4);
+        heard += server.messages().count();
+    }
 }
 
 #[test]

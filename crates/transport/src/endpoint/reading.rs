@@ -7,7 +7,8 @@ use ledgerline_protocol::{Address, Message, Party};
 use super::{Endpoint, Event};
 use crate::Rejection;
 use crate::bounds::{
-    HANDSHAKE_CHARGE_BYTES, LEAST_SHARE_BYTES, PARTY_INPUT_BYTES, POLL_BYTES, SHARE_BYTES,
+    FIELD_CHARGE_BYTES, HANDSHAKE_CHARGE_BYTES, LEAST_SHARE_BYTES, PARTY_INPUT_BYTES, POLL_BYTES,
+    SHARE_BYTES,
 };
 use crate::connection::Stage;
 use crate::fault::Fault;
@@ -34,6 +35,7 @@ impl Endpoint {
             self.take_turns(member_share, &mut spent);
             member_share *= 2;
         }
+        self.offered += member_share / 2;
     }
 
     /// Adds what members have spent of their shares to `spent`.
@@ -75,7 +77,8 @@ impl Endpoint {
             };
             let is_member = matches!(payer, Some(Party::Member(_)));
             let share = if is_member { member_share } else { SHARE_BYTES };
-            if !self.accounts.of(payer).may_read(self.round, share) {
+            let account = self.accounts.of(payer);
+            if !account.may_read(self.round, share.saturating_sub(account.owed(self.offered))) {
                 return Ok(turn);
             }
             turn = Turn::CutShort;
@@ -83,7 +86,11 @@ impl Endpoint {
             // Small messages cost several times their length, and a read must not go far beyond the share.
             let (most, mut charge) = (READ_BYTES.min(share / 8), 0);
             let read = connection.read(&mut self.scratch[..most], &mut self.frames, &mut charge);
-            *spent += if is_member { charge } else { 0 };
+            let for_fields = mem::take(&mut connection.inbox.extra_fields) * FIELD_CHARGE_BYTES;
+            if is_member {
+                account.owe(self.offered, for_fields);
+                *spent += charge + for_fields;
+            }
             let count = *read.as_ref().unwrap_or(&0);
             // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
             let has_ended =
