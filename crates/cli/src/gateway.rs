@@ -1,6 +1,8 @@
 //! `ledgerline gateway`: a member's own HTTP front door, with the console.
 
 pub mod claims;
+mod fhir;
+mod harbor;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -8,7 +10,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use ledgerline_client::{Client, read_charter, read_key};
-use ledgerline_gateway::{Gateway, Token};
+use ledgerline_gateway::{Application, Gateway, Token};
+use ledgerline_harbor::Directory;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -29,13 +32,20 @@ pub struct Arguments {
     /// It speaks plain HTTP, so put a TLS proxy in front of any address but loopback.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7600")]
     listen: SocketAddr,
+
+    /// What the references in your FHIR Claims mean on the exchange. See docs/fhir.md.
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     tokio::runtime::Runtime::new()?.block_on(serve(arguments))
 }
 
-async fn serve(Arguments { charter, key, token_file, listen }: Arguments) -> anyhow::Result<()> {
+async fn serve(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { charter, key, token_file, listen, directory } = arguments;
+    let directory = directory.map(|path| crate::shell::read_file(&path, Directory::from_json));
+    let directory = directory.transpose()?.unwrap_or_default();
     let client = Client::connect(Arc::new(read_charter(charter)?), &read_key(key)?).await?;
     let token = Token::read_or_create(&token_file)?;
     let listener = bind(listen).await?;
@@ -49,18 +59,23 @@ async fn serve(Arguments { charter, key, token_file, listen }: Arguments) -> any
     };
     println!("The gateway of {} is at http://{}", client.name(), listener.local_addr()?);
     println!("Its token is in {}. Press Ctrl-C to stop it.", token_file.display());
-    gateway(client, token).serve(listener, stop).await;
+    gateway(client, token, directory).serve(listener, stop).await;
     Ok(())
 }
 
-/// With claims in its console, if the consortium has any.
-pub fn gateway(client: Client, token: Token) -> Gateway {
+/// With routes for claims, and claims in its console, if the consortium has any.
+pub fn gateway(client: Client, token: Token, directory: Directory) -> Gateway {
     let tables = &client.charter().terms().tables;
     let runs_harbor = ledgerline_harbor::tables()
         .iter()
         .all(|ours| tables.iter().any(|table| table.pattern == ours.pattern));
     let gateway = Gateway::new(client.clone(), token);
-    if runs_harbor { gateway.with_panel(claims::panel(client)) } else { gateway }
+    if !runs_harbor {
+        return gateway;
+    }
+    let routes = harbor::routes(client.clone()).merge(fhir::routes(client.clone(), directory));
+    let application = Application { routes, open: fhir::open_routes(), wrap: fhir::with_outcomes };
+    gateway.with_application(application).with_panel(claims::panel(client))
 }
 
 pub async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {

@@ -12,7 +12,7 @@ const GROUPS: [(&str, &[&str]); 3] = [
     ("Try it", &["demo", "dev"]),
     (
         "Read and write",
-        &["get", "scan", "list", "put", "txn", "watch", "import", "export", "claim", "fhir"],
+        &["get", "scan", "list", "put", "txn", "watch", "import", "export", "claim", "fhir", "x12"],
     ),
     ("Check", &["outcome", "receipt", "verify", "status", "audit"]),
 ];

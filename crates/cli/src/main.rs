@@ -11,6 +11,7 @@ mod keygen;
 mod liar;
 mod money;
 mod playground;
+mod sealed;
 mod shell;
 mod telling;
 mod verify;

@@ -91,7 +91,8 @@ impl Playground {
         let (sender, orders) = mpsc::channel(WAITING_ORDERS);
         let charter = cluster.charter().clone();
         let controls = Controls { charter, orders: sender, settings: settings.clone() };
-        let gateway = gateway(exchange.insurer.clone(), token).with_panel(panel(controls));
+        let gateway = gateway(exchange.insurer.clone(), token, Default::default())
+            .with_panel(panel(controls));
 
         let mut tasks = JoinSet::new();
         let exchange = Exchange { meter: gateway.meter(), ..exchange.clone() };

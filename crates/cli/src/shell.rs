@@ -17,12 +17,14 @@ mod saving;
 mod status;
 mod watch;
 mod write;
+mod x12;
 
 use std::process::ExitCode;
 
 use tokio::runtime::Builder;
 
 pub use failure::EXIT_CODES;
+pub use fhir::read as read_file;
 pub use member::{DEVELOPMENT_CHARTER, patiently};
 use member::{Member, Membership};
 
@@ -50,6 +52,8 @@ pub enum Command {
     Claim(Invocation<claim::Arguments>),
     /// Submit FHIR Claims, and get ClaimResponses.
     Fhir(Invocation<fhir::Arguments>),
+    /// Submit X12 837 claims, and get 999s and 835s.
+    X12(Invocation<x12::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),
     /// Get a transaction's receipt: its place under every touched shard's seal. Keep it for disputes.
@@ -82,6 +86,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Export(invocation) => invocation.run(export::run),
         Command::Claim(invocation) => invocation.run(claim::run),
         Command::Fhir(invocation) => invocation.run(fhir::run),
+        Command::X12(invocation) => invocation.run(x12::run),
         Command::Outcome(invocation) => invocation.run(outcome::outcome),
         Command::Receipt(invocation) => invocation.run(outcome::receipt),
         Command::Audit(invocation) => invocation.run(audit::run),

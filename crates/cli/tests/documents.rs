@@ -12,12 +12,23 @@ fn check(path: &str) {
     let plan = Plan::new(2, 340).with_liars(|shard| kinds[usize::from(shard.0)].into());
     let (cluster, folder) = (TestCluster::start(&plan), tempfile::tempdir().unwrap());
     std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
-    examples::check(path, folder.path(), &[]);
+    let samples = concat!(env!("CARGO_MANIFEST_DIR"), "/../x12/samples");
+    examples::check(path, folder.path(), &[("SAMPLES", samples)]);
 }
 
 #[test]
 fn the_guide() {
     check("docs/guide.md");
+}
+
+#[test]
+fn the_billing_page() {
+    check("docs/billing.md");
+}
+
+#[test]
+fn the_x12_page() {
+    check("docs/x12.md");
 }
 
 #[test]

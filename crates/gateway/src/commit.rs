@@ -164,7 +164,7 @@ pub async fn commit(
 
 /// An empty key is what a script sends when its variable is unset. Taking it as a key would drop
 /// every commit but the first, and ignoring it would allow repeats.
-fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, Problem> {
+pub fn idempotency_key(headers: &HeaderMap) -> Result<Option<Vec<u8>>, Problem> {
     // The IETF's draft quotes the key, and most callers do not.
     let unquoted = |key: &[u8]| match key {
         [b'"', inside @ .., b'"'] => inside.to_vec(),

@@ -22,11 +22,12 @@ mod status;
 mod survey;
 mod token;
 
+pub use commit::idempotency_key;
 pub use console::Panel;
 pub use extract::{Body, Parameters};
 pub use meter::Meter;
 pub use problem::{Problem, ProblemType};
-pub use server::Gateway;
+pub use server::{Application, Gateway};
 pub use token::{Token, TokenError};
 
 /// The forms of its JSON, which the shell's commands share.

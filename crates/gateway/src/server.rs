@@ -29,6 +29,17 @@ const LIMITS: Limits = Limits { connections: 4_096, patience: Duration::from_sec
 pub struct Gateway {
     shared: Arc<Shared>,
     panels: Vec<Panel>,
+    application: Option<Application>,
+}
+
+/// Routes that know something that the database does not, such as what a claim is.
+pub struct Application {
+    /// These need the token, as the API does.
+    pub routes: Router,
+    /// These do not, so they must say nothing of the data or the member.
+    pub open: Router,
+    /// Goes around the whole gateway, so that it can give errors in a form of its own.
+    pub wrap: fn(Router) -> Router,
 }
 
 /// What every handler can reach.
@@ -58,7 +69,11 @@ impl Gateway {
             meter: Meter::default(),
             metrics: Metrics::new(),
         };
-        Gateway { shared: Arc::new(shared), panels: Vec::new() }
+        Gateway { shared: Arc::new(shared), panels: Vec::new(), application: None }
+    }
+
+    pub fn with_application(self, application: Application) -> Gateway {
+        Gateway { application: Some(application), ..self }
     }
 
     pub fn with_panel(mut self, panel: Panel) -> Gateway {
@@ -82,7 +97,7 @@ impl Gateway {
     }
 
     fn router(self) -> Router {
-        let Gateway { shared, panels } = self;
+        let Gateway { shared, panels, application } = self;
         let admit = from_fn_with_state(shared.clone(), guard::admit);
         let (routes, document) = OpenApiRouter::new()
             .routes(routes!(reads::get))
@@ -109,7 +124,12 @@ impl Gateway {
         for panel in panels {
             router = router.merge(panel.routes.route_layer(admit.clone()));
         }
-        router
+        let mut wrap: fn(Router) -> Router = |router| router;
+        if let Some(application) = application {
+            router = router.merge(application.routes.route_layer(admit)).merge(application.open);
+            wrap = application.wrap;
+        }
+        let router = router
             .fallback(async || {
                 Problem::new(ProblemType::NotFound, "see /openapi.json for the routes")
             })
@@ -117,6 +137,7 @@ impl Gateway {
                 Problem::new(ProblemType::MethodNotAllowed, "see the Allow header")
             })
             .layer(DefaultBodyLimit::max(BODY_BYTES))
-            .layer(from_fn_with_state(shared, guard::observe))
+            .layer(from_fn_with_state(shared, guard::observe));
+        wrap(router)
     }
 }

@@ -116,14 +116,8 @@ impl Bill {
         Correct { replaces: latest.id.id, with }.run(transaction).await?;
         Ok(Billed { claim: self.id().clone(), effect: Effect::Corrected })
     }
-}
 
-impl Operation for Bill {
-    const NAME: &str = "bill";
-
-    type Output = Billed;
-
-    async fn run(&self, transaction: &Transaction) -> Result<Billed, Error> {
+    async fn save_under_its_name(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let replaces = match &self.purpose {
             Purpose::Void(ids) => return self.void(transaction, ids).await,
             Purpose::Replace(ids) => Some(ids),
@@ -148,5 +142,23 @@ impl Operation for Bill {
         let note = [&self.content[..], &billed.claim.id.to_be_bytes()].concat();
         transaction.create(self.note_key(), note);
         Ok(billed)
+    }
+}
+
+impl Operation for Bill {
+    const NAME: &str = "bill";
+
+    type Output = Billed;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Billed, Error> {
+        match (self.save_under_its_name(transaction).await, &self.purpose) {
+            // A correction that keeps the name of an earlier version is told from it by what it says.
+            (Err(Error::IdentifierReused), Purpose::Replace(_)) => {
+                let name = Name::of(&hex::encode([self.name.0, self.content].concat()));
+                let submit = Submit { claim: self.id().numbered(name.id()), ..self.submit.clone() };
+                Bill { name, submit, ..self.clone() }.save_under_its_name(transaction).await
+            }
+            (result, _) => result,
+        }
     }
 }

@@ -11,7 +11,7 @@ mod served;
 #[cfg(test)]
 mod tests;
 
-pub use bill::{Flaw, Rejected, is_claim, read, read_all};
+pub use bill::{Flaw, Rejected, is_claim, patient_named, read, read_all};
 pub use case::{Action, Settle};
 pub use response::ClaimResponse;
 pub use served::{claim_named, claim_resource, number_in, resource_id};

@@ -22,6 +22,7 @@ mod pricing;
 mod records;
 mod story;
 mod tables;
+pub mod x12;
 
 pub use amending::{Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Effect};

@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use ledgerline_fuzz::{CHARTER, MESSAGE, PROOF, Target, VOTE_LOG};
+use ledgerline_fuzz::{CHARTER, CLAIMS, MESSAGE, PROOF, Target, VOTE_LOG, X12};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -59,4 +59,14 @@ fn no_proof_is_forged() {
 #[test]
 fn no_files_break_the_vote_log() {
     check(VOTE_LOG, 2_000);
+}
+
+#[test]
+fn no_837_breaks_its_reader_or_what_is_written_back() {
+    check(X12, 30_000);
+}
+
+#[test]
+fn no_resource_or_record_breaks_the_readers_of_claims() {
+    check(CLAIMS, 30_000);
 }

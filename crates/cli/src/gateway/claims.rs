@@ -3,11 +3,11 @@
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use ledgerline_client::{Client, Key};
-use ledgerline_gateway::{Panel, Parameters, Problem, ProblemType};
-use ledgerline_harbor::{ClaimId, Error, Inquire, Operation};
-use serde::Deserialize;
+use ledgerline_client::Client;
+use ledgerline_gateway::{Panel, Parameters, Problem};
+use ledgerline_harbor::{Inquire, Operation};
 
+use super::harbor::{Named, claim_id, problem};
 use crate::telling::{Step, steps};
 
 pub fn panel(client: Client) -> Panel {
@@ -15,23 +15,11 @@ pub fn panel(client: Client) -> Panel {
     Panel { name: "claims", script: include_str!("claims.js"), routes }
 }
 
-#[derive(Deserialize)]
-struct Asked {
-    claim: String,
-}
-
 /// The page asks the gateway who wrote each record.
 async fn history(
     State(client): State<Client>,
-    Parameters(asked): Parameters<Asked>,
+    Parameters(asked): Parameters<Named>,
 ) -> Result<Json<Vec<Step>>, Problem> {
-    let not_found = |detail| Problem::new(ProblemType::NotFound, detail);
-    let id = ClaimId::from_key(&Key::from(asked.claim)).ok_or_else(|| {
-        not_found("a claim's key is claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER")
-    })?;
-    match (Inquire { claim: id }).save(&client).await {
-        Ok(story) => Ok(Json(steps(&story.value))),
-        Err(Error::Ledger(error)) => Err(error.into()),
-        Err(_) => Err(not_found("there is no such claim")),
-    }
+    let story = Inquire { claim: claim_id(&asked.claim)? }.save(&client).await.map_err(problem)?;
+    Ok(Json(steps(&story.value)))
 }

@@ -7,6 +7,7 @@ pub mod examples;
 pub mod exchange;
 pub mod load;
 pub mod tampering;
+pub mod tools;
 
 use std::ffi::OsStr;
 use std::ops::{Deref, DerefMut};

@@ -1,5 +1,6 @@
 //! The gateway and its console, on real clusters with liars in them.
 
+mod billing;
 #[path = "../common/mod.rs"]
 mod common;
 mod console;
@@ -9,32 +10,15 @@ mod transactions;
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
+use common::tools::{repository, succeed, tool};
 use common::{BINARY, TestCluster, eventually};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::MemberId;
 use serde_json::Value;
 use tempfile::TempDir;
-
-fn repository() -> &'static Path {
-    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
-}
-
-/// A program from `requirements.txt`, which is installed if it has to be.
-fn tool(name: &str) -> Command {
-    succeed(&mut Command::new(repository().join("scripts/test-tools.sh")));
-    Command::new(repository().join("target/test-tools/bin").join(name))
-}
-
-#[track_caller]
-fn succeed(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    let [said, complained] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
-    assert!(output.status.success(), "{:?} failed:\n{said}{complained}", command.get_program());
-    said.into_owned()
-}
 
 fn cluster_with_liars() -> TestCluster {
     let kinds = ["forge", "equivocate"];
@@ -64,7 +48,7 @@ impl Drop for Running {
     }
 }
 
-/// The gateway of member `m0`, logging all that it can.
+/// A member's gateway, logging all that it can.
 struct Gateway {
     url: String,
     token: String,
@@ -74,16 +58,20 @@ struct Gateway {
 
 impl Gateway {
     fn start(cluster: &TestCluster) -> Gateway {
+        Gateway::of(cluster, MemberId(0), &[])
+    }
+
+    fn of(cluster: &TestCluster, member: MemberId, arguments: &[&str]) -> Gateway {
         let dir = tempfile::tempdir().unwrap();
         let mut command = Command::new(BINARY);
         command.args(["gateway", "--listen", "127.0.0.1:0"]).current_dir(&dir);
         command.arg("--charter").arg(cluster.charter_path());
-        command.arg("--key").arg(cluster.member_key_path(MemberId(0)));
+        command.arg("--key").arg(cluster.member_key_path(member)).args(arguments);
         command
             .env("LEDGERLINE_LOG", "trace")
             .stderr(File::create(dir.path().join("log")).unwrap());
         let mut process = Running::start(&mut command);
-        let url = process.wait_to_hear("The gateway of m0 is at");
+        let url = process.wait_to_hear(&format!("The gateway of m{} is at", member.0));
         let token = fs::read_to_string(dir.path().join("gateway.token")).unwrap().trim().into();
         let gateway = Gateway { url, token, process, dir };
         eventually("the gateway is ready", || gateway.call("/readyz", &[]).0 == 200);

@@ -6,6 +6,7 @@ mod common;
 mod failures;
 mod reading;
 mod time;
+mod x12;
 
 use std::fs;
 use std::path::PathBuf;

@@ -1,7 +1,5 @@
 //! The hospital's side: from a Claim resource to a [`Bill`].
 
-use std::collections::BTreeMap;
-
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
@@ -10,6 +8,13 @@ use super::bundle::Entries;
 use super::resource::{Item, Reference, Resource};
 use crate::bill::{Name, Purpose};
 use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit};
+
+/// The systems of identifiers that need no directory: a name in the charter, and `REGION/PATIENT`.
+pub(super) const MEMBERS: &str = "urn:ledgerline:member";
+pub(super) const PATIENTS: &str = "urn:ledgerline:patient";
+
+/// The most entries in a Bundle, since each reference is looked for among them all.
+const ENTRIES: usize = 2_000;
 
 /// A code of one of these is a procedure as it stands.
 const STANDARD_SYSTEMS: [&str; 5] = [
@@ -57,6 +62,8 @@ pub enum Flaw {
         "each `related` needs a relationship, and only one may be `prior`, which must name a claim"
     )]
     Related,
+    #[error("a Bundle may have at most {ENTRIES} entries")]
+    Entries,
     #[error("entry {0} of the Bundle: {1}")]
     Entry(usize, Box<Flaw>),
 }
@@ -94,6 +101,9 @@ pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
         return Ok(vec![map(&value, Some(document), Entries::default(), directory)?]);
     }
     let entries = Entries::of(&value);
+    if value["entry"].get(ENTRIES).is_some() {
+        return Err(Flaw::Entries);
+    }
     let entry = |(place, claim)| {
         map(claim, None, entries, directory).map_err(|flaw| Flaw::Entry(place + 1, flaw.into()))
     };
@@ -130,37 +140,30 @@ fn map(
     }
 
     let Patient { region, id: patient } =
-        look_up(&directory.patients, "patient", &resource.patient)?;
-    let provider = look_up(&directory.members, "provider", &resource.provider)?;
-    let payer = look_up(&directory.members, "insurer", &resource.insurer)?;
+        look_up(|name| patient_named(name, directory), "patient", &resource.patient)?;
+    let provider = look_up(|name| member_named(name, directory), "provider", &resource.provider)?;
+    let payer = look_up(|name| member_named(name, directory), "insurer", &resource.insurer)?;
     let line = |item: &Item| item.line(procedure(directory, item)?);
     let lines: Vec<Line> = resource.item.iter().map(line).collect::<Result<_, _>>()?;
     let content = content_of(said, json!([region, patient, provider, payer, lines]));
 
     let reference = resource.name().ok_or(Flaw::Nameless)?;
-    let (purpose, name) = purpose(&resource, &reference, content)?;
+    let (purpose, name) = (purpose(&resource, &reference)?, Name::of(&reference));
     let claim = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
     Ok(Bill { submit, name, content, purpose })
 }
 
-/// What it asks for, and the name under which it is saved once.
-fn purpose(resource: &Resource, own: &str, content: [u8; 32]) -> Result<(Purpose, Name), Flaw> {
+fn purpose(resource: &Resource, own: &str) -> Result<Purpose, Flaw> {
     let prior = resource.prior()?;
     let ids = |names: Vec<String>| names.iter().flat_map(|name| ids_for(name)).collect();
     if resource.is_cancelled() {
         let served = resource.id.iter().map(|id| format!("Claim/{id}"));
         let names = [own.to_owned()].into_iter().chain(served).chain(prior);
-        return Ok((Purpose::Void(ids(names.collect())), Name::of(own)));
+        return Ok(Purpose::Void(ids(names.collect())));
     }
-    if prior.is_empty() {
-        return Ok((Purpose::Original, Name::of(own)));
-    }
-    // A correction that keeps the identifier of the first Claim is told from it by what it says.
-    let keeps_name = prior.iter().any(|name| name == own);
-    let name = if keeps_name { format!("{own}|{}", hex::encode(content)) } else { own.into() };
-    Ok((Purpose::Replace(ids(prior)), Name::of(&name)))
+    Ok(if prior.is_empty() { Purpose::Original } else { Purpose::Replace(ids(prior)) })
 }
 
 /// The id that a Claim of this name was given, and the one at the end of an id that we have served.
@@ -186,12 +189,27 @@ fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
     listed.or_else(standard).ok_or(Flaw::UnlistedCode(item.sequence.get()))
 }
 
-fn look_up<T: Clone + PartialEq>(
-    table: &BTreeMap<String, T>,
+fn value_in<'a>(system: &str, token: &'a str) -> Option<&'a str> {
+    token.strip_prefix(system)?.strip_prefix('|')
+}
+
+fn member_named(name: &str, directory: &Directory) -> Option<String> {
+    directory.members.get(name).cloned().or_else(|| Some(value_in(MEMBERS, name)?.into()))
+}
+
+/// Whom a literal reference stands for, or an identifier as `system|value`.
+pub fn patient_named(name: &str, directory: &Directory) -> Option<Patient> {
+    let own = value_in(PATIENTS, name).and_then(|value| value.split_once('/'));
+    let own = own.map(|(region, id)| Patient { region: region.into(), id: id.into() });
+    directory.patients.get(name).cloned().or(own)
+}
+
+fn look_up<T: PartialEq>(
+    find: impl Fn(&str) -> Option<T>,
     role: &'static str,
     reference: &Reference,
 ) -> Result<T, Flaw> {
-    let mut found = reference.names().filter_map(|name| table.get(&name));
+    let mut found = reference.names().filter_map(|name| find(&name));
     let first = found.next().ok_or(Flaw::Unlisted(role))?;
-    found.all(|other| other == first).then(|| first.clone()).ok_or(Flaw::Ambiguous(role))
+    found.all(|other| other == first).then_some(first).ok_or(Flaw::Ambiguous(role))
 }

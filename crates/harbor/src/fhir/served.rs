@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
+use super::bill::{MEMBERS, PATIENTS};
 use super::resource::Resource;
 use super::response::{KEYS, concept, money};
 use crate::{ClaimId, Line, Version};
@@ -84,15 +85,14 @@ pub(super) fn status(version: &Version) -> &'static str {
 
 fn made_from(version: &Version) -> Value {
     let (id, claim) = (&version.id, &version.claim.record);
-    let member =
-        |name: &str| json!({ "identifier": { "system": "urn:ledgerline:member", "value": name } });
+    let member = |name: &str| json!({ "identifier": { "system": MEMBERS, "value": name } });
     let coverage =
         json!({ "identifier": { "system": KEYS, "value": id.coverage().coverage_key().as_str() } });
     let mut resource = json!({
         "resourceType": "Claim",
         "type": concept(CLAIM_TYPE, kind(&claim.document)),
         "use": "claim",
-        "patient": { "reference": format!("Patient/{}.{}", escaped(&id.region), escaped(&id.patient)) },
+        "patient": { "identifier": { "system": PATIENTS, "value": format!("{}/{}", id.region, id.patient) } },
         "created": version.claim.time(),
         "insurer": member(&id.payer),
         "provider": member(&id.provider),

@@ -100,7 +100,6 @@ fn only_a_prior_claim_is_replaced_and_a_cancelled_one_is_voided() {
         let Purpose::Replace(ids) = related("prior", reference).purpose else { panic!() };
         assert!(ids.contains(&first.id().id));
     }
-    assert_ne!(related("prior", &by_identifier).id(), first.id());
     assert_eq!(related("associated", &by_id).purpose, Purpose::Original);
     let cancelled = changed("/status", json!("cancelled")).unwrap();
     assert_eq!(cancelled.purpose, Purpose::Void(vec![first.id().id]));

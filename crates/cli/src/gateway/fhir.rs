@@ -1,0 +1,143 @@
+//! FHIR R4's RESTful API, for Claim and ClaimResponse. `docs/fhir.md` is its guide.
+
+mod outcome;
+mod search;
+mod submit;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Path, State};
+use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use ledgerline_client::{Client, Transaction};
+use ledgerline_gateway::{Problem, ProblemType};
+use ledgerline_harbor::fhir::{ClaimResponse, claim_named, claim_resource};
+use ledgerline_harbor::{Directory, Version};
+use serde_json::{Value, json};
+
+use super::harbor::problem;
+
+pub use outcome::with_outcomes;
+
+const MEDIA_TYPE: &str = "application/fhir+json";
+
+struct Server {
+    client: Client,
+    directory: Directory,
+}
+
+type Shared = State<Arc<Server>>;
+
+/// A resource, as a response.
+struct Fhir(Value);
+
+impl IntoResponse for Fhir {
+    fn into_response(self) -> Response {
+        ([(CONTENT_TYPE, MEDIA_TYPE)], self.0.to_string()).into_response()
+    }
+}
+
+/// The two ways of showing a claim.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Claim,
+    ClaimResponse,
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        if self == Kind::Claim { "Claim" } else { "ClaimResponse" }
+    }
+
+    fn show(self, version: &Version) -> Value {
+        if self == Kind::Claim { claim_resource(version) } else { ClaimResponse::new(version).0 }
+    }
+}
+
+/// Those that need the token.
+pub fn routes(client: Client, directory: Directory) -> Router {
+    let mut router = Router::new()
+        .route("/fhir", post(submit::bundle))
+        .route("/fhir/", post(submit::bundle))
+        .route("/fhir/Claim", post(submit::create))
+        .route("/fhir/Claim/$submit", post(submit::operation))
+        .route("/fhir/Claim/%24submit", post(submit::operation));
+    for kind in [Kind::Claim, Kind::ClaimResponse] {
+        let search = move |server: Shared, headers: HeaderMap, uri: Uri| async move {
+            search::search(&server, kind, &base(&headers), &uri).await
+        };
+        let read = move |server: Shared, Path(id): Path<String>| async move {
+            read(&server.client, &id).await.map(|version| Fhir(kind.show(&version)))
+        };
+        let path = format!("/fhir/{}", kind.name());
+        router = router.route(&path, get(search)).route(&format!("{path}/{{id}}"), get(read));
+    }
+    router.with_state(Arc::new(Server { client, directory }))
+}
+
+/// Clients ask what a server can do before they show a token.
+pub fn open_routes() -> Router {
+    Router::new().route("/fhir/metadata", get(async || Fhir(capabilities())))
+}
+
+/// Where the caller has found us, since FHIR's links are absolute.
+fn base(headers: &HeaderMap) -> String {
+    let text = |name: &str| headers.get(name).and_then(|value| value.to_str().ok());
+    let scheme = if text("x-forwarded-proto") == Some("https") { "https" } else { "http" };
+    format!("{scheme}://{}/fhir", text(HOST.as_str()).unwrap_or("localhost"))
+}
+
+async fn read(client: &Client, id: &str) -> Result<Version, Problem> {
+    let found = match claim_named(id) {
+        Some(claim) => Some(claim),
+        None => search::find_by_id(client, id).await?,
+    };
+    let claim =
+        &found.ok_or_else(|| Problem::new(ProblemType::NotFound, "there is no such claim"))?;
+    let read =
+        |transaction: Transaction| async move { Version::read(&transaction, claim.clone()).await };
+    Ok(client.transact(read).await.map_err(problem)?.value)
+}
+
+fn capabilities() -> Value {
+    let codes = |codes: &[&str]| Value::from_iter(codes.iter().map(|code| json!({ "code": code })));
+    let parameters = |kind| {
+        Value::from_iter(
+            search::parameters(kind).map(|(name, of)| json!({ "name": name, "type": of })),
+        )
+    };
+    json!({
+        "resourceType": "CapabilityStatement",
+        "status": "active",
+        "date": "2027-01-01",
+        "kind": "instance",
+        "software": { "name": "Ledgerline", "version": env!("CARGO_PKG_VERSION") },
+        "implementation": { "description": "A member's gateway to the claims exchange" },
+        "fhirVersion": "4.0.1",
+        "format": ["json", MEDIA_TYPE],
+        "rest": [{
+            "mode": "server",
+            "security": { "description": "Every other request needs a bearer token." },
+            "interaction": codes(&["batch", "transaction"]),
+            "resource": [
+                {
+                    "type": "Claim",
+                    "interaction": codes(&["read", "search-type", "create"]),
+                    "searchParam": parameters(Kind::Claim),
+                    "operation": [{
+                        "name": "submit",
+                        "definition": "http://hl7.org/fhir/OperationDefinition/Claim-submit",
+                    }],
+                },
+                {
+                    "type": "ClaimResponse",
+                    "interaction": codes(&["read", "search-type"]),
+                    "searchParam": parameters(Kind::ClaimResponse),
+                },
+            ],
+        }],
+    })
+}

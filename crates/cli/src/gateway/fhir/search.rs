@@ -1,0 +1,322 @@
+//! Searching goes through the member's index of its claims, stage by stage. All pages of one search
+//! come from one snapshot, so they miss and repeat nothing.
+
+use std::collections::VecDeque;
+
+use axum::extract::Query;
+use axum::http::Uri;
+use futures::future::try_join_all;
+use ledgerline_client::{Client, Epoch, Listing, Snapshot};
+use ledgerline_gateway::{Problem, ProblemType};
+use ledgerline_harbor::fhir::{claim_resource, number_in, patient_named, resource_id};
+use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{Fhir, Kind, Server};
+use crate::gateway::harbor::problem;
+use crate::sealed::snapshot_after;
+
+const USUAL_COUNT: usize = 50;
+const LARGEST_COUNT: usize = 200;
+const ROWS_AT_ONCE: usize = 1_000;
+
+/// The most that one request lists, and reads. It then links to the next page, however little it has found.
+const ROWS_LISTED: usize = 50_000;
+const CLAIMS_READ: usize = 1_000;
+
+/// Each with its FHIR type.
+pub fn parameters(kind: Kind) -> impl Iterator<Item = (&'static str, &'static str)> {
+    let own: &[_] = match kind {
+        Kind::Claim => &[("provider", "reference")],
+        Kind::ClaimResponse => {
+            &[("requestor", "reference"), ("request", "reference"), ("outcome", "token")]
+        }
+    };
+    let tokens = ["_id", "identifier", "status"].map(|name| (name, "token"));
+    let others = [("patient", "reference"), ("insurer", "reference"), ("_lastUpdated", "date")];
+    tokens.into_iter().chain(others).chain(own.iter().copied())
+}
+
+fn malformed(detail: impl Into<String>) -> Problem {
+    Problem::new(ProblemType::Malformed, detail)
+}
+
+/// One parameter. A claim meets it by matching any of its values.
+struct Criterion {
+    name: String,
+    values: Vec<String>,
+}
+
+impl Criterion {
+    /// Whether it may match, as far as the key and the time of its last change can tell. `None` if
+    /// that takes the resource.
+    fn by_row(&self, id: &ClaimId, changed: &str, directory: &Directory) -> Option<bool> {
+        let member = |value: &str, name: &str| match directory.members.get(value) {
+            Some(listed) => Some(listed == name),
+            None => (value == name).then_some(true),
+        };
+        let matches = |value: &String| match self.name.as_str() {
+            "_id" => Some(*value == resource_id(id)),
+            "request" => Some(value.rsplit('/').next() == Some(&resource_id(id))),
+            "_lastUpdated" => compare(value, changed),
+            "insurer" => member(value, &id.payer),
+            "provider" | "requestor" => member(value, &id.provider),
+            "patient" => {
+                let listed = [value.clone(), format!("Patient/{value}")];
+                let patient =
+                    listed.into_iter().find_map(|name| patient_named(&name, directory))?;
+                Some(patient.region == id.region && patient.id == id.patient)
+            }
+            _ => None,
+        };
+        let verdicts = Vec::from_iter(self.values.iter().map(matches));
+        if verdicts.contains(&Some(true)) {
+            Some(true)
+        } else {
+            verdicts.into_iter().try_fold(false, |_, it| it)
+        }
+    }
+
+    fn by_resource(&self, resource: &Value) -> bool {
+        let field = &resource[&self.name];
+        let matches = |value: &String| match field {
+            Value::String(code) => code == value,
+            Value::Array(identifiers) => identifiers.iter().any(|it| is_token(value, it)),
+            _ => {
+                let is_it = |reference: &str| {
+                    reference == value || reference.ends_with(&format!("/{value}"))
+                };
+                field["reference"].as_str().is_some_and(is_it)
+                    || is_token(value, &field["identifier"])
+            }
+        };
+        self.values.iter().any(matches)
+    }
+}
+
+/// `value`, `system|value` or `system|`.
+fn is_token(token: &str, identifier: &Value) -> bool {
+    let Some((system, value)) = token.split_once('|') else { return identifier["value"] == token };
+    identifier["system"].as_str().unwrap_or_default() == system
+        && (value.is_empty() || identifier["value"] == value)
+}
+
+/// Compares a time with a bound such as `ge2030-01-31`, at the bound's precision. `None` if it is no bound.
+fn compare(bound: &str, time: &str) -> Option<bool> {
+    let (prefix, date) = bound.split_at(bound.find(|it: char| it.is_ascii_digit())?);
+    let filled = format!("{date}{}", "0000-01-01T00:00:00Z".get(date.len()..)?);
+    humantime::parse_rfc3339(&filled).ok().filter(|_| [4, 7, 10, 20].contains(&date.len()))?;
+    let order = time.get(..date.len())?.cmp(date);
+    Some(match prefix {
+        "" | "eq" => order.is_eq(),
+        "gt" => order.is_gt(),
+        "ge" => order.is_ge(),
+        "lt" => order.is_lt(),
+        "le" => order.is_le(),
+        _ => return None,
+    })
+}
+
+/// Where a search has got to.
+#[derive(Serialize, Deserialize)]
+struct Cursor {
+    epoch: u64,
+    /// Its place in [`Stage::ALL`].
+    stage: usize,
+    after: Option<String>,
+}
+
+/// A member's claims, one row of its index at a time.
+struct Rows {
+    snapshot: Snapshot,
+    cursor: Cursor,
+    listed: VecDeque<ledgerline_client::Listed>,
+}
+
+impl Rows {
+    async fn open(client: &Client, cursor: Option<Cursor>) -> Result<Rows, Problem> {
+        let snapshot = match &cursor {
+            Some(cursor) => client.snapshot_at(Epoch(cursor.epoch)),
+            None => snapshot_after(client, client.now().date()).await?,
+        };
+        let cursor = cursor.unwrap_or(Cursor { epoch: snapshot.epoch().0, stage: 0, after: None });
+        Ok(Rows { snapshot, cursor, listed: VecDeque::new() })
+    }
+
+    /// A claim, and when it last changed.
+    async fn next(&mut self) -> Result<Option<(ClaimId, String)>, Problem> {
+        while let Some(stage) = Stage::ALL.get(self.cursor.stage) {
+            if self.listed.is_empty() {
+                let listing = Listing {
+                    after: self.cursor.after.clone(),
+                    ..claims_at(self.snapshot.client(), *stage)
+                };
+                self.listed = self.snapshot.list(&listing, ROWS_AT_ONCE).await?.into();
+            }
+            let Some(row) = self.listed.pop_front() else {
+                (self.cursor.stage, self.cursor.after) = (self.cursor.stage + 1, None);
+                continue;
+            };
+            let changed = row.place.split('/').next().unwrap_or_default().to_owned();
+            self.cursor.after = Some(row.place);
+            if let Some(id) = ClaimId::from_key(&row.key) {
+                return Ok(Some((id, changed)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// For an id that does not spell out its claim.
+pub async fn find_by_id(client: &Client, wanted: &str) -> Result<Option<ClaimId>, Problem> {
+    let Some(number) = number_in(wanted) else { return Ok(None) };
+    let mut rows = Rows::open(client, None).await?;
+    while let Some((id, _)) = rows.next().await? {
+        if id.id == number && resource_id(&id) == wanted {
+            return Ok(Some(id));
+        }
+    }
+    Ok(None)
+}
+
+struct Search {
+    criteria: Vec<Criterion>,
+    count: usize,
+    cursor: Option<Cursor>,
+}
+
+impl Search {
+    /// What it does not understand is refused: to ignore it would show claims that were not asked for.
+    fn parse(kind: Kind, uri: &Uri) -> Result<Search, Problem> {
+        let pairs = Query::<Vec<(String, String)>>::try_from_uri(uri);
+        let mut search = Search { criteria: Vec::new(), count: USUAL_COUNT, cursor: None };
+        for (name, value) in pairs.map_err(|rejection| malformed(rejection.body_text()))?.0 {
+            match name
+                .strip_suffix(":identifier")
+                .or(name.strip_suffix(".identifier"))
+                .unwrap_or(&name)
+            {
+                "_format" | "_total" => {}
+                "_count" => {
+                    let count: usize =
+                        value.parse().map_err(|_| malformed("_count is a number"))?;
+                    search.count = count.clamp(1, LARGEST_COUNT);
+                }
+                "_page" => {
+                    let cursor =
+                        hex::decode(value).ok().and_then(|it| serde_json::from_slice(&it).ok());
+                    search.cursor =
+                        Some(cursor.ok_or_else(|| malformed("_page is not from a link"))?);
+                }
+                "_lastUpdated"
+                    if !value
+                        .split(',')
+                        .all(|it| compare(it, "2030-01-31T09:30:00Z").is_some()) =>
+                {
+                    return Err(malformed(
+                        "_lastUpdated is as ge2030-01-31 or lt2030-01-31T09:30:00Z",
+                    ));
+                }
+                name if parameters(kind).any(|(known, _)| known == name) => {
+                    let values = value.split(',').map(str::to_owned).collect();
+                    search.criteria.push(Criterion { name: name.to_owned(), values });
+                }
+                _ => {
+                    return Err(malformed(format!(
+                        "there is no search by `{name}`: see /fhir/metadata"
+                    )));
+                }
+            }
+        }
+        Ok(search)
+    }
+}
+
+pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Result<Fhir, Problem> {
+    let Search { criteria, count, cursor } = Search::parse(kind, uri)?;
+    let is_first = cursor.is_none();
+    let mut rows = Rows::open(&server.client, cursor).await?;
+    let (mut found, mut listed, mut read, mut is_over) = (Vec::new(), 0, 0, false);
+    while !is_over && found.len() < count && listed < ROWS_LISTED && read < CLAIMS_READ {
+        // No more than could all match, so that the cursor passes over none that is not shown.
+        let mut candidates = Vec::new();
+        while !is_over && found.len() + candidates.len() < count && listed < ROWS_LISTED {
+            let row = rows.next().await?;
+            (is_over, listed) = (row.is_none(), listed + 1);
+            candidates.extend(row.and_then(|row| screen(&criteria, row, &server.directory)));
+        }
+        read += candidates.len();
+        let versions = candidates.iter().map(|(id, _)| Version::read(&rows.snapshot, id.clone()));
+        for (version, (_, open)) in
+            try_join_all(versions).await.map_err(problem)?.iter().zip(&candidates)
+        {
+            let resource = kind.show(version);
+            // A response is also found by the identifier of its Claim.
+            let meets = |it: &&Criterion| {
+                it.by_resource(&resource)
+                    || (it.name == "identifier" && it.by_resource(&claim_resource(version)))
+            };
+            if open.iter().all(meets) {
+                found.push(resource);
+            }
+        }
+    }
+    let mut bundle =
+        page(&format!("{base}/{}", kind.name()), uri, found, (!is_over).then_some(&rows.cursor));
+    if is_first && is_over {
+        bundle["total"] = bundle["entry"].as_array().map_or(0, Vec::len).into();
+    }
+    Ok(Fhir(bundle))
+}
+
+/// Unless its row rules a claim out, the criteria that the row leaves open.
+fn screen<'a>(
+    criteria: &'a [Criterion],
+    (id, changed): (ClaimId, String),
+    directory: &Directory,
+) -> Option<(ClaimId, Vec<&'a Criterion>)> {
+    let mut open = Vec::new();
+    for criterion in criteria {
+        match criterion.by_row(&id, &changed, directory) {
+            Some(false) => return None,
+            Some(true) => {}
+            None => open.push(criterion),
+        }
+    }
+    Some((id, open))
+}
+
+fn page(url: &str, uri: &Uri, found: Vec<Value>, next: Option<&Cursor>) -> Value {
+    let query = uri.query().unwrap_or_default();
+    let mut links = vec![json!({ "relation": "self", "url": format!("{url}?{query}") })];
+    if let Some(cursor) = next {
+        let place = format!("_page={}", hex::encode(json!(cursor).to_string()));
+        let kept = query.split('&').filter(|pair| !pair.is_empty() && !pair.starts_with("_page="));
+        let query = Vec::from_iter(kept.chain([place.as_str()])).join("&");
+        links.push(json!({ "relation": "next", "url": format!("{url}?{query}") }));
+    }
+    let entry = |resource: Value| {
+        let url = format!("{url}/{}", resource["id"].as_str().unwrap_or_default());
+        json!({ "fullUrl": url, "resource": resource, "search": { "mode": "match" } })
+    };
+    let mut bundle = json!({ "resourceType": "Bundle", "type": "searchset", "link": links });
+    // FHIR allows no empty array.
+    if !found.is_empty() {
+        bundle["entry"] = found.into_iter().map(entry).collect();
+    }
+    bundle
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_date_stands_for_all_of_its_day() {
+        let at = |bound| compare(bound, "2030-01-31T09:30:00Z");
+        assert_eq!(["2030-01-31", "le2030-01", "ge2030-01-31T09:30:00Z"].map(at), [Some(true); 3]);
+        assert_eq!(["gt2030-01-31", "lt2030"].map(at), [Some(false); 2]);
+        assert_eq!(["", "ap2030", "2030-02-30", "2030-01-31T09:30:00+01:00"].map(at), [None; 4]);
+    }
+}

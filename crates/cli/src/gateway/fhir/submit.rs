@@ -1,0 +1,131 @@
+//! `Claim/$submit`, and the other ways in which a client sends Claims.
+
+use axum::http::header::LOCATION;
+use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
+use ledgerline_client::{Client, Transaction};
+use ledgerline_gateway::{Body, Problem, ProblemType};
+use ledgerline_harbor::fhir::{self, resource_id};
+use ledgerline_harbor::{Bill, Billed, Effect, Error, Operation, Version};
+use serde_json::{Value, json};
+
+use super::outcome::outcome;
+use super::{Fhir, Kind, Server, Shared, base};
+use crate::gateway::harbor::problem;
+
+fn malformed(detail: impl ToString) -> Problem {
+    Problem::new(ProblemType::Malformed, detail.to_string())
+}
+
+/// Nothing is saved unless every Claim in it can be mapped.
+fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> {
+    fhir::read(&resource.to_string(), &server.directory).map_err(malformed)
+}
+
+struct Done {
+    status: StatusCode,
+    version: Version,
+}
+
+/// In one transaction.
+async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Problem> {
+    let work = |transaction: Transaction| async move {
+        let mut done = Vec::new();
+        for bill in bills {
+            let Billed { claim, effect } = bill.run(&transaction).await?;
+            let is_new = matches!(effect, Effect::Submitted | Effect::Corrected);
+            let status = if is_new { StatusCode::CREATED } else { StatusCode::OK };
+            done.push(Done { status, version: Version::read(&transaction, claim).await? });
+        }
+        Ok::<_, Error>(done)
+    };
+    Ok(client.transact(work).await.map_err(problem)?.value)
+}
+
+async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {
+    if claim["resourceType"] != "Claim" {
+        return Err(malformed("the body must be a Claim"));
+    }
+    Ok(save(&server.client, &bills(server, claim)?).await?.remove(0))
+}
+
+/// Takes a Claim or a Bundle, bare or as the `resource` of a Parameters.
+pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, Problem> {
+    let parameters = body["parameter"].as_array().filter(|_| body["resourceType"] == "Parameters");
+    let named = parameters.into_iter().flatten().find(|it| it["name"] == "resource");
+    let resource = named.map_or(&body, |parameter| &parameter["resource"]);
+    if resource["resourceType"] != "Bundle" {
+        return Ok(Fhir(Kind::ClaimResponse.show(&save_one(&server, resource).await?.version)));
+    }
+    let show = |result: Result<Done, Problem>| match result {
+        Ok(done) => json!({ "resource": Kind::ClaimResponse.show(&done.version) }),
+        Err(problem) => json!({ "resource": outcome(&json!(problem)) }),
+    };
+    let entries = Value::from_iter(save_bundle(&server, resource).await?.into_iter().map(show));
+    Ok(Fhir(json!({ "resourceType": "Bundle", "type": "collection", "entry": entries })))
+}
+
+pub async fn create(
+    server: Shared,
+    headers: HeaderMap,
+    Body(claim): Body<Value>,
+) -> Result<impl IntoResponse, Problem> {
+    let Done { status, version } = save_one(&server, &claim).await?;
+    let location = format!("{}/Claim/{}", base(&headers), resource_id(&version.id));
+    Ok((status, [(LOCATION, location)], Fhir(Kind::Claim.show(&version))))
+}
+
+/// A result for each Claim. A `transaction` is saved whole or not at all, and any other Claim by Claim.
+async fn save_bundle(
+    server: &Server,
+    bundle: &Value,
+) -> Result<Vec<Result<Done, Problem>>, Problem> {
+    let bills = bills(server, bundle)?;
+    if bundle["type"] == "transaction" {
+        return Ok(save(&server.client, &bills).await?.into_iter().map(Ok).collect());
+    }
+    let mut results = Vec::new();
+    for bill in bills.chunks(1) {
+        results.push(save(&server.client, bill).await.map(|mut done| done.remove(0)));
+    }
+    Ok(results)
+}
+
+/// A batch or a transaction. Each of its entries gets one in the answer, Claim or not.
+pub async fn bundle(server: Shared, Body(bundle): Body<Value>) -> Result<Fhir, Problem> {
+    let kind = bundle["type"].as_str().filter(|kind| ["batch", "transaction"].contains(kind));
+    let kind = kind.filter(|_| bundle["resourceType"] == "Bundle");
+    let kind = kind.ok_or_else(|| malformed("the body must be a batch or a transaction Bundle"))?;
+    let entries = bundle["entry"].as_array().map_or(&[][..], Vec::as_slice);
+    if !entries
+        .iter()
+        .all(|it| it["request"]["method"] == "POST" || it["request"]["method"] == "PUT")
+    {
+        return Err(malformed("the request of each entry must be a POST or a PUT"));
+    }
+    let mut results = save_bundle(&server, &bundle).await?.into_iter();
+    let answer = |entry: &Value| {
+        let is_claim = entry["resource"]["resourceType"] == "Claim";
+        match is_claim.then(|| results.next()).flatten() {
+            Some(Ok(Done { status, version })) => {
+                let location = format!("Claim/{}", resource_id(&version.id));
+                let response = json!({ "status": status.to_string(), "location": location });
+                json!({ "resource": Kind::Claim.show(&version), "response": response })
+            }
+            Some(Err(problem)) => {
+                let problem = json!(problem);
+                json!({ "response": { "status": problem["status"].to_string(), "outcome": outcome(&problem) } })
+            }
+            None => {
+                let why = "only Claims are kept: this served to resolve their references";
+                let issue = json!({ "severity": "information", "code": "informational", "diagnostics": why });
+                let outcome = json!({ "resourceType": "OperationOutcome", "issue": [issue] });
+                json!({ "response": { "status": "200 OK", "outcome": outcome } })
+            }
+        }
+    };
+    let entries = Value::from_iter(entries.iter().map(answer));
+    Ok(Fhir(
+        json!({ "resourceType": "Bundle", "type": format!("{kind}-response"), "entry": entries }),
+    ))
+}

@@ -1,0 +1,432 @@
+//! Harbor's operations as typed routes. `docs/billing.md` is their guide.
+
+use std::collections::BTreeMap;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::routing::get;
+use axum::{Json, Router};
+use ledgerline_client::Error::AlreadySaved;
+use ledgerline_client::{Client, Listed, Listing, Options, Transaction};
+use ledgerline_gateway::json::Saved;
+use ledgerline_gateway::{Body, Parameters, Problem, ProblemType, idempotency_key};
+use ledgerline_harbor::{
+    self as harbor, ClaimId, ContractId, CoverageId, Denial, Error, FeeSchedule, Inquire, Line,
+    Operation, Ruling, Stage, StoryForm, claims_at,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+const PAGE: usize = 1_000;
+
+pub fn routes(client: Client) -> Router {
+    let (routes, mut document) = OpenApiRouter::new()
+        .routes(routes!(offer))
+        .routes(routes!(accept))
+        .routes(routes!(enrol))
+        .routes(routes!(submit))
+        .routes(routes!(correct))
+        .routes(routes!(void))
+        .routes(routes!(refund))
+        .routes(routes!(adjudicate))
+        .routes(routes!(reverse))
+        .routes(routes!(pay))
+        .routes(routes!(coordinate))
+        .routes(routes!(story))
+        .routes(routes!(claims))
+        .split_for_parts();
+    document.info = utoipa::openapi::Info::new("Harbor's claims", env!("CARGO_PKG_VERSION"));
+    let mut document = json!(document);
+    document["security"] = json!([{ "token": [] }]);
+    document["components"]["securitySchemes"] =
+        json!({ "token": { "type": "http", "scheme": "bearer" } });
+    routes.with_state(client).route("/harbor/openapi.json", get(async || Json(document)))
+}
+
+pub fn problem(error: Error) -> Problem {
+    let kind = match error {
+        Error::Ledger(error) => return error.into(),
+        Error::Missing(_) | Error::NoOriginal | Error::NoFee(_) => ProblemType::NotFound,
+        Error::WrongStage { .. }
+        | Error::Voided
+        | Error::ClaimDenied
+        | Error::OtherOffer(_)
+        | Error::IdentifierReused => ProblemType::Conflict,
+        Error::Lines | Error::BadLine { .. } | Error::BadProcedure | Error::NoLine(_) => {
+            ProblemType::Malformed
+        }
+        Error::Malformed(_)
+        | Error::NotCovered
+        | Error::Refundable(_)
+        | Error::Revisions
+        | Error::SameInsurer => ProblemType::Denied,
+    };
+    Problem::new(kind, error.to_string())
+}
+
+pub fn claim_id(key: &str) -> Result<ClaimId, Problem> {
+    let detail = "a claim's key is claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER";
+    ClaimId::from_key(&key.into()).ok_or_else(|| Problem::new(ProblemType::NotFound, detail))
+}
+
+/// It is saved.
+#[derive(Serialize, ToSchema)]
+struct Done<T: ToSchema> {
+    /// Missing from a repeat of a request with the same `Idempotency-Key`.
+    result: Option<T>,
+    #[serde(flatten)]
+    saved: Saved,
+}
+
+type Answer<T> = Result<Json<Done<T>>, Problem>;
+
+#[derive(Serialize, ToSchema)]
+struct Amount {
+    cents: u32,
+}
+
+async fn save<O: Operation, T: ToSchema>(
+    client: &Client,
+    headers: &HeaderMap,
+    operation: O,
+    result: impl FnOnce(O::Output) -> T,
+) -> Answer<T> {
+    let (idempotency_key, batch_on) = (idempotency_key(headers)?, operation.batch_on());
+    let options = Options { idempotency_key, batch_on, ..Options::default() };
+    let (charter, operation) = (client.charter(), &operation);
+    let work = |transaction: Transaction| async move { operation.run(&transaction).await };
+    match client.transact_with(options.with_request(operation.request()), work).await {
+        Ok(done) => {
+            let commit = done.expect_commit();
+            // A batch's parts are all this member's own, and its proof covers them all.
+            let saved = Saved::new(charter, Some(&commit.proof), Some(&commit.submission));
+            Ok(Json(Done { result: Some(result(done.value)), saved }))
+        }
+        Err(Error::Ledger(AlreadySaved { proof })) => {
+            Ok(Json(Done { result: None, saved: Saved::new(charter, proof.as_deref(), None) }))
+        }
+        Err(error) => Err(problem(error)),
+    }
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Offer {
+    hospital: String,
+    /// The most that is allowed for one unit of each procedure.
+    fees_cents: BTreeMap<String, u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Offered {
+    offer: u64,
+}
+
+/// As an insurer: offer a hospital all the fees that you allow it
+#[utoipa::path(post, path = "/harbor/offer", request_body = Offer, responses((status = OK, body = Done<Offered>)))]
+async fn offer(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Offer>,
+) -> Answer<Offered> {
+    let contract = ContractId { payer: client.name().into(), provider: asked.hospital };
+    let offer = harbor::Offer { contract, schedule: FeeSchedule { fees: asked.fees_cents } };
+    save(&client, &headers, offer, |offer| Offered { offer }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Accept {
+    insurer: String,
+    /// Refuse if the latest is not this one.
+    offer: Option<u64>,
+}
+
+/// As a hospital: agree to an insurer's latest offer
+#[utoipa::path(post, path = "/harbor/accept", request_body = Accept, responses((status = OK, body = Done<Offered>)))]
+async fn accept(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Accept>,
+) -> Answer<Offered> {
+    let contract = ContractId { payer: asked.insurer, provider: client.name().into() };
+    let accept = harbor::Accept { contract, offer: asked.offer };
+    save(&client, &headers, accept, |contract| Offered { offer: contract.agreed }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Enrol {
+    region: String,
+    patient: String,
+    #[serde(default)]
+    deductible_cents: u32,
+    #[serde(default)]
+    #[schema(maximum = 100)]
+    coinsurance_percent: u8,
+    /// Ends the plan.
+    #[serde(default)]
+    lapsed: bool,
+}
+
+#[derive(borsh::BorshSerialize)]
+struct Enrolment(CoverageId, harbor::Coverage, harbor::Deductible);
+
+impl Operation for Enrolment {
+    const NAME: &str = "enrol";
+
+    type Output = ();
+
+    async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
+        harbor::enrol(transaction, &self.0, &self.1, &self.2);
+        Ok(())
+    }
+}
+
+/// As an insurer: start, renew or end a patient's plan. The result is its deductible
+#[utoipa::path(post, path = "/harbor/enrol", request_body = Enrol, responses((status = OK, body = Done<Amount>)))]
+async fn enrol(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Enrol>,
+) -> Answer<Amount> {
+    let Enrol { region, patient, deductible_cents: remaining, coinsurance_percent, lapsed } = asked;
+    if coinsurance_percent > 100 {
+        return Err(Problem::new(ProblemType::Malformed, "coinsurance_percent is at most 100"));
+    }
+    let enrolment = Enrolment(
+        CoverageId { region, patient, payer: client.name().into() },
+        harbor::Coverage { active: !lapsed, details: Vec::new() },
+        harbor::Deductible { remaining, coinsurance_percent, details: Vec::new() },
+    );
+    save(&client, &headers, enrolment, |()| Amount { cents: remaining }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Submit {
+    /// claim/REGION/PATIENT/HOSPITAL/INSURER/NUMBER. The hospital chooses the number.
+    claim: String,
+    lines: Vec<Line>,
+    /// Your own name for it.
+    reference: Option<String>,
+    #[serde(default)]
+    document: String,
+}
+
+impl Submit {
+    fn operation(self) -> Result<harbor::Submit, Problem> {
+        let (reference, document) = (self.reference, self.document.into_bytes());
+        Ok(harbor::Submit {
+            reference,
+            document,
+            ..harbor::Submit::new(claim_id(&self.claim)?, self.lines)
+        })
+    }
+}
+
+/// As a hospital: bill an insurer. The result is what the contract allows
+#[utoipa::path(post, path = "/harbor/submit", request_body = Submit, responses((status = OK, body = Done<Amount>)))]
+async fn submit(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Submit>,
+) -> Answer<Amount> {
+    save(&client, &headers, asked.operation()?, |cents| Amount { cents }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Correct {
+    /// The key of the claim to void. The new one must differ only in its number.
+    replaces: String,
+    with: Submit,
+}
+
+/// As the hospital: void a claim, and submit another in its place. The result is what was returned
+#[utoipa::path(post, path = "/harbor/correct", request_body = Correct, responses((status = OK, body = Done<Amount>)))]
+async fn correct(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Correct>,
+) -> Answer<Amount> {
+    let (earlier, with) = (claim_id(&asked.replaces)?, asked.with.operation()?);
+    if with.claim.numbered(earlier.id) != earlier {
+        return Err(problem(Error::NoOriginal));
+    }
+    let correct = harbor::Correct { replaces: earlier.id, with };
+    save(&client, &headers, correct, |it| Amount { cents: it.returned }).await
+}
+
+#[derive(Deserialize, ToSchema, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Named {
+    pub claim: String,
+}
+
+/// As the hospital: withdraw a claim. The result is what was returned
+#[utoipa::path(post, path = "/harbor/void", request_body = Named, responses((status = OK, body = Done<Amount>)))]
+async fn void(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Named>,
+) -> Answer<Amount> {
+    let void = harbor::Void { claim: claim_id(&asked.claim)?, note: Vec::new() };
+    save(&client, &headers, void, |cents| Amount { cents }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Refund {
+    claim: String,
+    cents: u32,
+}
+
+/// As the hospital: give back some of a payment. The result is all that has been refunded
+#[utoipa::path(post, path = "/harbor/refund", request_body = Refund, responses((status = OK, body = Done<Amount>)))]
+async fn refund(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Refund>,
+) -> Answer<Amount> {
+    let refund =
+        harbor::Refund { claim: claim_id(&asked.claim)?, amount: asked.cents, note: Vec::new() };
+    save(&client, &headers, refund, |cents| Amount { cents }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Adjudicate {
+    claim: String,
+    #[serde(default)]
+    deny: Vec<Denial>,
+    #[serde(default)]
+    document: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Ruled {
+    approved: bool,
+    insurer_owes_cents: u32,
+    patient_owes_cents: u32,
+}
+
+/// As the insurer: price each line by the contract and the plan, or deny it
+#[utoipa::path(post, path = "/harbor/adjudicate", request_body = Adjudicate, responses((status = OK, body = Done<Ruled>)))]
+async fn adjudicate(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Adjudicate>,
+) -> Answer<Ruled> {
+    let (claim, document) = (claim_id(&asked.claim)?, asked.document.into_bytes());
+    let adjudicate = harbor::Adjudicate { claim, denials: asked.deny, document, note: Vec::new() };
+    let ruled = |ruling: Ruling| {
+        let [insurer_owes_cents, patient_owes_cents, _] = ruling.amounts();
+        Ruled { approved: ruling != Ruling::Denied, insurer_owes_cents, patient_owes_cents }
+    };
+    save(&client, &headers, adjudicate, ruled).await
+}
+
+/// As the insurer: close a voided claim. The result is what was restored of the deductible
+#[utoipa::path(post, path = "/harbor/reverse", request_body = Named, responses((status = OK, body = Done<Amount>)))]
+async fn reverse(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Named>,
+) -> Answer<Amount> {
+    let reverse = harbor::Reverse { claim: claim_id(&asked.claim)? };
+    save(&client, &headers, reverse, |cents| Amount { cents }).await
+}
+
+/// As the insurer: pay what was approved
+#[utoipa::path(post, path = "/harbor/pay", request_body = Named, responses((status = OK, body = Done<Amount>)))]
+async fn pay(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Named>,
+) -> Answer<Amount> {
+    let pay = harbor::Pay { claim: claim_id(&asked.claim)?, note: Vec::new() };
+    save(&client, &headers, pay, |cents| Amount { cents }).await
+}
+
+/// The claim, and how the patient's other plan has enrolled them.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Coordinate {
+    claim: String,
+    region: String,
+    patient: String,
+    insurer: String,
+}
+
+/// As the insurer: pass the patient's share on to the patient's other plan
+#[utoipa::path(post, path = "/harbor/coordinate", request_body = Coordinate, responses((status = OK, body = Done<Amount>)))]
+async fn coordinate(
+    State(client): State<Client>,
+    headers: HeaderMap,
+    Body(asked): Body<Coordinate>,
+) -> Answer<Amount> {
+    let Coordinate { claim, region, patient, insurer: payer } = asked;
+    let (claim, secondary) = (claim_id(&claim)?, CoverageId { region, patient, payer });
+    let coordinate = harbor::Coordinate { claim, secondary, note: Vec::new() };
+    save(&client, &headers, coordinate, |link| Amount { cents: link.balance }).await
+}
+
+/// As either: all that has happened to a claim and its corrections
+#[utoipa::path(get, path = "/harbor/story", params(Named), responses((status = OK, body = StoryForm)))]
+async fn story(
+    State(client): State<Client>,
+    Parameters(asked): Parameters<Named>,
+) -> Result<Json<StoryForm>, Problem> {
+    let story = Inquire { claim: claim_id(&asked.claim)? }.save(&client).await.map_err(problem)?;
+    Ok(Json(StoryForm::from(&story.value)))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Wanted {
+    /// submitted, approved, denied, paid, voided or reversed.
+    stage: String,
+    /// A day such as 2030-01-31, from which on to list, or the `next` of the page before.
+    after: Option<String>,
+    /// Only those that reached the stage before this day.
+    before: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Claims {
+    claims: Vec<Staged>,
+    /// Missing from the last page.
+    next: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Staged {
+    claim: String,
+    since: String,
+}
+
+/// As either: your claims at one stage, oldest first, as they were a few seconds ago
+#[utoipa::path(get, path = "/harbor/claims", params(Wanted), responses((status = OK, body = Claims)))]
+async fn claims(
+    State(client): State<Client>,
+    Parameters(wanted): Parameters<Wanted>,
+) -> Result<Json<Claims>, Problem> {
+    let stage = Stage::from_word(&wanted.stage);
+    let stage =
+        stage.ok_or_else(|| Problem::new(ProblemType::Malformed, "there is no such stage"))?;
+    let listing =
+        Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };
+    let page = client.snapshot().await?.list(&listing, PAGE).await?;
+    let staged = |Listed { place, key }: &Listed| Staged {
+        claim: key.as_str().replacen("status", "claim", 1),
+        since: place.split('/').next().unwrap_or_default().into(),
+    };
+    let next = page.get(PAGE - 1).map(|last| last.place.clone());
+    Ok(Json(Claims { claims: page.iter().map(staged).collect(), next }))
+}

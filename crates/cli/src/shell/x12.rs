@@ -1,0 +1,236 @@
+//! `ledgerline x12`: 837 files in, and 999 and 835 files out.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use ledgerline_client::Error::{BrokenRule, Denied};
+use ledgerline_harbor::x12::{self, Remitted};
+use ledgerline_harbor::{Bill, Billed, ContractId, Directory, Effect, Error};
+use ledgerline_x12::{Found, Interchange, acknowledge};
+use serde_json::json;
+
+use super::Member;
+use super::claim::{advised, save};
+use super::failure::Failure;
+use super::output::{count, printable, progress_bar, say, say_json};
+use crate::money::dollars;
+use crate::sealed::snapshot_after;
+
+/// How many claims are saved side by side.
+const AT_ONCE: usize = 64;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// As a hospital: bill, correct or void each claim in an 837 file, exactly once. Run it again to resume.
+    Submit(Submitting),
+    /// As either: write the 835 of what was paid, denied and voided in a period.
+    Remit(Remitting),
+}
+
+#[derive(clap::Args)]
+struct Submitting {
+    /// Professional or institutional claims, of version 5010.
+    file: PathBuf,
+    /// What your identifiers mean on the exchange. See docs/x12.md.
+    #[arg(long, value_name = "FILE")]
+    directory: PathBuf,
+    /// Where to write the 999. By default it is beside the file, with `.999` added to its name.
+    #[arg(long, value_name = "FILE")]
+    ack: Option<PathBuf>,
+    /// Bill even a file that is marked as test data.
+    #[arg(long)]
+    bill_test_data: bool,
+}
+
+#[derive(clap::Args)]
+struct Remitting {
+    /// Where to write it.
+    file: PathBuf,
+    /// When the period begins, in UTC: 2030-01-31 or 2030-01-31T09:30:00Z. By default, with the ledger.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<SystemTime>,
+    /// When it ends. By default, now.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    before: Option<SystemTime>,
+    /// Only the claims between you and this member.
+    #[arg(long, value_name = "MEMBER")]
+    with: Option<String>,
+}
+
+fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    let midnight = |_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z"));
+    let time = humantime::parse_rfc3339(text).or_else(midnight);
+    time.map_err(|_| "it is not a time such as 2030-01-31 or 2030-01-31T09:30:00Z")
+}
+
+pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::Result<()> {
+    match command {
+        Command::Submit(arguments) => submit(member, arguments).await,
+        Command::Remit(arguments) => remit(member, arguments).await,
+    }
+}
+
+fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A claim on its way, or the reason why it is rejected.
+type Fate<T> = Result<T, String>;
+
+async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
+    let Submitting { file, directory, ack, bill_test_data } = arguments;
+    let directory = super::fhir::read(&directory, Directory::from_json)?;
+    let read = || anyhow::Ok(ledgerline_x12::read(&fs::read(&file)?)?);
+    let interchanges = read().with_context(|| format!("cannot use {}", file.display()))?;
+    if !bill_test_data && interchanges.iter().any(Interchange::is_test) {
+        let failure = Failure::other("nothing was billed: ISA15 marks the file as test data");
+        return Err(failure.advise("To bill it anyway, add --bill-test-data.").into());
+    }
+    let ack = ack.unwrap_or_else(|| file.with_added_extension("999"));
+    write(&ack, &acknowledge(&interchanges, member.client.now().date()))?;
+
+    let sets = interchanges.iter().flat_map(Interchange::sets);
+    let claims = Vec::from_iter(sets.flat_map(|set| set.claims.iter().map(|it| (it, &*set.batch))));
+    let (bar, mut tally) = (progress_bar(Some(claims.len() as u64)), BTreeMap::<&str, u64>::new());
+    for some in claims.chunks(AT_ONCE) {
+        let bills = some.iter().map(|(found, batch)| map(member, found, batch, &directory));
+        let fates = save_all(member, &Vec::from_iter(bills)).await.map_err(|error| {
+            let error = advised(error).context("it has stopped: run it again to resume");
+            member.explain(error, ["claim"])
+        })?;
+        for ((found, _), fate) in some.iter().zip(fates) {
+            *tally.entry(word(&fate)).or_default() += 1;
+            bar.suspend(|| tell(member, found, &fate))?;
+        }
+        bar.inc(some.len() as u64);
+        bar.set_message(count(bar.position(), "claim"));
+    }
+    drop(bar);
+    conclude(member, &interchanges, &tally, &ack)
+}
+
+fn map(member: &Member, found: &Found, batch: &str, directory: &Directory) -> Fate<Bill> {
+    let claim = found.claim.as_ref().map_err(ToString::to_string)?;
+    let bill = x12::bill(claim, batch, directory).map_err(|error| error.to_string())?;
+    match (&bill.id().provider, member.client.name()) {
+        (provider, me) if provider == me => Ok(bill),
+        (provider, me) => Err(format!("its billing provider is {provider}, and you are {me}")),
+    }
+}
+
+/// One patient's claims go in the order of the file, since a correction may follow its original.
+/// An error is one that says nothing about its claim, such as an outage.
+async fn save_all(member: &Member, bills: &[Fate<Bill>]) -> Result<Vec<Fate<Billed>>, Error> {
+    let mut queues = BTreeMap::<_, Vec<_>>::new();
+    for (place, bill) in bills.iter().enumerate() {
+        let patient = bill.as_ref().ok().map(|bill| &bill.id().patient);
+        queues.entry(patient).or_default().push((place, bill));
+    }
+    let save_queue = async |queue: Vec<(usize, &Fate<Bill>)>| {
+        let mut fates = Vec::new();
+        for (place, bill) in queue {
+            fates.push((place, save_one(member, bill).await?));
+        }
+        Ok(fates)
+    };
+    let queues = join_all(queues.into_values().map(save_queue)).await;
+    let mut fates = queues.into_iter().collect::<Result<Vec<_>, Error>>()?.concat();
+    fates.sort_by_key(|(place, _)| *place);
+    Ok(fates.into_iter().map(|(_, fate)| fate).collect())
+}
+
+async fn save_one(member: &Member, bill: &Fate<Bill>) -> Result<Fate<Billed>, Error> {
+    let bill = match bill {
+        Ok(bill) => bill,
+        Err(reason) => return Ok(Err(reason.clone())),
+    };
+    match save(member, bill).await {
+        Err(Error::Ledger(error)) if !matches!(error, Denied(_) | BrokenRule { .. }) => {
+            Err(error.into())
+        }
+        saved => Ok(saved.map_err(|error| error.to_string())),
+    }
+}
+
+fn word(fate: &Fate<Billed>) -> &'static str {
+    fate.as_ref().map_or("rejected", |billed| billed.effect.word())
+}
+
+fn tell(member: &Member, found: &Found, fate: &Fate<Billed>) -> std::io::Result<()> {
+    let key = fate.as_ref().map(|billed| billed.claim.claim_key().to_string());
+    if member.json {
+        return say_json(&json!({
+            "segment": found.position, "account": found.account, "result": word(fate),
+            "claim": key.as_ref().ok(), "reason": key.as_ref().err(),
+        }));
+    }
+    let is_repeat = fate.as_ref().is_ok_and(|billed| billed.effect == Effect::Repeated);
+    let (word, detail) =
+        (if is_repeat { "already saved" } else { word(fate) }, key.unwrap_or_else(Clone::clone));
+    say(printable(format!("segment {}  {}  {word}  {detail}", found.position, found.account)))
+}
+
+fn conclude(
+    member: &Member,
+    interchanges: &[Interchange],
+    tally: &BTreeMap<&str, u64>,
+    ack: &Path,
+) -> anyhow::Result<()> {
+    let counts = Vec::from_iter(tally.iter().map(|(word, count)| format!("{count} {word}")));
+    let (total, counts) = (count(tally.values().sum(), "claim"), counts.join(", "));
+    if !member.json && !tally.is_empty() {
+        say(format!("{total}: {counts}. The 999 is in {}.", ack.display()))?;
+    }
+    let faults = interchanges.iter().flat_map(Interchange::loose_faults).map(ToString::to_string);
+    let rejected = tally.get("rejected").map(|rejected| format!("{rejected} of {total} rejected"));
+    let nothing = tally.is_empty().then(|| "the file has no claims".to_owned());
+    let problems = Vec::from_iter(rejected.into_iter().chain(nothing).chain(faults.take(10)));
+    let failure = Failure::other(printable(problems.join("; ")));
+    let advice = "Mend the file and send all of it again: nothing is billed twice.";
+    if problems.is_empty() { Ok(()) } else { Err(failure.advise(advice).into()) }
+}
+
+async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
+    let Remitting { file, since, before, with } = arguments;
+    let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
+    let now = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + 1);
+    let period = since.unwrap_or(SystemTime::UNIX_EPOCH)..before.unwrap_or(now);
+    ensure!(
+        period.start <= period.end && period.end <= now,
+        "the period must be in order, and over"
+    );
+    if let Some(name) = &with {
+        ensure!(
+            member.charter().member_named(name).is_some(),
+            "the charter has no member called {name}"
+        );
+    }
+    let snapshot = snapshot_after(&member.client, period.end).await?;
+    let all =
+        x12::remittances(&snapshot, period.clone(), with.as_deref()).await.map_err(advised)?;
+    write(&file, &String::from_iter(all.iter().map(|remitted| remitted.text.as_str())))?;
+
+    let next = humantime::format_rfc3339(period.end).to_string();
+    if member.json {
+        let form = |Remitted { between, advices, cents, .. }: &Remitted| json!({ "insurer": between.payer, "hospital": between.provider, "claims": advices, "paid_cents": cents });
+        return Ok(say_json(
+            &json!({ "remittances": Vec::from_iter(all.iter().map(form)), "next_since": next }),
+        )?);
+    }
+    for Remitted { between: ContractId { payer, provider }, advices, cents, .. } in &all {
+        let claims = count(*advices as u64, "claim");
+        say(format!("{payer} to {provider}: {claims}, {} paid", dollars(*cents)))?;
+    }
+    let (written, file) = (count(all.len() as u64, "remittance"), file.display());
+    Ok(say(format!("Wrote {written} to {file}. For the next, give --since {next}."))?)
+}

@@ -1,0 +1,369 @@
+//! The claims in an 837.
+//!
+//! ```text
+//! HL 20   billing provider   NM1*85
+//!   HL 22   subscriber       SBR, NM1*IL, NM1*PR (the payer)
+//!     HL 23   dependant      PAT, NM1*QC, DMG            (only if the patient is not the subscriber)
+//!       CLM     claim        DTP, REF*F8, HI, and from any SBR on, the patient's other plans
+//!         LX      line       SV1 or SV2, DTP*472, REF*6R
+//! ```
+
+use crate::fault::{Code, Wrong};
+use crate::segment::TERMINATOR;
+use crate::values::{date, dollars, scaled};
+use crate::{Fault, Segment};
+
+const ACCOUNT_CHARACTERS: usize = 38;
+
+/// The most segments in one level above a claim. Each of its claims gets a copy of them.
+const LEVEL_SEGMENTS: usize = 64;
+const LEVEL_BYTES: usize = 8 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Kind {
+    Professional,
+    Institutional,
+}
+
+impl Kind {
+    pub(crate) fn of_version(version: &str) -> Option<Kind> {
+        match version.get(..10)? {
+            "005010X222" => Some(Kind::Professional),
+            "005010X223" => Some(Kind::Institutional),
+            _ => None,
+        }
+    }
+
+    fn service_segment(self) -> &'static str {
+        if self == Kind::Professional { "SV1" } else { "SV2" }
+    }
+}
+
+/// One `CLM`, and what could be made of it.
+#[derive(Clone, Debug)]
+pub struct Found {
+    /// Of the `CLM`.
+    pub position: usize,
+    /// The patient control number: what the billing system calls the claim.
+    pub account: String,
+    pub claim: Result<Claim, Fault>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Frequency {
+    /// Interim bills and late charges too.
+    #[default]
+    Original,
+    Replacement,
+    Void,
+}
+
+/// A person or an organization.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Party {
+    /// Of the segment that names it.
+    pub position: usize,
+    /// A person's last name.
+    pub name: String,
+    pub first_name: String,
+    /// What sort of id it has, such as `XX` for an NPI.
+    pub qualifier: String,
+    pub id: String,
+    pub street: String,
+    /// The city, the state and the postal code.
+    pub place: [String; 3],
+    /// As `2030-01-31`.
+    pub born: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Claim {
+    pub account: String,
+    pub frequency: Frequency,
+    /// The payer's number for the claim that this replaces or voids.
+    pub original: Option<String>,
+    /// The place of service or the type of bill, and the frequency code as it was given.
+    pub facility: (String, String),
+    /// `P` if this payer is the primary one, `S` if the secondary, and so on.
+    pub responsibility: String,
+    pub filing_indicator: String,
+    pub currency: Option<String>,
+    pub provider: Party,
+    pub payer: Party,
+    pub subscriber: Party,
+    /// The patient, if that is not the subscriber.
+    pub dependant: Option<Party>,
+    pub services: Vec<Service>,
+    /// All its segments and those of the levels above it, but for the `HL`s, whose numbers depend on
+    /// the rest of the file. [`Claim::from_text`] reads it.
+    pub text: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Service {
+    /// The code list, such as `HC`. It is `NU` for a line that has only a revenue code.
+    pub qualifier: String,
+    pub procedure: String,
+    pub modifiers: Vec<String>,
+    pub revenue_code: Option<String>,
+    pub cents: u32,
+    /// Of a unit.
+    pub thousandths: u32,
+    /// Its first day, as `2030-01-31`.
+    pub date: Option<String>,
+    /// What the billing system calls the line.
+    pub control_number: Option<String>,
+}
+
+/// The levels that a claim is under, each from its `HL` on.
+#[derive(Clone, Copy, Default)]
+struct Above<'a>([&'a [Segment]; 3]);
+
+const LEVELS: [&str; 3] = ["20", "22", "23"];
+
+impl<'a> Above<'a> {
+    fn enter(&mut self, level: &'a [Segment]) {
+        let Some(depth) = LEVELS.iter().position(|code| *code == level[0].element(3)) else {
+            return *self = Above::default();
+        };
+        self.0[depth..].fill(&[]);
+        self.0[depth] = level;
+    }
+
+    /// A level that names another parent than the one before it is under none, so that no claim goes
+    /// to the wrong subscriber.
+    fn linked(mut self) -> Above<'a> {
+        for depth in 1..LEVELS.len() {
+            if let ([parent, ..], [child, ..]) = (self.0[depth - 1], self.0[depth])
+                && parent.element(1) != child.element(2)
+            {
+                self.0[..depth].fill(&[]);
+            }
+        }
+        self
+    }
+}
+
+pub(crate) fn find_all(kind: Kind, body: &[Segment]) -> Vec<Found> {
+    let (mut above, mut found) = (Above::default(), Vec::new());
+    for run in body.chunk_by(|_, next| !["HL", "CLM"].contains(&next.id())) {
+        match run[0].id() {
+            "HL" => above.enter(run),
+            "CLM" => found.push(Found {
+                position: run[0].position,
+                account: run[0].element(1).to_owned(),
+                claim: Claim::new(kind, above.linked(), run),
+            }),
+            _ => {}
+        }
+    }
+    found
+}
+
+fn find<'a>(segments: &'a [Segment], id: &str, qualifier: &str) -> Option<&'a Segment> {
+    segments.iter().find(|segment| segment.is(id, qualifier))
+}
+
+/// Those before the first that has one of the `ids`, not counting the first of all.
+fn until<'a>(segments: &'a [Segment], ids: &[&str]) -> &'a [Segment] {
+    segments.chunk_by(|_, next| !ids.contains(&next.id())).next().unwrap_or_default()
+}
+
+fn required(segment: &Segment, element: usize, what: &str) -> Result<String, Fault> {
+    match segment.element(element) {
+        "" => Err(segment.wrong(element, Wrong::Missing, &format!("{what} is missing"))),
+        text => Ok(text.to_owned()),
+    }
+}
+
+fn cents(segment: &Segment, element: usize) -> Result<u32, Fault> {
+    let wrong = || {
+        segment.wrong(element, Wrong::Character, "a charge is whole cents, from 0 to 42949672.95")
+    };
+    scaled(&required(segment, element, "the charge")?, 2).ok_or_else(wrong)
+}
+
+/// The first day of a date or a range.
+fn first_day(segment: &Segment, element: usize) -> Result<String, Fault> {
+    let days: Option<Vec<String>> = segment.element(element).split('-').map(date).collect();
+    let days = days.filter(|days| days.len() <= 2 && days.is_sorted());
+    days.map(|mut days| days.remove(0))
+        .ok_or_else(|| segment.wrong(element, Wrong::Date, "there is no such date"))
+}
+
+impl Party {
+    /// The one that a level names with `NM1` and this code.
+    fn read(level: &[Segment], code: &str, role: &str, claim: &Segment) -> Result<Party, Fault> {
+        let missing = || {
+            claim.fault(
+                Code::MissingSegment("NM1"),
+                format!("the claim is under no {role} (NM1*{code})"),
+            )
+        };
+        let start = level.iter().position(|segment| segment.is("NM1", code)).ok_or_else(missing)?;
+        let (name, own) = (&level[start], until(&level[start..], &["NM1"]));
+        let any = |id: &str| own.iter().find(|segment| segment.id() == id);
+        let text = |id, element| any(id).map_or("", |it: &Segment| it.element(element)).to_owned();
+        // A provider that cannot have an NPI gives only its tax number.
+        let (qualifier, id) = match (name.element(9), find(own, "REF", "EI")) {
+            ("", Some(tax)) if code == "85" => ("FI".into(), required(tax, 2, "the tax number")?),
+            ("", _) if code == "QC" => Default::default(),
+            _ => (name.element(8).into(), required(name, 9, &format!("the {role}'s id"))?),
+        };
+        Ok(Party {
+            position: name.position,
+            name: name.element(3).into(),
+            first_name: name.element(4).into(),
+            qualifier,
+            id,
+            street: text("N3", 1),
+            place: [1, 2, 3].map(|element| text("N4", element)),
+            born: any("DMG").map(|it| first_day(it, 2)).transpose()?,
+        })
+    }
+}
+
+impl Claim {
+    fn new(kind: Kind, above: Above, run: &[Segment]) -> Result<Claim, Fault> {
+        let (clm, Above([billing, insured, patient])) = (&run[0], above);
+        let account = required(clm, 1, "the patient control number")?;
+        if account.chars().count() > ACCOUNT_CHARACTERS {
+            return Err(clm.wrong(1, Wrong::TooLong, "it may have at most 38 characters"));
+        }
+        let text = text_of(above, run)?;
+        let own = until(run, &["SBR", "LX"]);
+        let statement = find(own, "DTP", "434").map(|it| first_day(it, 3)).transpose()?;
+        let (frequency, facility) = frequency(clm)?;
+        let policy = |element| {
+            insured.iter().find(|it| it.id() == "SBR").map_or("", |it| it.element(element))
+        };
+        let dependant = (!patient.is_empty()).then(|| Party::read(patient, "QC", "patient", clm));
+        Ok(Claim {
+            account,
+            frequency,
+            original: find(own, "REF", "F8").map(|it| required(it, 2, "the number")).transpose()?,
+            facility,
+            responsibility: policy(1).into(),
+            filing_indicator: policy(9).into(),
+            currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
+            provider: Party::read(billing, "85", "billing provider", clm)?,
+            subscriber: Party::read(insured, "IL", "subscriber", clm)?,
+            payer: Party::read(insured, "PR", "payer", clm)?,
+            dependant: dependant.transpose()?,
+            services: services(kind, run, statement)?,
+            text,
+        })
+    }
+
+    /// Reads what [`Claim::text`] holds.
+    pub fn from_text(text: &str) -> Option<Claim> {
+        let pieces = text.split_terminator(TERMINATOR).zip(1..);
+        let segments: Vec<Segment> = pieces.map(|(text, at)| Segment::new(at, text)).collect();
+        let (levels, run) = segments.split_at(segments.iter().position(|it| it.id() == "CLM")?);
+        let (billing, rest) =
+            levels.split_at(levels.iter().position(|it| it.id() == "SBR" || it.is("NM1", "IL"))?);
+        let patient = rest.iter().position(|it| it.is("NM1", "QC")).unwrap_or(rest.len());
+        let (insured, patient) = rest.split_at(patient);
+        let is_professional = run.iter().any(|segment| segment.id() == "SV1");
+        let kind = if is_professional { Kind::Professional } else { Kind::Institutional };
+        Claim::new(kind, Above([billing, insured, patient]), run).ok()
+    }
+}
+
+fn text_of(Above(levels): Above, run: &[Segment]) -> Result<String, Fault> {
+    let mut text = String::new();
+    for level in levels {
+        for (count, segment) in level.iter().filter(|it| it.id() != "HL").enumerate() {
+            if count >= LEVEL_SEGMENTS || text.len() + segment.len() > LEVEL_BYTES {
+                return Err(
+                    segment.fault(Code::UnexpectedSegment, "there is too much before the claim")
+                );
+            }
+            text += &segment.to_string();
+        }
+    }
+    text.extend(run.iter().map(Segment::to_string));
+    Ok(text)
+}
+
+fn frequency(clm: &Segment) -> Result<(Frequency, (String, String)), Fault> {
+    let component = |number| clm.components(5).nth(number).unwrap_or_default();
+    let frequency = match component(2) {
+        "1" | "2" | "3" | "4" | "5" | "9" => Frequency::Original,
+        "7" => Frequency::Replacement,
+        "8" => Frequency::Void,
+        "" => return Err(clm.wrong(5, Wrong::Missing, "the frequency code is missing")),
+        _ => {
+            return Err(clm.wrong(5, Wrong::Value, "the frequency code must be 1 to 5, 7, 8 or 9"));
+        }
+    };
+    Ok((frequency, (component(0).into(), component(2).into())))
+}
+
+/// A line with no date of its own has that of the `statement`.
+fn services(kind: Kind, run: &[Segment], statement: Option<String>) -> Result<Vec<Service>, Fault> {
+    let (clm, wanted) = (&run[0], kind.service_segment());
+    let is_service = |segment: &&Segment| ["SV1", "SV2", "SV3"].contains(&segment.id());
+    let mut services = Vec::new();
+    for line in run.chunk_by(|_, next| next.id() != "LX") {
+        let (is_line, mut found) = (line[0].id() == "LX", line.iter().filter(is_service));
+        let first = is_line.then(|| found.next()).flatten();
+        if let Some(extra) = found.next() {
+            return Err(extra.fault(Code::UnexpectedSegment, "each service needs an LX of its own"));
+        }
+        if is_line {
+            let missing =
+                || line[0].fault(Code::MissingSegment(wanted), format!("the line has no {wanted}"));
+            let service = Service::read(
+                kind,
+                first.filter(|it| it.id() == wanted).ok_or_else(missing)?,
+                line,
+            )?;
+            services.push(Service { date: service.date.or(statement.clone()), ..service });
+        }
+    }
+    let sum: i64 = services.iter().map(|service| i64::from(service.cents)).sum();
+    if services.is_empty() {
+        Err(clm.fault(Code::MissingSegment("LX"), "the claim has no lines"))
+    } else if sum != i64::from(cents(clm, 2)?) {
+        Err(clm.wrong(
+            2,
+            Wrong::Value,
+            &format!("the total is not that of the lines, {}", dollars(sum)),
+        ))
+    } else {
+        Ok(services)
+    }
+}
+
+impl Service {
+    fn read(kind: Kind, segment: &Segment, line: &[Segment]) -> Result<Service, Fault> {
+        // An SV2 is an SV1 with a revenue code in front.
+        let (revenue_code, at) = match kind {
+            Kind::Professional => (None, 1),
+            Kind::Institutional => (Some(required(segment, 1, "the revenue code")?), 2),
+        };
+        let mut codes = segment.components(at).map(str::to_owned);
+        let (qualifier, procedure) = match (codes.next(), codes.next(), &revenue_code) {
+            (Some(qualifier), Some(code), _) if !code.is_empty() => (qualifier, code),
+            (_, _, Some(code)) => ("NU".into(), code.clone()),
+            _ => return Err(segment.wrong(at, Wrong::Missing, "the procedure is missing")),
+        };
+        let units =
+            scaled(&required(segment, at + 3, "the number of units")?, 3).filter(|it| *it > 0);
+        let wrong =
+            || segment.wrong(at + 3, Wrong::Character, "units must be above 0, to three places");
+        // What follows an SVD is another payer's ruling on the line.
+        let own = until(line, &["SVD"]);
+        Ok(Service {
+            qualifier,
+            procedure,
+            modifiers: codes.take(4).filter(|modifier| !modifier.is_empty()).collect(),
+            revenue_code,
+            cents: cents(segment, at + 1)?,
+            thousandths: units.ok_or_else(wrong)?,
+            date: find(own, "DTP", "472").map(|it| first_day(it, 3)).transpose()?,
+            control_number: find(own, "REF", "6R").map(|it| it.element(2).to_owned()),
+        })
+    }
+}

@@ -1,0 +1,29 @@
+//! X12 version 5010: 837 professional and institutional claims in, and 999 acknowledgements and 835
+//! remittances out. It knows nothing of the ledger, and does no I/O.
+//!
+//! A file is read in three steps, and a fault stops no more than it has to:
+//!
+//! | step | makes | a fault rejects |
+//! |---|---|---|
+//! | `segment` | segments, by each interchange's own delimiters | the file, only if it is not X12 at all |
+//! | `envelope` | [`Interchange`]s of [`Group`]s of [`Set`]s | the set or the group whose envelope is wrong |
+//! | `claim` | a [`Claim`] or a [`Fault`] for each `CLM` | that claim |
+//!
+//! It checks what bears on who is billed, for whom and for how much. All else passes through.
+
+mod acknowledgement;
+mod claim;
+mod envelope;
+mod fault;
+mod remittance;
+mod segment;
+mod values;
+mod writer;
+
+pub use acknowledgement::acknowledge;
+pub use claim::{Claim, Found, Frequency, Party, Service};
+pub use envelope::{Group, Interchange, Set, read};
+pub use fault::{Fault, NotX12};
+pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance};
+use segment::Segment;
+pub use writer::Address;

@@ -1,0 +1,238 @@
+//! The 835: what an insurer has paid a hospital, and why it is not what was billed.
+//!
+//! Callers give only charges and adjustments. Every other amount is worked out here, so each line,
+//! each claim and the whole always balance.
+
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use crate::values::{day_and_time, decimal, dollars};
+use crate::writer::{Body, Envelope, clean, fitted};
+use crate::{Address, Party, Service};
+
+/// The claim filing indicators that an 835 allows, of those that an 837 does.
+const FILING_INDICATORS: [&str; 19] = [
+    "12", "13", "14", "15", "16", "17", "AM", "CH", "DS", "HM", "LM", "MA", "MB", "MC", "OF", "TV",
+    "VA", "WC", "ZZ",
+];
+
+/// All that one insurer has to tell one hospital.
+#[derive(Clone, Debug)]
+pub struct Remittance {
+    pub payer: Party,
+    pub payee: Party,
+    /// Names the payment. The same remittance must always have the same one.
+    pub trace: String,
+    pub advices: Vec<Advice>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Processed,
+    Denied,
+    /// Takes back an earlier advice, whose money the hospital has already returned.
+    Reversal,
+}
+
+/// About one claim.
+#[derive(Clone, Debug)]
+pub struct Advice {
+    pub decision: Decision,
+    /// The hospital's number for it, and the insurer's.
+    pub account: String,
+    pub control_number: String,
+    /// As in [`Claim`](crate::Claim).
+    pub facility: (String, String),
+    pub responsibility: String,
+    pub filing_indicator: String,
+    pub subscriber: Party,
+    pub dependant: Option<Party>,
+    pub received: SystemTime,
+    pub services: Vec<Paid>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Paid {
+    pub service: Service,
+    /// What is left of the charge after these is paid.
+    pub adjustments: Vec<Adjustment>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Adjustment {
+    /// `CO`, `OA`, `PI` or `PR`.
+    pub group: &'static str,
+    pub reason: String,
+    pub cents: u32,
+}
+
+impl Paid {
+    fn adjusted(&self, group: Option<&str>) -> i64 {
+        let counted =
+            self.adjustments.iter().filter(|it| group.is_none_or(|group| group == it.group));
+        counted.map(|adjustment| i64::from(adjustment.cents)).sum()
+    }
+
+    fn paid(&self) -> i64 {
+        i64::from(self.service.cents) - self.adjusted(None)
+    }
+}
+
+impl Advice {
+    fn sum(&self, amount: impl Fn(&Paid) -> i64) -> i64 {
+        self.services.iter().map(amount).sum()
+    }
+
+    /// A reversal repeats every amount with the other sign.
+    fn signed(&self, cents: i64) -> String {
+        dollars(if self.decision == Decision::Reversal { -cents } else { cents })
+    }
+}
+
+impl Remittance {
+    /// What the insurer has paid, in cents. What the hospital has returned is not taken off.
+    pub fn total(&self) -> i64 {
+        let payments = self.advices.iter().filter(|advice| advice.decision != Decision::Reversal);
+        payments.map(|advice| advice.sum(Paid::paid)).sum()
+    }
+
+    /// An interchange of its own.
+    pub fn write(
+        &self,
+        from: &Address,
+        to: &Address,
+        at: SystemTime,
+        control_number: u32,
+    ) -> String {
+        let (day, mut body) = (day_and_time(at).0, Body::default());
+        let handling = if self.total() > 0 { "I" } else { "H" };
+        // The money has moved on the ledger, and not by cheque or through a bank.
+        let payment = ["BPR", handling, &dollars(self.total()), "C", "NON"];
+        body.add(&[&payment[..], &[""; 11], &[&day]].concat());
+        body.add(&[
+            "TRN",
+            "1",
+            &clean(&self.trace, 50),
+            &format!("1{:0>9}", clean(&self.payer.id, 9)),
+        ]);
+        body.add(&["DTM", "405", &day]);
+        self.name_parties(&mut body);
+        body.add(&["LX", "1"]);
+        self.advices.iter().for_each(|advice| advise(advice, &mut body));
+
+        // An "authorized return" offsets the reversals, so that they are not taken from this payment too.
+        let reversals = self.advices.iter().filter(|it| it.decision == Decision::Reversal);
+        let returned: i64 = reversals.map(|advice| advice.sum(Paid::paid)).sum();
+        if returned != 0 {
+            let (payee, year_end) =
+                (fitted(&self.payee.id, 1, 50, "UNKNOWN"), format!("{}1231", &day[..4]));
+            let reason = format!("72:{}", clean(&self.trace, 50));
+            body.add(&["PLB", &payee, &year_end, &reason, &dollars(-returned)]);
+        }
+        let contents = ["HP", "835", "005010X221A1"];
+        Envelope { from, to, at, control_number, is_test: false, contents }.around(vec![body])
+    }
+
+    /// The guide demands an address for the payer, which the ledger has only if a claim gave one.
+    fn name_parties(&self, body: &mut Body) {
+        let Remittance { payer, payee, .. } = self;
+        body.add(&["N1", "PR", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
+        body.add(&["N3", &fitted(&payer.street, 1, 55, "UNKNOWN")]);
+        let [city, state, code] = &payer.place;
+        body.add(&[
+            "N4",
+            &fitted(city, 2, 30, "UNKNOWN"),
+            &fitted(state, 2, 2, ""),
+            &fitted(code, 3, 15, ""),
+        ]);
+        body.add(&["REF", "2U", &fitted(&payer.id, 1, 50, "UNKNOWN")]);
+        body.add(&["PER", "BL", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
+        let qualifier = if payee.qualifier == "XX" { "XX" } else { "FI" };
+        let (name, id) =
+            (fitted(&payee.name, 1, 60, "UNKNOWN"), fitted(&payee.id, 2, 80, "UNKNOWN"));
+        body.add(&["N1", "PE", &name, qualifier, &id]);
+    }
+}
+
+fn advise(advice: &Advice, body: &mut Body) {
+    let status = match (advice.decision, advice.responsibility.as_str()) {
+        (Decision::Reversal, _) => "22",
+        (Decision::Denied, _) => "4",
+        (_, "S") => "2",
+        (_, "T") => "3",
+        _ => "1",
+    };
+    let patient = advice.sum(|paid| paid.adjusted(Some("PR")));
+    let is_owed = patient > 0 && advice.decision != Decision::Reversal;
+    let filing = FILING_INDICATORS.into_iter().find(|code| *code == advice.filing_indicator);
+    body.add(&[
+        "CLP",
+        &fitted(&advice.account, 1, 38, "0"),
+        status,
+        &advice.signed(advice.sum(|paid| paid.service.cents.into())),
+        &advice.signed(advice.sum(Paid::paid)),
+        &if is_owed { dollars(patient) } else { String::new() },
+        filing.unwrap_or("ZZ"),
+        &clean(&advice.control_number, 50),
+        &clean(&advice.facility.0, 2),
+        &clean(&advice.facility.1, 1),
+    ]);
+    match &advice.dependant {
+        None => name_person("QC", &advice.subscriber, body),
+        Some(dependant) => {
+            name_person("QC", dependant, body);
+            name_person("IL", &advice.subscriber, body);
+        }
+    }
+    body.add(&["DTM", "050", &day_and_time(advice.received).0]);
+    advice.services.iter().for_each(|paid| explain(advice, paid, body));
+}
+
+fn name_person(role: &str, person: &Party, body: &mut Body) {
+    let (name, first, id) =
+        (clean(&person.name, 60), clean(&person.first_name, 35), fitted(&person.id, 2, 80, ""));
+    body.add(&[
+        "NM1",
+        role,
+        "1",
+        &name,
+        &first,
+        "",
+        "",
+        "",
+        if id.is_empty() { "" } else { "MI" },
+        &id,
+    ]);
+}
+
+fn explain(advice: &Advice, paid: &Paid, body: &mut Body) {
+    let service = &paid.service;
+    let code =
+        [fitted(&service.qualifier, 2, 2, "HC"), fitted(&service.procedure, 1, 48, "UNKNOWN")];
+    let modifiers = service.modifiers.iter().map(|it| clean(it, 3)).filter(|it| it.len() == 2);
+    let revenue_code = service.revenue_code.as_deref().filter(|_| service.qualifier != "NU");
+    body.add(&[
+        "SVC",
+        &Vec::from_iter(code.into_iter().chain(modifiers.take(4))).join(":"),
+        &advice.signed(service.cents.into()),
+        &advice.signed(paid.paid()),
+        &clean(revenue_code.unwrap_or_default(), 48),
+        &decimal(service.thousandths.into(), 3),
+    ]);
+    if let Some(date) = &service.date {
+        body.add(&["DTM", "472", &clean(&date.replace('-', ""), 8)]);
+    }
+    let mut groups = BTreeMap::<&str, Vec<String>>::new();
+    for Adjustment { group, reason, cents } in paid.adjustments.iter().filter(|it| it.cents > 0) {
+        let entry = format!("{}*{}*", fitted(reason, 1, 5, "A1"), advice.signed((*cents).into()));
+        groups.entry(group).or_default().push(entry);
+    }
+    for (group, entries) in groups {
+        entries.chunks(6).for_each(|six| body.add(&["CAS", group, &six.join("*")]));
+    }
+    if let Some(number) =
+        service.control_number.as_ref().map(|it| clean(it, 50)).filter(|it| !it.is_empty())
+    {
+        body.add(&["REF", "6R", &number]);
+    }
+}

@@ -1,0 +1,176 @@
+//! Files as billing systems write them, and as they spoil them.
+
+use std::time::SystemTime;
+
+use ledgerline_x12::{Claim, Frequency, Interchange, acknowledge, read};
+
+const PROFESSIONAL: &str = include_str!("../samples/professional.837");
+const INSTITUTIONAL: &str = include_str!("../samples/institutional.837");
+const CORRECTIONS: &str = include_str!("../samples/corrections.837");
+
+fn results(file: impl AsRef<[u8]>) -> Vec<Result<Claim, String>> {
+    let interchanges = read(file.as_ref()).unwrap();
+    let claims = interchanges.iter().flat_map(Interchange::sets).flat_map(|set| &set.claims);
+    claims.map(|found| found.claim.clone().map_err(|fault| fault.to_string())).collect()
+}
+
+fn claims(file: impl AsRef<[u8]>) -> Vec<Claim> {
+    results(file).into_iter().map(Result::unwrap).collect()
+}
+
+/// Its segments from `AK1` to `AK9`.
+fn verdicts(file: &str) -> String {
+    let text = acknowledge(&read(file.as_bytes()).unwrap(), SystemTime::UNIX_EPOCH);
+    text.lines().filter(|line| ["AK", "IK", "CT"].contains(&&line[..2])).collect()
+}
+
+#[test]
+fn it_finds_who_is_billed_for_whom_and_for_what() {
+    let [visit, childs] = &claims(PROFESSIONAL)[..] else { panic!() };
+    let ids =
+        |claim: &Claim| [&claim.provider, &claim.payer, &claim.subscriber].map(|it| it.id.clone());
+    assert_eq!(ids(visit), ["1234567893", "60054", "W1001"]);
+    let lines = visit
+        .services
+        .iter()
+        .map(|it| (&*it.procedure, it.modifiers.join(":"), it.cents, it.thousandths));
+    let expected = [
+        ("99213", "25", 13_557, 1_000),
+        ("73721", "26:LT", 185_000, 1_000),
+        ("J1100", "", 5_000, 2_500),
+    ];
+    assert_eq!(Vec::from_iter(lines), expected.map(|(a, b, c, d)| (a, b.to_owned(), c, d)));
+
+    // The subscriber, the payer and the number of the child's other plan are not taken for ours.
+    assert_eq!(
+        (ids(childs), &childs.original),
+        (["1234567893", "60054", "W1002"].map(String::from), &None)
+    );
+    let child = childs.dependant.as_ref().unwrap();
+    assert_eq!((&*child.first_name, child.born.as_deref()), ("CLEO", Some("2015-03-01")));
+
+    let stay = claims(INSTITUTIONAL).remove(0).services;
+    let lines = stay.iter().map(|it| (&*it.procedure, it.thousandths, it.date.as_deref().unwrap()));
+    assert_eq!(
+        Vec::from_iter(lines),
+        [("0120", 2_000, "2027-01-01"), ("73721", 1_000, "2027-01-02")]
+    );
+    let changes = claims(CORRECTIONS).into_iter().map(|it| (it.frequency, it.original.unwrap()));
+    assert_eq!(
+        Vec::from_iter(changes),
+        [(Frequency::Replacement, "A-1001".into()), (Frequency::Void, "A-1002".into())]
+    );
+}
+
+#[test]
+fn a_claims_text_reads_as_the_same_claim() {
+    for claim in claims([PROFESSIONAL, INSTITUTIONAL].concat()) {
+        let again = Claim::from_text(&claim.text).unwrap();
+        assert_eq!((again.services, again.text), (claim.services, claim.text));
+        assert_eq!(
+            again.dependant.map(|it| it.first_name),
+            claim.dependant.map(|it| it.first_name)
+        );
+    }
+}
+
+#[test]
+fn delimiters_line_breaks_and_padding_change_nothing() {
+    let flat = PROFESSIONAL.replace('\n', "");
+    let wrapped =
+        |text: &str, width| text.as_bytes().chunks(width).collect::<Vec<_>>().join(&b"\r\n"[..]);
+    let unpadded = flat.replace("          ", "").replace("      *", "*");
+    let mut layouts: Vec<Vec<u8>> = [
+        flat.replace('~', "\n"),
+        flat.replace('~', "\r\n"),
+        flat.replace('~', "\r"),
+        flat.replace('~', "~ \r\n"),
+        flat.replace('~', "***~").replacen(":***~", ":~", 1),
+        flat.replace('*', "|").replace(':', ">").replace('^', "{").replace('~', "!"),
+        flat.replace('*', "\x1d").replace(':', "\x1f").replace('~', "\x1c"),
+        flat.replace('*', "\t"),
+        flat.replace('~', "#").replace('*', "~").replace(':', "*"),
+        format!("\u{feff}\n{flat}\x1a\0\0"),
+        flat.trim_end_matches('~').into(),
+        unpadded,
+    ]
+    .map(String::into_bytes)
+    .into();
+    layouts.extend((4..=120).map(|width| wrapped(&flat, width)));
+    let expected = claims(PROFESSIONAL);
+    for layout in &layouts {
+        assert_eq!(claims(layout), expected, "{}", layout.escape_ascii());
+        assert_eq!(read(layout).unwrap()[0].loose_faults().count(), 0);
+    }
+    // Each interchange has delimiters of its own.
+    layouts.retain(|layout| !layout.ends_with(b"101"));
+    let texts = Vec::from_iter(claims(layouts.concat()).into_iter().map(|claim| claim.text));
+    assert_eq!(texts, [&*expected[0].text, &expected[1].text].repeat(layouts.len()));
+}
+
+#[test]
+fn a_name_may_hold_our_delimiters_and_be_in_latin_1() {
+    let file = PROFESSIONAL.replace('*', "|").replace('~', "").replace("LOVELL", "L*V~LL\x01");
+    let file = Vec::from_iter(file.bytes().map(|byte| if byte == 1 { 0xc9 } else { byte }));
+    assert_eq!(claims(file)[0].subscriber.name, "L V LLÉ");
+}
+
+#[test]
+fn a_bad_claim_is_rejected_with_its_position_and_the_other_is_kept() {
+    for (right, wrong, why) in [
+        ("2035.57", "2035.58", "segment 22, CLM02: the total is not that of the lines, 2035.57"),
+        ("*135.57", "*135.575", "segment 26, SV102: a charge is whole cents"),
+        ("*135.57", "*-135.57", "segment 26, SV102: a charge is whole cents"),
+        ("UN*2.5", "UN*0", "segment 34, SV104: units must be above 0"),
+        ("HC:J1100", "HC", "segment 34, SV101: the procedure is missing"),
+        ("20270104-20270105", "20270230", "segment 35, DTP03: there is no such date"),
+        ("CLM*A-1001", "CLM*", "segment 22, CLM01: the patient control number is missing"),
+        ("11:B:1", "11:B:0", "segment 22, CLM05: the frequency code must be"),
+        ("LX*2", "NTE*2", "segment 30, SV1: each service needs an LX of its own"),
+        ("SV1*HC:J", "SV2*HC:J", "segment 33, LX: the line has no SV1"),
+        ("MI*W1001", "MI", "segment 15, NM109: the subscriber's id is missing"),
+        ("NM1*PR", "NM1*XX", "segment 22, CLM: the claim is under no payer"),
+        ("HL*2*1", "HL*2*9", "segment 22, CLM: the claim is under no billing provider"),
+    ] {
+        let [first, second] = &results(PROFESSIONAL.replacen(right, wrong, 1))[..] else {
+            panic!()
+        };
+        assert!(first.as_ref().is_err_and(|it| it.starts_with(why)), "{wrong}: {first:?}");
+        assert!(second.is_ok(), "{wrong}: {second:?}");
+    }
+    let adopted = results(PROFESSIONAL.replace("HL*4*3", "HL*4*2")).remove(1);
+    assert!(adopted.is_err(), "a dependant must not go to whoever came before");
+}
+
+#[test]
+fn no_cut_in_a_file_lets_part_of_a_set_through() {
+    let file = [INSTITUTIONAL, PROFESSIONAL].concat();
+    let whole = claims(&file);
+    for length in INSTITUTIONAL.len()..file.rfind("0001~").unwrap() + 4 {
+        let kept = Vec::from_iter(results(&file[..length]).into_iter().flatten());
+        assert_eq!(kept, whole[..1], "{length}");
+    }
+}
+
+#[test]
+fn the_999_says_what_became_of_each_set() {
+    const START: &str = "AK1*HC*101*005010X222A1~AK2*837*0001*005010X222A1~";
+    for (right, wrong, rest) in [
+        ("", "", "IK5*A~AK9*A*1*1*1~"),
+        ("2035.57", "1", "IK3*CLM*20**8~CTX*CLM01:A-1001~IK4*2**7~IK5*E*5~AK9*E*1*1*1~"),
+        ("HI*ABK:J069~\n", "", "IK5*R*4~AK9*R*1*1*0~"),
+        ("*0001~\nGE", "*0002~\nGE", "IK5*R*3~AK9*R*1*1*0~"),
+        ("0930*CH", "0930*RP", "IK5*R*5~AK9*R*1*1*0~"),
+        ("GE*1*", "GE*2*", "IK5*A~AK9*E*2*1*1*5~"),
+    ] {
+        assert_eq!(verdicts(&PROFESSIONAL.replacen(right, wrong, 1)), format!("{START}{rest}"));
+    }
+    assert!(verdicts(&PROFESSIONAL.replace("005010X222A1", "004010X098A1")).contains("IK5*R*1~"));
+}
+
+#[test]
+fn what_is_not_x12_is_refused() {
+    for file in ["", "{}", "ISA", "ISA*00*~GS*HC~", &PROFESSIONAL.replacen(":~", "*~", 1)] {
+        assert!(read(file.as_bytes()).is_err(), "{file}");
+    }
+}
