@@ -161,7 +161,7 @@ COLUMNS = {
     "worst s": lambda result: milliseconds(max(result["p99_ms_each_second"])),
     "end ms": lambda result: milliseconds(result["longest_to_end_ms"]),
     "seal s": lambda result: f"{result['seal_age_max_s']:.1f}",
-    "stranded": lambda result: result["stranded"],
+    "stranded": lambda result: result["stranded_transactions"],
     "held %": lambda result: f"{100 * result['hostile_held_share']:.0f}",
     "cpu us": lambda result: f"{result['cpu_us_per_tx']:.0f}",
     "verified": lambda result: f"{result['verifications_per_tx']:.1f}",

@@ -63,7 +63,7 @@ pub struct Report {
     #[serde(flatten)]
     pub backlog: Backlog,
     /// Transactions that were seen to wait for a fifth replica's vote, or for a lost shard's.
-    pub stranded: u64,
+    pub stranded_transactions: u64,
     pub events: BTreeMap<String, u64>,
     pub faults_injected: usize,
     pub faults: Vec<Injected>,
@@ -175,7 +175,7 @@ impl Report {
             replica_rss_mb_max: totals.replica_rss_bytes.map(|bytes| bytes as f64 / MEGABYTE),
             disk_written_mb: totals.of(&Count::WrittenBytes).map(|bytes| bytes / MEGABYTE),
             seal_lag_s,
-            stranded: totals.counts.get(&Count::Stranded).copied().unwrap_or(0),
+            stranded_transactions: totals.counts.get(&Count::Stranded).copied().unwrap_or(0),
             events: events.collect(),
             faults_injected: faults.len(),
             faults,

@@ -97,7 +97,10 @@ impl Report {
             ("verified", format!("{all:.1} each, {theirs:.1} by clients; one takes {plain:.1} µs")),
             ("replicas", format!("{used}seals {lag:.1} s old, and at most {oldest:.1} s{growing}")),
         ];
-        rows.extend((self.stranded > 0).then(|| ("stranded", self.stranded.to_string())));
+        rows.extend(
+            (self.stranded_transactions > 0)
+                .then(|| ("stranded", self.stranded_transactions.to_string())),
+        );
         rows.extend((!self.events.is_empty()).then(|| ("events", counts(&self.events))));
         rows
     }
