@@ -47,6 +47,9 @@ pub(crate) enum Breach {
     Unrecorded { key: Key, moved: i128, recorded: i128 },
 }
 
+/// Sorting the events takes more memory than the facts do, so it is done for a share of the keys at a time.
+const ROUNDS: u64 = 16;
+
 /// Something that happened to one key.
 #[derive(Clone, Copy)]
 enum Event<'a> {
@@ -96,12 +99,21 @@ pub(crate) fn audit(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
 }
 
 fn check_history(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
+    let by_key = (0..ROUNDS).flat_map(|round| check_keys(charter, facts, round));
+    let by_batch = in_parallel(facts.iter(), check_batches).into_iter().flatten();
+    check_money(charter, facts).chain(by_key).chain(by_batch).collect()
+}
+
+/// Checks the keys whose hashes fall in this round.
+fn check_keys(charter: &Charter, facts: &[Facts], round: u64) -> Vec<Breach> {
     let piles = facts.len();
     let dealt = in_parallel(facts.iter(), |facts| {
         let mut dealt = vec![Vec::new(); piles];
         for (key, event) in events(facts) {
             let hash = FixedState::default().hash_one(key);
-            dealt[hash as usize % piles].push((hash, key, event));
+            if hash % ROUNDS == round {
+                dealt[(hash / ROUNDS) as usize % piles].push((hash, key, event));
+            }
         }
         dealt
     });
@@ -116,8 +128,7 @@ fn check_history(charter: &Charter, facts: &[Facts]) -> Vec<Breach> {
         };
         keys.filter_map(check).collect::<Vec<_>>()
     });
-    let breaches = breaches.into_iter().chain(in_parallel(facts.iter(), check_batches));
-    check_money(charter, facts).chain(breaches.flatten()).collect()
+    breaches.into_iter().flatten().collect()
 }
 
 pub(crate) fn in_parallel<I: Send, O: Send>(
