@@ -1,7 +1,7 @@
 //! Parts that take a replica as much memory as possible, for as long as possible.
 //!
 //! Most are long rows of empty keys, which break the rules, and are small only on the wire. A member
-//! that is refused tries one of half the size, so that many members fill the room to its last corner.
+//! that is refused tries half as much, so that many members fill the room to its last corner.
 //! One that gets in waits for about as long as a part is kept.
 
 use std::time::Duration;
@@ -12,14 +12,14 @@ use rand::RngExt;
 use super::Tactic;
 use super::kit::Kit;
 
-/// About as many as fit in a frame.
+/// In one strike, which is cut into the largest parts that a replica will decode.
 const MOST_ITEMS: usize = 100_000;
 
 /// How long it waits to hear that a part was refused.
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 
-/// One part in so many is instead a value of the largest legal size, which gets commit votes.
-const LEGAL: u32 = 8;
+/// One strike in so many is instead a value of the largest legal size, which gets commit votes.
+const LEGAL: u32 = 4;
 
 #[derive(Default)]
 pub struct Junk {
@@ -45,9 +45,11 @@ impl Tactic for Junk {
             let part = kit.part(vec![Item::new(kit.decoy(kit.besieged), None, write)]);
             kit.attack(&gates, &part, other, ts)
         } else {
-            let empty = Item::new("", None, None);
-            let part = kit.part(vec![empty; MOST_ITEMS >> self.refusals]);
-            kit.attack(&gates, &part, None, ts)
+            let empty = vec![Item::new("", None, None); MOST_ITEMS >> self.refusals];
+            let parts =
+                Vec::from_iter(empty.chunks(limits::PART_ITEMS).map(|it| kit.part(it.into())));
+            let headers = Vec::from_iter(parts.iter().map(|it| kit.attack(&gates, it, None, ts)));
+            headers.last().expect("there are items").clone()
         };
         self.awaited = Some(header.id());
         self.next_at = kit.now + timing.skew() + ANSWER_WITHIN;
