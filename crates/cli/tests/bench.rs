@@ -101,6 +101,22 @@ fn harbor_stays_correct_beside_a_liar_and_hostile_members() {
     assert!(number(&report, "hostile_held_share") > 0.0, "{report}");
 }
 
+/// The simulator holds the defence to its deadlines. This shows that the raids bite on real
+/// connections, and that the shard seals all that they leave.
+#[test]
+fn each_raid_gets_commit_votes_and_honest_work_goes_on() {
+    for raid in ["flood", "flood-across", "freeze", "junk", "defect"] {
+        let hostile = format!("--hostile-members 6 --hostile-percent 50 --misbehave {raid}");
+        let flags = format!("--shards 2 --members 20 --rate 40 --seconds 4 --probes {hostile}");
+        let report = clean_run(&tempdir().unwrap(), &flags);
+        assert!(number(&report, "hostile_transactions") > 0.0, "{report}");
+        assert!(raid == "junk" || number(&report, "hostile_held_share") > 0.0, "{report}");
+        for probe in ["victim_write", "large_write"] {
+            assert!(number(&report[probe], "saved") > 0.0, "{report}");
+        }
+    }
+}
+
 #[track_caller]
 fn survives(fault: &str) -> Value {
     let flags = format!("--shards 1 --members 8 --rate 20 --seconds 6 --faults {fault}");

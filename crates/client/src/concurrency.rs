@@ -76,6 +76,8 @@ struct Shard {
     /// One for each rank.
     lines: [VecDeque<Waiter>; 2],
     shed_at: Option<Instant>,
+    /// When a round trip last missed the target.
+    slow_at: Option<Instant>,
     distance: Option<(Duration, Instant)>,
 }
 
@@ -103,6 +105,16 @@ impl ConcurrencyLimit {
     /// Notes a round trip to `shard` that no other transaction held up.
     pub fn observe(&self, shard: ShardId, took: Duration) {
         self.lock().shard(shard).observe(took, Instant::now());
+    }
+
+    /// Lets quick reads raise the limit, or attempts that are slow in their closures would fill it
+    /// before any had committed. A slow read may only have waited for a write, and says nothing.
+    pub fn observe_read(&self, shard: ShardId, took: Duration) {
+        let (mut state, now) = (self.lock(), Instant::now());
+        if took < QUEUEING && !is_recent(state.shard(shard).slow_at, now) {
+            state.shard(shard).raise(1.0 - took.div_duration_f64(QUEUEING));
+            state.move_lines(shard, now);
+        }
     }
 }
 
@@ -144,6 +156,7 @@ impl State {
             in_use: 0,
             lines: Default::default(),
             shed_at: None,
+            slow_at: None,
             distance: None,
         };
         State { shards: (0..shards).map(shard).collect(), admitted: [].into(), last_ticket: 0 }
@@ -225,6 +238,10 @@ impl State {
     }
 }
 
+fn is_recent(time: Option<Instant>, now: Instant) -> bool {
+    time.is_some_and(|time| now - time < LONG_WAIT)
+}
+
 impl Shard {
     /// Work that has begun may go over the limit, by as much again.
     fn room(&self, rank: Rank) -> f64 {
@@ -238,9 +255,9 @@ impl Shard {
 
     /// Sheds the new work that has waited too long, and takes the next attempt that there is room for.
     fn next_in_line(&mut self, now: Instant) -> Option<Waiter> {
-        let is_shedding = |at: Option<Instant>| at.is_some_and(|at| now - at < LONG_WAIT);
         while let Some(first) = self.lines[Rank::New as usize].front()
-            && now - first.since >= if is_shedding(self.shed_at) { SHORT_WAIT } else { LONG_WAIT }
+            && now - first.since
+                >= if is_recent(self.shed_at, now) { SHORT_WAIT } else { LONG_WAIT }
         {
             self.lines[Rank::New as usize].pop_front();
             self.shed_at = Some(now);
@@ -256,13 +273,17 @@ impl Shard {
         let distance = (distance + (now - as_of) / DISTANCE_DRIFT).min(took).min(FARTHEST);
         self.distance = Some((distance, now));
         let slack = (1.0 - (took - distance).div_duration_f64(QUEUEING)).max(-1.0);
-        // Only the part of a limit that is in use has been put to the test.
-        let in_use = self.in_use as f64;
-        self.limit = if slack < 0.0 {
-            (self.limit.min(in_use) + slack / 2.0).max(1.0)
+        if slack < 0.0 {
+            // Only the part of a limit that is in use has been put to the test.
+            self.limit = (self.limit.min(self.in_use as f64) + slack / 2.0).max(1.0);
+            self.slow_at = Some(now);
         } else {
-            (self.limit + slack).min(self.limit.max(2.0 * in_use + HEADROOM))
-        };
+            self.raise(slack);
+        }
+    }
+
+    fn raise(&mut self, by: f64) {
+        self.limit = (self.limit + by).min(self.limit.max(2.0 * self.in_use as f64 + HEADROOM));
     }
 }
 

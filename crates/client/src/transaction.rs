@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Instant;
 
 use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Value, Write, scan_version};
@@ -107,8 +108,9 @@ impl Transaction {
     /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
     /// they were before this transaction.
     pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
-        self.enter(Target::Range { range: range.clone(), limit: 1 }).await?;
-        let stretch = self.note(self.0.client.read_stretch(range, limit, self.0.reading).await)?;
+        let target = Target::Range { range: range.clone(), limit: 1 };
+        let read = self.0.client.read_stretch(range, limit, self.0.reading);
+        let stretch = self.limited(target, read).await?;
         let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
         let mut rw_set = self.rw_set();
         if !rw_set.scans.contains(&scan) {
@@ -173,10 +175,9 @@ impl Transaction {
                 entry
             }
             None => {
-                self.enter(Target::Key(key.clone())).await?;
                 let known = cache.stamp(&key);
-                let entry =
-                    self.note(self.0.client.read_entry(key.clone(), self.0.reading).await)?;
+                let read = self.0.client.read_entry(key.clone(), self.0.reading);
+                let entry = self.limited(Target::Key(key.clone()), read).await?;
                 // An answer that our own write has overtaken does not show the cache to be stale.
                 if cache.stamp(&key) == known {
                     cache.confirm(&key, &entry);
@@ -187,13 +188,22 @@ impl Transaction {
         Ok(self.rw_set().see(key, entry))
     }
 
-    /// Takes a slot in the shard that it is about to read from.
-    async fn enter(&self, target: Target) -> Result<(), Error> {
-        let Some(slots) = self.0.slots.upgrade() else { return Ok(()) };
+    /// Makes a `read` of `target` under the concurrency limit.
+    async fn limited<T>(
+        &self,
+        target: Target,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let Shared { client, reading, slots, .. } = &*self.0;
         // A target that has no shard is denied by the read itself.
-        let shard = Vec::from_iter(target.shard(self.0.client.charter()));
-        let entered = slots.cover(&shard, self.0.reading.deadline.since(now())).await;
-        self.note(entered.map_err(Error::from))
+        let (Some(slots), Ok(shard)) = (slots.upgrade(), target.shard(client.charter())) else {
+            return self.note(read.await);
+        };
+        self.note(slots.cover(&[shard], reading.deadline.since(now())).await.map_err(Error::from))?;
+        let asked_at = Instant::now();
+        let answer = self.note(read.await)?;
+        client.concurrency().observe_read(shard, asked_at.elapsed());
+        Ok(answer)
     }
 
     /// Adds to an attempt that has ended whatever else the tables' rules need it to have read.

@@ -8,6 +8,7 @@ mod errors;
 mod idempotency;
 mod isolation;
 mod operations;
+mod overload;
 mod reading;
 mod sealed;
 

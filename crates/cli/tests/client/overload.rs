@@ -1,0 +1,67 @@
+//! What the concurrency limit holds back, and what it sheds.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use ledgerline_client::{Error, Options, Outage, Transaction};
+use tokio::sync::Barrier;
+
+use crate::common::replica;
+use crate::{patient, put, read, run, start, write};
+
+fn key(number: usize) -> String {
+    format!("rec/r0/g{number}/x")
+}
+
+/// The closures are all open at once, and more than a limit starts at.
+#[tokio::test]
+async fn transactions_that_are_slow_in_their_closures_do_not_shut_each_other_out() {
+    const CALLS: usize = 100;
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    client.check_ready().await.unwrap();
+    let all_have_read = &Barrier::new(CALLS);
+    let call = |number| async move {
+        let mut is_first = true;
+        let work = |transaction: Transaction| {
+            let waits = std::mem::take(&mut is_first);
+            async move {
+                let read = transaction.get(key(number)).await;
+                if waits {
+                    all_have_read.wait().await;
+                }
+                transaction.put(key(number), "written");
+                read.map(drop)
+            }
+        };
+        run(client, work).await
+    };
+    join_all((0..CALLS).map(call)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+}
+
+/// While the replicas are frozen, the first calls fill the limit and the rest stand in line.
+#[tokio::test]
+async fn what_is_sent_to_a_slow_shard_is_finished_and_what_is_shed_has_no_effect() {
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    put(client, "rec/r0/g/first", "so that the shard is known to be up").await;
+    let replicas = Vec::from_iter((0..6).map(|seat| replica(0, seat)));
+    replicas.iter().for_each(|replica| cluster.pause(*replica).unwrap());
+
+    let thawed = std::cell::Cell::new(false);
+    let call = async |number| {
+        let options = Options { timeout: Duration::from_secs(120), ..patient() };
+        let result = write(client, options, |it| it.put(key(number), "written")).await;
+        if result.is_err() && !thawed.replace(true) {
+            replicas.iter().for_each(|replica| cluster.resume(*replica).unwrap());
+        }
+        result
+    };
+    let results = join_all((0..200).map(call)).await;
+    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err));
+    for (number, result) in results.into_iter().enumerate() {
+        let shed = Error::Unavailable(Outage::Overloaded);
+        assert!(result.as_ref().err().is_none_or(|error| *error == shed), "{result:?}");
+        assert_eq!(read(client, &key(number)).await.is_some(), result.is_ok());
+    }
+}
