@@ -1,11 +1,11 @@
-//! The concurrency limit: how many of a client's attempts may be at work in each shard.
+//! The concurrency limit: how many of a client's attempts may be at work in each shard, and in all.
 //!
 //! It is the client's whole answer to overload. An attempt takes a slot in a shard before it first
 //! reads from it or sends to it, and keeps its slots until it is decided. One that finds a shard full
 //! waits in line, and is shed if it waits too long. So only what was never sent is shed, and what is
 //! sent meets queues that are short enough for it to finish.
 //!
-//! A shard's limit follows its round trips. Each that is quicker than the target adds up to one slot,
+//! A limit follows its round trips. Each that is quicker than the target adds up to one slot,
 //! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -28,6 +28,9 @@ const FARTHEST: Duration = Duration::from_millis(300);
 
 /// A limit starts here, and grows to this much more than twice what is in use.
 const HEADROOM: f64 = 8.0;
+
+/// The lowest that the limit on all attempts goes. A shard's goes down to 1.
+const WHOLE_FLOOR: f64 = 3.0;
 
 /// A burst or a hiccup is waited out. But once something has had to be shed, a long line would only
 /// make everything late and outlast the overload. So until the shedding stops, the wait is short.
@@ -61,16 +64,37 @@ pub(crate) enum Rank {
     New,
 }
 
+/// What a limit is on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scope {
+    /// All attempts. It binds when the client's own thread is behind, or every shard is.
+    Whole,
+    /// It binds when that shard is behind, and leaves the others their traffic.
+    Shard(ShardId),
+}
+
+impl Scope {
+    fn place(self) -> usize {
+        match self {
+            Scope::Whole => 0,
+            Scope::Shard(shard) => usize::from(shard.0) + 1,
+        }
+    }
+}
+
 /// Given out in order of admission.
 type Ticket = u64;
 
 struct State {
-    shards: Vec<Shard>,
-    admitted: BTreeMap<Ticket, (Instant, BTreeSet<ShardId>)>,
+    /// By [`Scope::place`].
+    gates: Vec<Gate>,
+    admitted: BTreeMap<Ticket, (Instant, BTreeSet<Scope>)>,
     last_ticket: Ticket,
 }
 
-struct Shard {
+/// The limit of one scope, and those who wait for it.
+struct Gate {
+    floor: f64,
     limit: f64,
     in_use: usize,
     /// One for each rank.
@@ -83,7 +107,7 @@ struct Shard {
 
 struct Waiter {
     since: Instant,
-    shards: BTreeSet<ShardId>,
+    scopes: BTreeSet<Scope>,
     /// Dropped unused if it is shed.
     admit: oneshot::Sender<Ticket>,
 }
@@ -102,18 +126,20 @@ impl ConcurrencyLimit {
         Arc::new(Slots { limit: self.clone(), standing: Standing { rank, ticket: None }.into() })
     }
 
-    /// Notes a round trip to `shard` that no other transaction held up.
-    pub fn observe(&self, shard: ShardId, took: Duration) {
-        self.lock().shard(shard).observe(took, Instant::now());
+    /// Notes a round trip that no other transaction held up.
+    pub fn observe(&self, scope: Scope, took: Duration) {
+        self.lock().gate(scope).observe(took, Instant::now());
     }
 
-    /// Lets quick reads raise the limit, or attempts that are slow in their closures would fill it
+    /// Lets quick reads raise the limits, or attempts that are slow in their closures would fill them
     /// before any had committed. A slow read may only have waited for a write, and says nothing.
     pub fn observe_read(&self, shard: ShardId, took: Duration) {
         let (mut state, now) = (self.lock(), Instant::now());
-        if took < QUEUEING && !is_recent(state.shard(shard).slow_at, now) {
-            state.shard(shard).raise(1.0 - took.div_duration_f64(QUEUEING));
-            state.move_lines(shard, now);
+        for scope in [Scope::Whole, Scope::Shard(shard)] {
+            if took < QUEUEING && !is_recent(state.gate(scope).slow_at, now) {
+                state.gate(scope).raise(1.0 - took.div_duration_f64(QUEUEING));
+                state.move_lines(scope, now);
+            }
         }
     }
 }
@@ -123,7 +149,8 @@ impl Slots {
     pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
         let give_up = tokio::time::Instant::now() + patience;
         let mut standing = self.standing.lock().await;
-        let joined = self.limit.lock().join(*standing, shards, Instant::now());
+        let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
+        let joined = self.limit.lock().join(*standing, &scopes, Instant::now());
         let ticket = match joined {
             Ok(ticket) => ticket,
             Err(mut turn) => loop {
@@ -151,44 +178,37 @@ impl Drop for Slots {
 
 impl State {
     fn new(shards: usize) -> State {
-        let shard = |_| Shard {
-            limit: HEADROOM,
-            in_use: 0,
-            lines: Default::default(),
-            shed_at: None,
-            slow_at: None,
-            distance: None,
-        };
-        State { shards: (0..shards).map(shard).collect(), admitted: [].into(), last_ticket: 0 }
+        let whole = Gate { floor: WHOLE_FLOOR, ..Gate::default() };
+        let gates = [whole].into_iter().chain((0..shards).map(|_| Gate::default())).collect();
+        State { gates, admitted: BTreeMap::new(), last_ticket: 0 }
     }
 
-    fn shard(&mut self, shard: ShardId) -> &mut Shard {
-        &mut self.shards[usize::from(shard.0)]
+    fn gate(&mut self, scope: Scope) -> &mut Gate {
+        &mut self.gates[scope.place()]
     }
 
-    /// Admits an attempt to more shards, or puts it in line at the fullest of them.
+    /// Admits an attempt to more scopes, or puts it in line at the fullest of them.
     ///
     /// It holds no slot while it waits, or one slow shard would fill the others. Its turn then admits
-    /// it to all of its shards, full or not.
+    /// it to all of its scopes, full or not.
     fn join(
         &mut self,
         Standing { rank, ticket }: Standing,
-        wanted: &[ShardId],
+        wanted: &[Scope],
         now: Instant,
     ) -> Result<Ticket, oneshot::Receiver<Ticket>> {
         self.lapse(now);
         let ticket = ticket.filter(|ticket| self.admitted.contains_key(ticket));
-        let lacks =
-            |shard: &&ShardId| ticket.is_none_or(|it| !self.admitted[&it].1.contains(shard));
-        let load = |shard: &ShardId| (self.shards[usize::from(shard.0)].load(rank), *shard);
+        let lacks = |scope: &&Scope| ticket.is_none_or(|it| !self.admitted[&it].1.contains(scope));
+        let load = |scope: &Scope| (self.gates[scope.place()].load(rank), *scope);
         let fullest = wanted.iter().filter(lacks).map(load).max_by(|a, b| a.0.total_cmp(&b.0));
         let Some((1.0.., full)) = fullest else {
             return Ok(self.admit(ticket, wanted.iter().copied(), now));
         };
-        let mut shards = ticket.map(|ticket| self.release(ticket, now)).unwrap_or_default();
-        shards.extend(wanted);
+        let mut scopes = ticket.map(|ticket| self.release(ticket, now)).unwrap_or_default();
+        scopes.extend(wanted);
         let (admit, turn) = oneshot::channel();
-        self.shard(full).lines[rank as usize].push_back(Waiter { since: now, shards, admit });
+        self.gate(full).lines[rank as usize].push_back(Waiter { since: now, scopes, admit });
         self.move_lines(full, now);
         Err(turn)
     }
@@ -196,29 +216,29 @@ impl State {
     fn admit(
         &mut self,
         ticket: Option<Ticket>,
-        shards: impl IntoIterator<Item = ShardId>,
+        scopes: impl IntoIterator<Item = Scope>,
         now: Instant,
     ) -> Ticket {
         self.last_ticket += 1;
         let ticket = ticket.unwrap_or(self.last_ticket);
         let (_, held) = self.admitted.entry(ticket).or_insert((now, BTreeSet::new()));
-        for shard in shards.into_iter().filter(|shard| held.insert(*shard)) {
-            self.shards[usize::from(shard.0)].in_use += 1;
+        for scope in scopes.into_iter().filter(|scope| held.insert(*scope)) {
+            self.gates[scope.place()].in_use += 1;
         }
         ticket
     }
 
     /// Gives a ticket's slots to those in line, and says where they were.
-    fn release(&mut self, ticket: Ticket, now: Instant) -> BTreeSet<ShardId> {
-        let shards = self.revoke(ticket);
-        shards.iter().for_each(|shard| self.move_lines(*shard, now));
-        shards
+    fn release(&mut self, ticket: Ticket, now: Instant) -> BTreeSet<Scope> {
+        let scopes = self.revoke(ticket);
+        scopes.iter().for_each(|scope| self.move_lines(*scope, now));
+        scopes
     }
 
-    fn revoke(&mut self, ticket: Ticket) -> BTreeSet<ShardId> {
-        let shards = self.admitted.remove(&ticket).map(|(_, shards)| shards).unwrap_or_default();
-        shards.iter().for_each(|shard| self.shard(*shard).in_use -= 1);
-        shards
+    fn revoke(&mut self, ticket: Ticket) -> BTreeSet<Scope> {
+        let scopes = self.admitted.remove(&ticket).map(|(_, scopes)| scopes).unwrap_or_default();
+        scopes.iter().for_each(|scope| self.gate(*scope).in_use -= 1);
+        scopes
     }
 
     fn lapse(&mut self, now: Instant) {
@@ -229,9 +249,9 @@ impl State {
         }
     }
 
-    fn move_lines(&mut self, shard: ShardId, now: Instant) {
-        while let Some(Waiter { shards, admit, .. }) = self.shard(shard).next_in_line(now) {
-            if let Err(unwanted) = admit.send(self.admit(None, shards, now)) {
+    fn move_lines(&mut self, scope: Scope, now: Instant) {
+        while let Some(Waiter { scopes, admit, .. }) = self.gate(scope).next_in_line(now) {
+            if let Err(unwanted) = admit.send(self.admit(None, scopes, now)) {
                 self.revoke(unwanted);
             }
         }
@@ -242,7 +262,14 @@ fn is_recent(time: Option<Instant>, now: Instant) -> bool {
     time.is_some_and(|time| now - time < LONG_WAIT)
 }
 
-impl Shard {
+impl Default for Gate {
+    fn default() -> Gate {
+        let (in_use, lines, shed_at, slow_at, distance) = Default::default();
+        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, slow_at, distance }
+    }
+}
+
+impl Gate {
     /// Work that has begun may go over the limit, by as much again.
     fn room(&self, rank: Rank) -> f64 {
         if rank == Rank::Begun { 2.0 * self.limit } else { self.limit }
@@ -275,7 +302,7 @@ impl Shard {
         let slack = (1.0 - (took - distance).div_duration_f64(QUEUEING)).max(-1.0);
         if slack < 0.0 {
             // Only the part of a limit that is in use has been put to the test.
-            self.limit = (self.limit.min(self.in_use as f64) + slack / 2.0).max(1.0);
+            self.limit = (self.limit.min(self.in_use as f64) + slack / 2.0).max(self.floor);
             self.slow_at = Some(now);
         } else {
             self.raise(slack);
@@ -293,8 +320,8 @@ mod tests {
 
     use super::*;
 
-    const A: ShardId = ShardId(0);
-    const B: ShardId = ShardId(1);
+    const A: Scope = Scope::Shard(ShardId(0));
+    const B: Scope = Scope::Shard(ShardId(1));
     const NEW: Standing = Standing { rank: Rank::New, ticket: None };
 
     fn ms(milliseconds: u64) -> Duration {
@@ -309,7 +336,7 @@ mod tests {
     fn overloaded(now: Instant) -> (State, Ticket) {
         let mut state = State::new(2);
         for took in [ms(1), ms(1_000)] {
-            state.shards.iter_mut().for_each(|shard| shard.observe(took, now));
+            state.gates.iter_mut().for_each(|shard| shard.observe(took, now));
         }
         let ticket = state.join(NEW, &[A], now).unwrap();
         (state, ticket)
@@ -336,15 +363,15 @@ mod tests {
         let (mut state, first) = overloaded(now);
         let second = state.join(NEW, &[B], now).unwrap();
         assert_eq!(state.join(begun(second), &[A], now).unwrap(), second);
-        state.shard(B).limit = 2.0;
+        state.gate(B).limit = 2.0;
         let third = state.join(NEW, &[B], now).unwrap();
 
         let mut new = line(&mut state, 1, now);
         let mut third = state.join(begun(third), &[A], now).unwrap_err();
-        assert_eq!(state.shard(B).in_use, 1);
+        assert_eq!(state.gate(B).in_use, 1);
         state.release(first, now);
         assert!(third.try_recv().is_ok());
-        assert_eq!((new[0].try_recv(), state.shard(B).in_use), (Err(Empty), 2));
+        assert_eq!((new[0].try_recv(), state.gate(B).in_use), (Err(Empty), 2));
     }
 
     #[test]
@@ -361,7 +388,7 @@ mod tests {
     }
 
     /// The limit after many round trips, with a caller that would use every slot.
-    fn settles_at(shard: &mut Shard, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
+    fn settles_at(shard: &mut Gate, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
         for _ in 0..10_000 {
             shard.in_use = (shard.limit as usize).min(2_000);
             shard.observe(ms(round_trip_ms(shard.in_use as u64)), Instant::now());
@@ -372,7 +399,7 @@ mod tests {
     #[test]
     fn it_settles_where_the_queue_is_short_however_far_the_shard_is() {
         for distance_ms in [1, 250] {
-            let shard = &mut State::new(1).shards.remove(0);
+            let shard = &mut Gate::default();
             // The shard serves one a millisecond, and then as many as are sent.
             let limit = settles_at(shard, |in_use| distance_ms + in_use);
             assert!((90..120).contains(&limit), "{limit}");
@@ -382,7 +409,7 @@ mod tests {
 
     #[test]
     fn a_limit_that_is_not_used_does_not_grow() {
-        let shard = &mut State::new(1).shards.remove(0);
+        let shard = &mut Gate::default();
         (0..1_000).for_each(|_| shard.observe(ms(1), Instant::now()));
         assert_eq!(shard.limit, HEADROOM);
     }

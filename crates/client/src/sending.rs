@@ -1,12 +1,12 @@
 //! Giving one attempt its timestamp, and taking it to its outcome.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{Draft, Reason, ShardId, Submission, Timestamp, Version};
 
-use crate::concurrency::Slots;
+use crate::concurrency::{Scope, Slots};
 use crate::driver::in_time;
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Outage};
@@ -48,8 +48,9 @@ impl Client {
                 None => Ok((session.commit(submission.clone(), deadline), (submission, slots))),
             }
         };
+        let sent_at = Instant::now();
         let (done, (submission, _slots)) = self.driver().run(start).await?;
-        self.adjust_limits(&submission, &done);
+        self.adjust_limits(&submission, &done, sent_at.elapsed());
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
                 Ok(Commit { proof, submission, calls: 1, fast })
@@ -60,11 +61,18 @@ impl Client {
     }
 
     /// A conflict says nothing of the load. An abort for lateness says that some shard is behind.
-    fn adjust_limits(&self, submission: &Submission, done: &Result<Done, Error>) {
+    fn adjust_limits(&self, submission: &Submission, done: &Result<Done, Error>, took: Duration) {
         use Reason::{Abandoned, Closed, Throttled};
-        let observe = |(shard, took)| self.concurrency().observe(shard, took);
+        let observe = |(shard, took)| self.concurrency().observe(Scope::Shard(shard), took);
         match done {
-            Ok(Done::Committed { waits, .. }) => waits.iter().copied().for_each(observe),
+            Ok(Done::Committed { waits, held_up, .. }) => {
+                waits.iter().copied().for_each(observe);
+                // Only this is timed by the caller, whose thread may be further behind than the
+                // driver's. A commit is allowed two round trips.
+                if !held_up {
+                    self.concurrency().observe(Scope::Whole, took / 2);
+                }
+            }
             Ok(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => {
                 submission.header.shards().for_each(|shard| observe((shard, Duration::MAX)));
             }

@@ -11,6 +11,7 @@ use ledgerline_commit::{Done, Doubt, PINNED_AFTER};
 use ledgerline_protocol::{Check, Draft, Key, Timestamp};
 
 use super::Run;
+use crate::concurrency::Scope;
 use crate::driver::in_time;
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::{Setback, Source};
@@ -88,7 +89,8 @@ impl Run<'_> {
         match self.client.driver().ask(move |session| session.check(check, deadline)).await? {
             Done::Checked(Ok(())) => {
                 let (limit, took) = (self.client.concurrency(), sent_at.elapsed());
-                draft.shards(self.client.charter())?.iter().for_each(|it| limit.observe(*it, took));
+                let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
+                shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
                 Ok(Ok(at))
             }
             Done::Checked(Err(doubt)) => Ok(Err(doubt)),
