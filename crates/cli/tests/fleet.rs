@@ -12,7 +12,9 @@ use ledgerline_cluster::{Cluster, Plan};
 use serde_json::Value;
 use tempfile::tempdir;
 
-const WORKLOAD: &str = "--rate 40 --seconds 3 --hostile-percent 10 --patients 1000 --backlog 200";
+/// It has no raids, whose number of transactions depends on how they are answered.
+const WORKLOAD: &str = "--rate 40 --seconds 3 --hostile-percent 10 --patients 1000 --backlog 200 \
+    --misbehave stall-early,stall-late,partial,equivocate,inside-grace";
 
 fn command(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -90,7 +92,10 @@ fn slices_that_never_talk_add_up_to_one_audited_run() {
         assert_eq!(merged[key], local[key], "{key}");
     }
 
-    run_slices(dir, &["--slice 2/2 --results other --seed 2"]);
+    run_slices(
+        dir,
+        &["--slice 1/2 --results spare --seed 2", "--slice 2/2 --results other --seed 2"],
+    );
     fs::write(dir.join("cut"), &fs::read(dir.join("two")).unwrap()[..1_000]).unwrap();
     for (results, complaint) in [
         ("one", "each slice is needed once"),

@@ -75,6 +75,11 @@ impl Gang {
         Ok(HostileClient(sender))
     }
 
+    /// Counts a transaction that got no further than its reads.
+    pub fn note_misfire(&self) {
+        self.score.sent.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub fn attacks(&self) -> Attacks {
         let count = |count: &AtomicU64| count.load(Ordering::Relaxed);
         Attacks { sent: count(&self.score.sent), held: count(&self.score.held) }

@@ -166,7 +166,10 @@ impl Generator {
                 self.note_doubt(&submission, reads);
                 self.hostile[&arrival.member].order(Command::Mistreat(submission, how)).await;
             }
-            Err(_) => self.facts.borrow_mut().stray_reads.extend(reads),
+            Err(_) => {
+                self.gang.note_misfire();
+                self.facts.borrow_mut().stray_reads.extend(reads);
+            }
         }
         Outcome::Unknown
     }
