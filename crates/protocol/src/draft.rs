@@ -145,20 +145,21 @@ struct Rehearsal<'a> {
 }
 
 impl Records for Rehearsal<'_> {
-    fn before(&self, key: &Key) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+    fn before(&self, key: &str) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+        let key = &Key::from(key);
         let found =
             self.found(key).inspect_err(|_| _ = self.unread.borrow_mut().insert(key.clone()))?;
         self.consulted.borrow_mut().insert((key.clone(), self.shard));
         Ok(found)
     }
 
-    fn after(&self, key: &Key) -> Result<Option<Fields<'_>>, Violation> {
-        let Ok(location) = self.charter.locate(key) else { return Ok(None) };
+    fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation> {
+        let Ok(location) = self.charter.locate_text(key) else { return Ok(None) };
         let Some(write) = self.draft.writes.get(key) else {
             return Ok(self.before(key)?.map(|(_, fields)| fields));
         };
         if !location.is_in(self.shard) {
-            self.consulted.borrow_mut().insert((key.clone(), self.shard));
+            self.consulted.borrow_mut().insert((key.into(), self.shard));
         }
         let Write::Put(value) = write else { return Ok(None) };
         location.fields_of(value).map(Some).ok_or(Violation::Fields)
@@ -201,7 +202,7 @@ impl Rehearsal<'_> {
         let consulted = self.consulted.borrow().clone();
         for (key, shard) in consulted {
             if !charter.locate(&key)?.is_in(shard) {
-                let fields = self.after(&key)?.map(|fields| fields.as_str().into());
+                let fields = self.after(key.as_str())?.map(|fields| fields.as_str().into());
                 shared.quotes.push((key, fields));
             }
         }

@@ -12,8 +12,8 @@ use crate::amendment::check_change;
 use crate::shared::View;
 use crate::table::{Consequences, Location, Origin, Records, Writer};
 use crate::{
-    Charter, Fields, Header, Item, Key, Kind, MemberTerms, Part, RuleId, ShardId, TableId,
-    Timestamp, Version, Write, limits,
+    Charter, Fields, Header, Item, Kind, MemberTerms, Part, RuleId, ShardId, TableId, Timestamp,
+    Version, Write, limits,
 };
 
 /// A broken rule. It names no key, because it travels between regions.
@@ -131,8 +131,17 @@ impl Part {
             require(location.shard == shard, Violation::WrongShard)?;
             require(location.may_read(author), Violation::MayNotRead)?;
         }
-        View { writer: Writer { charter, author, ts: header.ts() }, header, shard, part: self }
-            .check()
+        let (writer, locations) =
+            (Writer { charter, author, ts: header.ts() }, self.locate(charter)?);
+        View { writer, header, shard, part: self, locations }.check()
+    }
+
+    fn locate<'a>(&'a self, charter: &'a Charter) -> Result<Vec<Location<'a>>, Violation> {
+        let mut locations = Vec::with_capacity(self.items.len());
+        for item in &self.items {
+            locations.push(charter.locate_near(item.key.as_str(), locations.last())?);
+        }
+        Ok(locations)
     }
 }
 
@@ -140,19 +149,18 @@ impl View<'_> {
     fn check(&self) -> Result<(), Violation> {
         let Writer { charter, author, .. } = self.writer;
         let (mut listed, mut derived) = (Vec::with_capacity(self.part.items.len()), Vec::new());
-        for item in &self.part.items {
-            let location = charter.locate(&item.key)?;
+        for (item, location) in self.part.items.iter().zip(&self.locations) {
             require(location.is_in(self.shard), Violation::WrongShard)?;
             let may_quote = location.has_fields() && matches!(item.read, Some(Version::Written(_)));
             require(item.quote.is_none() || may_quote, Violation::Malformed)?;
             if location.is_derived() && item.write.is_some() {
-                item.read.map_or(Ok(()), |_| item.check_read(&location, author))?;
+                item.read.map_or(Ok(()), |_| item.check_read(location, author))?;
                 if location.table.origin == Origin::Index || !self.part.begins_round(item, charter)
                 {
                     derived.extend(item.write.as_ref().map(|write| (&item.key, write)));
                 }
             } else {
-                item.check(&location, author)?;
+                item.check(location, author)?;
                 listed.push((item, location));
             }
         }
@@ -180,40 +188,49 @@ impl View<'_> {
     }
 }
 
+impl View<'_> {
+    fn item(&self, key: &str) -> Option<(&Item, &Location<'_>)> {
+        let place = self.part.items.binary_search_by(|item| item.key.as_str().cmp(key)).ok()?;
+        Some((&self.part.items[place], &self.locations[place]))
+    }
+}
+
 impl Records for View<'_> {
-    fn before(&self, key: &Key) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
-        match self.part.item(key).map(|item| (item.read, item.quote.as_deref())) {
-            Some((Some(Version::Absent), _)) => Ok(None),
-            Some((Some(Version::Written(stamp)), Some(quote))) => {
-                Ok(Some((stamp.ts, Fields(quote))))
-            }
-            Some((Some(Version::Written(stamp)), None))
-                if !self.writer.charter.locate(key)?.has_fields() =>
-            {
+    fn before(&self, key: &str) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+        let (item, location) = self.item(key).ok_or(Violation::Unquoted)?;
+        item.found(location)
+    }
+
+    fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation> {
+        let Some((item, location)) = self.item(key) else {
+            return match self.writer.charter.locate_text(key) {
+                Ok(location) if location.is_in(self.shard) => Err(Violation::Unquoted),
+                Ok(_) => self.part.shared.quote(key),
+                // No record can have such a key.
+                Err(_) => Ok(None),
+            };
+        };
+        match &item.write {
+            Some(Write::Put(value)) => location.fields_of(value).map(Some).ok_or(Violation::Fields),
+            Some(Write::Delete) => Ok(None),
+            _ => Ok(item.found(location)?.map(|(_, fields)| fields)),
+        }
+    }
+}
+
+impl Item {
+    /// The record as the transaction read it, with the time at which it was written.
+    fn found(&self, location: &Location) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
+        match (self.read, self.quote.as_deref()) {
+            (Some(Version::Absent), _) => Ok(None),
+            (Some(Version::Written(stamp)), Some(quote)) => Ok(Some((stamp.ts, Fields(quote)))),
+            (Some(Version::Written(stamp)), None) if !location.has_fields() => {
                 Ok(Some((stamp.ts, Fields(""))))
             }
             _ => Err(Violation::Unquoted),
         }
     }
 
-    fn after(&self, key: &Key) -> Result<Option<Fields<'_>>, Violation> {
-        match self.part.item(key).map(|item| &item.write) {
-            Some(Some(Write::Put(value))) => {
-                self.writer.charter.locate(key)?.fields_of(value).map(Some).ok_or(Violation::Fields)
-            }
-            Some(Some(Write::Delete)) => Ok(None),
-            Some(_) => Ok(self.before(key)?.map(|(_, fields)| fields)),
-            None => match self.writer.charter.locate(key) {
-                Ok(location) if location.is_in(self.shard) => Err(Violation::Unquoted),
-                Ok(_) => self.part.shared.quote(key),
-                // No record can have such a key.
-                Err(_) => Ok(None),
-            },
-        }
-    }
-}
-
-impl Item {
     fn check(&self, location: &Location, author: &MemberTerms) -> Result<(), Violation> {
         let kind = location.kind();
         let creates =

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::rules::require;
-use crate::table::{Records, Writer};
+use crate::table::{Location, Records, Writer};
 use crate::{
     Digest, Fields, Hasher, Header, Key, Part, Salt, ShardId, TableId, Violation, Write, limits,
 };
@@ -66,8 +66,8 @@ impl Shared {
             && self.quotes.is_sorted_by(|a, b| a.0 < b.0)
     }
 
-    pub(crate) fn quote(&self, key: &Key) -> Result<Option<Fields<'_>>, Violation> {
-        let place = self.quotes.binary_search_by(|(quoted, _)| quoted.cmp(key));
+    pub(crate) fn quote(&self, key: &str) -> Result<Option<Fields<'_>>, Violation> {
+        let place = self.quotes.binary_search_by(|(quoted, _)| quoted.as_str().cmp(key));
         Ok(self.quotes[place.map_err(|_| Violation::Unquoted)?].1.as_deref().map(Fields))
     }
 
@@ -94,6 +94,8 @@ pub(crate) struct View<'a> {
     pub header: &'a Header,
     pub shard: ShardId,
     pub part: &'a Part,
+    /// Of each of the part's items.
+    pub locations: Vec<Location<'a>>,
 }
 
 impl View<'_> {
@@ -132,7 +134,8 @@ impl View<'_> {
     pub fn check_quotes(&self) -> Result<(), Violation> {
         self.part.shared.quotes.iter().try_for_each(|(key, quote)| {
             let home = self.writer.charter.locate(key)?.shard;
-            let is_true = home != self.shard || self.after(key)? == quote.as_deref().map(Fields);
+            let is_true =
+                home != self.shard || self.after(key.as_str())? == quote.as_deref().map(Fields);
             require(is_true && self.header.touches(home), Violation::Unquoted)
         })
     }

@@ -255,6 +255,14 @@ impl Location<'_> {
         self.shard == shard || self.table.everywhere
     }
 
+    /// Whether it is placed by the same region and the same group as a key of `table` is.
+    pub(crate) fn is_in_group(&self, table: &Table, segments: &Segments) -> bool {
+        let (ours, theirs) = (|it: &usize| self.segments[*it], |it: &usize| segments[*it]);
+        self.table.origin != Origin::Index
+            && self.table.region.as_ref().map(ours) == table.region.as_ref().map(theirs)
+            && self.table.group.iter().map(ours).eq(table.group.iter().map(theirs))
+    }
+
     /// Whether it is a row of an index or the like, which follows from the writes to another table.
     pub fn is_derived(&self) -> bool {
         self.table.origin != Origin::Listed

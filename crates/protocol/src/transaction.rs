@@ -234,6 +234,12 @@ impl BorshDeserialize for Header {
 pub struct Value(Arc<(Digest, Vec<u8>)>);
 
 impl Value {
+    /// What every row of an index holds. It is neither hashed nor allocated again.
+    pub fn empty() -> Value {
+        static EMPTY: LazyLock<Value> = LazyLock::new(|| Value::from([]));
+        EMPTY.clone()
+    }
+
     pub fn digest(&self) -> Digest {
         self.0.0
     }
@@ -269,7 +275,8 @@ impl BorshSerialize for Value {
 
 impl BorshDeserialize for Value {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Vec::<u8>::deserialize_reader(reader).map(Value::from)
+        let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        Ok(if bytes.is_empty() { Value::empty() } else { bytes.into() })
     }
 }
 

@@ -6,13 +6,26 @@ use crate::{Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
 
 impl Charter {
     pub fn locate<'a>(&'a self, key: &'a Key) -> Result<Location<'a>, Violation> {
-        let (location, segments) = self.locate_segments(key.as_str())?;
+        self.locate_text(key.as_str())
+    }
+
+    pub(crate) fn locate_text<'a>(&'a self, key: &'a str) -> Result<Location<'a>, Violation> {
+        self.locate_near(key, None)
+    }
+
+    /// Saves a hash if `key` is in the same group as its `neighbour`, as most keys of a part are.
+    pub(crate) fn locate_near<'a>(
+        &'a self,
+        key: &'a str,
+        neighbour: Option<&Location>,
+    ) -> Result<Location<'a>, Violation> {
+        let (location, segments) = self.locate_segments(key, neighbour)?;
         (segments == location.table.segments()).then_some(location).ok_or(Violation::BadKey)
     }
 
     pub fn locate_range<'a>(&'a self, range: &'a KeyRange) -> Result<Location<'a>, Violation> {
         let prefix = range.prefix.as_str().strip_suffix('/').ok_or(Violation::BadRange)?;
-        let (location, segments) = self.locate_segments(prefix).map_err(|violation| {
+        let (location, segments) = self.locate_segments(prefix, None).map_err(|violation| {
             if violation == Violation::BadKey { Violation::BadRange } else { violation }
         })?;
         let mut bounds = range.after.iter().chain(&range.through);
@@ -31,7 +44,7 @@ impl Charter {
         if count > table.segments() {
             return Err(Violation::BadKey);
         }
-        let shards = match (self.locate_segments(prefix), table.region) {
+        let shards = match (self.locate_segments(prefix, None), table.region) {
             (Ok((location, _)), _) => vec![location.shard],
             (_, Some(place)) if place < count => self.shards_in(segments[place])?.to_vec(),
             // Each shard has all of it, and would tell the same changes again.
@@ -67,7 +80,11 @@ impl Charter {
     }
 
     /// Places the leading segments of a key, and counts them.
-    fn locate_segments<'a>(&'a self, text: &'a str) -> Result<(Location<'a>, usize), Violation> {
+    fn locate_segments<'a>(
+        &'a self,
+        text: &'a str,
+        neighbour: Option<&Location>,
+    ) -> Result<(Location<'a>, usize), Violation> {
         let (number, segments, count) = self.split(text)?;
         let table = &self.tables[number];
         if table.group.iter().chain(&table.region).any(|place| *place >= count) {
@@ -77,6 +94,8 @@ impl Charter {
         let shard = if table.origin == Origin::Index {
             let named = segments[1].parse().ok().map(ShardId).filter(|it| self.has_shard(*it));
             named.ok_or(Violation::BadKey)?
+        } else if let Some(neighbour) = neighbour.filter(|it| it.is_in_group(table, &segments)) {
+            neighbour.shard
         } else {
             let candidates = match table.region {
                 None => &self.shards[..],

@@ -146,7 +146,7 @@ impl CreditLine {
 
     /// Rule 1 for a debit: it has read the round that it joins, or writes one that is no overdraft.
     pub(super) fn require_open_round(&self, records: &dyn Records) -> Result<(), Violation> {
-        self.open_round(records.after(&self.round)?).map(drop).ok_or(Violation::CreditLimit)
+        self.open_round(records.after(self.round.as_str())?).map(drop).ok_or(Violation::CreditLimit)
     }
 }
 

@@ -1,7 +1,6 @@
 //! The rules that a table declares: checking them when a charter is made, and applying them to a write.
 
 use std::collections::BTreeMap;
-use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -238,8 +237,6 @@ pub(crate) struct Consequences {
     pub writes: BTreeMap<Key, Write>,
 }
 
-static EMPTY_ROW: LazyLock<Value> = LazyLock::new(|| Value::from([]));
-
 impl Writer<'_> {
     /// Applies a table's rules to one write. Its author and every replica run this same function,
     /// the author to learn what it must read and write besides.
@@ -266,6 +263,7 @@ impl Writer<'_> {
             new,
             records,
             consults: &declared.consults,
+            old: Default::default(),
             consulted: Default::default(),
         };
         let rules =
@@ -279,12 +277,12 @@ impl Writer<'_> {
             transfer.oblige(&subject, consequences)?;
         }
         for index in &declared.indexes {
-            if let Some((written, old)) = records.before(key)? {
+            if let Some((written, old)) = subject.old()? {
                 consequences.writes.insert(index.row(location, written, old), Write::Delete);
             }
             if let Some(new) = new {
                 let row = index.row(location, self.ts, new);
-                consequences.writes.insert(row, Write::Put(EMPTY_ROW.clone()));
+                consequences.writes.insert(row, Write::Put(Value::empty()));
             }
         }
         if let Write::Add(debit @ ..0) = write
@@ -309,7 +307,7 @@ impl Transfer {
             (Term::Number(amount), Some(from), Some(to))
                 if (1..=limits::AMOUNT.into()).contains(&amount) && from != to =>
             {
-                *consequences.transfers.entry((from, to)).or_default() += amount;
+                *consequences.transfers.entry((from.into(), to.into())).or_default() += amount;
             }
             _ => return Err(Violation::Transfer),
         }

@@ -12,6 +12,9 @@ use super::Segments;
 use super::fields::{self, Fields};
 use crate::{Charter, Key, MemberTerms, Timestamp, Violation, limits};
 
+/// For so few codes it is cheaper to search a list of prices for each than to sort it.
+const FEW_CODES: usize = 8;
+
 #[derive(Debug)]
 pub(crate) enum Expression {
     Number(i128),
@@ -82,7 +85,9 @@ impl<'a> Column<'a> {
     fn combine(self, operator: Operator, right: Column<'a>) -> Column<'a> {
         use Column::*;
         match (operator, self, right) {
-            (Operator::Price, Same(Term::Text(list)), Varying(codes)) if codes.len() > 1 => {
+            (Operator::Price, Same(Term::Text(list)), Varying(codes))
+                if codes.len() > FEW_CODES =>
+            {
                 let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
                 Varying(codes).map(|code| match code {
                     Term::Text(code) => {
@@ -117,10 +122,10 @@ pub(crate) struct Template {
 /// [`Violation::Unquoted`].
 pub(crate) trait Records {
     /// As the transaction found it, with the time at which it was written.
-    fn before(&self, key: &Key) -> Result<Option<(Timestamp, Fields<'_>)>, Violation>;
+    fn before(&self, key: &str) -> Result<Option<(Timestamp, Fields<'_>)>, Violation>;
 
     /// As the transaction leaves it.
-    fn after(&self, key: &Key) -> Result<Option<Fields<'_>>, Violation>;
+    fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation>;
 }
 
 /// One write, as its table's rules see it.
@@ -134,14 +139,24 @@ pub(crate) struct Subject<'a> {
     pub consults: &'a [Template],
     /// Each record is looked up when a rule first needs it, so that a transaction has to read only
     /// those that bear on it.
+    pub old: OnceCell<Option<(Timestamp, Fields<'a>)>>,
     pub consulted: [OnceCell<Option<Fields<'a>>>; limits::TABLE_CONSULTS],
 }
 
 impl<'a> Subject<'a> {
+    /// The record that is replaced, and when it was written.
+    pub fn old(&self) -> Result<Option<(Timestamp, Fields<'a>)>, Violation> {
+        if let Some(known) = self.old.get() {
+            return Ok(*known);
+        }
+        let found = self.records.before(self.key.as_str())?;
+        Ok(*self.old.get_or_init(|| found))
+    }
+
     fn record(&self, source: Source) -> Result<Option<Fields<'a>>, Violation> {
         let number = match source {
             Source::New => return Ok(self.new),
-            Source::Old => return Ok(self.records.before(self.key)?.map(|(_, fields)| fields)),
+            Source::Old => return Ok(self.old()?.map(|(_, fields)| fields)),
             Source::Consulted(number) => number,
         };
         if let Some(known) = self.consulted[number].get() {
@@ -155,7 +170,7 @@ impl<'a> Subject<'a> {
     }
 
     /// The key that `template` names, unless one of its segments is unknown.
-    pub fn fill(&self, template: &'a Template) -> Result<Option<Key>, Violation> {
+    pub fn fill(&self, template: &'a Template) -> Result<Option<String>, Violation> {
         let mut key = String::with_capacity(limits::KEY_BYTES);
         key.push_str(&template.table);
         for segment in &template.segments {
@@ -166,7 +181,7 @@ impl<'a> Subject<'a> {
                 Term::Unknown | Term::Truth(_) => return Ok(None),
             }
         }
-        Ok(Some(key.into()))
+        Ok(Some(key))
     }
 
     pub fn evaluate(&self, expression: &'a Expression) -> Result<Term<'a>, Violation> {
@@ -197,7 +212,7 @@ impl<'a> Subject<'a> {
     fn column(&self, expression: &'a Expression) -> Result<Column<'a>, Violation> {
         Ok(match expression {
             Expression::Entries(field) => Column::Varying(match self.evaluate(field)? {
-                Term::Text(list) => list.split(',').map(Term::Text).collect(),
+                Term::Text(list) => fields::pieces(list, b',').map(Term::Text).collect(),
                 _ => Vec::new(),
             }),
             Expression::IsMember(inner, _)

@@ -36,7 +36,11 @@ impl<'a> Fields<'a> {
     }
 
     pub fn text(self, name: &str) -> Option<&'a str> {
-        self.0.split(' ').find_map(|field| field.strip_prefix(name)?.strip_prefix('='))
+        self.each().find_map(|field| field.strip_prefix(name)?.strip_prefix('='))
+    }
+
+    fn each(self) -> impl Iterator<Item = &'a str> {
+        pieces(self.0, b' ')
     }
 
     pub fn number<T: TryFrom<i128>>(self, name: &str) -> Option<T> {
@@ -51,8 +55,15 @@ impl<'a> Fields<'a> {
     /// Whether it has each of these fields once, of its type, and no other.
     pub(crate) fn conform_to(self, declared: &[(String, FieldType)]) -> bool {
         let fits = |(name, of): &(String, FieldType)| self.text(name).is_some_and(|it| of.fits(it));
-        self.0.split(' ').count() == declared.len() && declared.iter().all(fits)
+        self.each().count() == declared.len() && declared.iter().all(fits)
     }
+}
+
+/// As [`str::split`], which costs several times as much where the pieces are short.
+pub(crate) fn pieces(text: &str, separator: u8) -> impl Iterator<Item = &str> {
+    let mut start = 0;
+    let ends = memchr::memchr_iter(separator, text.as_bytes()).chain([text.len()]);
+    ends.map(move |end| &text[std::mem::replace(&mut start, end + 1)..end])
 }
 
 /// So many digits hold any counter's total, and the sum of any two fits in 128 bits.
@@ -60,8 +71,10 @@ const DIGITS: usize = 37;
 
 /// Each number has one spelling, so that numbers can be compared as parts of keys.
 pub(crate) fn number(text: &str) -> Option<i128> {
-    let is_plain = text.len() <= DIGITS && text.bytes().all(|byte| byte.is_ascii_digit());
-    text.parse().ok().filter(|_| is_plain && (text == "0" || !text.starts_with('0')))
+    let is_plain = (1..=DIGITS).contains(&text.len()) && (text == "0" || !text.starts_with('0'));
+    let append =
+        |sum: i128, digit: u8| digit.is_ascii_digit().then(|| sum * 10 + i128::from(digit - b'0'));
+    is_plain.then(|| text.bytes().try_fold(0, append))?
 }
 
 /// A word can be a segment of a key.
@@ -70,7 +83,7 @@ fn is_word(text: &str) -> bool {
 }
 
 pub(crate) fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
-    text.split(',').filter(move |_| !text.is_empty()).map(|entry| {
+    pieces(text, b',').filter(move |_| !text.is_empty()).map(|entry| {
         let (code, price) = entry.rsplit_once(':')?;
         is_word(code).then_some((code, number(price)?))
     })
@@ -126,7 +139,7 @@ impl FieldType {
             FieldType::Number => number(text).is_some(),
             FieldType::Word => is_word(text),
             FieldType::OneOf(choices) => choices.iter().any(|choice| choice == text),
-            FieldType::List(of) => text.split(',').all(|entry| of.fits(entry)),
+            FieldType::List(of) => pieces(text, b',').all(|entry| of.fits(entry)),
             FieldType::Prices => {
                 let codes: Option<Vec<_>> = prices(text).map(|entry| Some(entry?.0)).collect();
                 codes.is_some_and(|mut codes| {

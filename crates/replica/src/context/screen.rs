@@ -34,6 +34,7 @@ impl Screen {
             let is_plain = from.party() == Party::Member(header.author())
                 && part.items.len() <= SCREENED_ITEMS
                 && part.charter_record().is_none()
+                && part.rule_work_bytes(&self.charter) == 0
                 && header.check(&self.charter).is_ok()
                 && header.names(self.shard, part);
             let verdict = is_plain.then(|| Verdict::of(&self.charter, self.shard, header, part))?;
