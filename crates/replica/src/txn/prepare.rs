@@ -253,15 +253,7 @@ impl Transactions {
     ) -> Result<Ruling, Objection> {
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         let abort = |reason| Ok(Ruling::Cast(Ballot::abort(reason)));
-        // Rule 1 is cheap, unless it checks a charter or goes through long lists many times.
-        let work_bytes = part
-            .charter_record()
-            .map_or_else(|| part.rule_work_bytes(&cx.charter), |_| CHANGE_WORK_BYTES);
-        if work_bytes > 0 {
-            cx.policy.check(author, cx.now)?;
-            cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
-        }
-        let verdict = self.verdict(cx, header, part);
+        let verdict = self.verdict(cx, header, part)?;
         let admitted =
             match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, verdict) {
                 Ok(admitted) => admitted,
@@ -302,10 +294,27 @@ impl Transactions {
         }
     }
 
-    fn verdict(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Verdict {
+    /// What rule 1 says of a part. It is applied once, however often the part is judged.
+    fn verdict(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+    ) -> Result<Verdict, Objection> {
         let kept = &mut self.load_or_add(cx, header).pending.verdict;
-        kept.take_if(|verdict| !verdict.holds_for(&cx.charter, cx.me.shard, header));
-        *kept.get_or_insert_with(|| Verdict::of(&cx.charter, cx.me.shard, header, part))
+        if let Some(verdict) = kept.filter(|it| it.holds_for(&cx.charter, cx.me.shard, header)) {
+            return Ok(verdict);
+        }
+        let author = Party::Member(header.author());
+        // Rule 1 is cheap, unless it checks a charter or goes through long lists many times.
+        let work_bytes = part
+            .charter_record()
+            .map_or_else(|| part.rule_work_bytes(&cx.charter), |_| CHANGE_WORK_BYTES);
+        if work_bytes > 0 {
+            cx.policy.check(author, cx.now)?;
+            cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
+        }
+        Ok(*kept.insert(Verdict::of(&cx.charter, cx.me.shard, header, part)))
     }
 
     /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a
