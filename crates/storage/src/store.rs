@@ -4,25 +4,38 @@
 //! one column family, memtables hold whole batches and reach the disk in order, so a crash leaves a
 //! prefix of the batches.
 
+mod backlog;
+mod batch;
 mod flusher;
 mod options;
 mod readers;
+mod upkeep;
 mod warmth;
 
 use std::collections::BTreeMap;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
 use ledgerline_replica::{BackgroundRead, Change, Snapshot, Store, StoreError, Visit};
-use rocksdb::{DB, ErrorKind, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{DB, ErrorKind, ReadOptions};
 
 use crate::directory;
+use backlog::Backlog;
+use batch::{Batch, get_through, scan_through};
 use flusher::Flusher;
 use readers::Readers;
+use upkeep::Upkeep;
 use warmth::Warmth;
+
+/// A value that was replaced or deleted is in none of the store's files after this long, counted from
+/// when the last snapshot that has it is let go, and provided that the store is being written to.
+const REMOVAL: Duration = Duration::from_hours(28 * 24);
 
 /// Threads that fetch a tick's rows. They mostly wait, so this is the depth of the disk's queue.
 const ROW_READERS: usize = 16;
@@ -33,12 +46,10 @@ const KEYS_FOR_A_READER: usize = 3;
 /// Threads for background reads. A rebuilding peer keeps about three pages waiting at each replica.
 const BACKGROUND_READERS: usize = 3;
 
-/// What a row takes in a batch beyond its key and value, at most.
-const ROW_OVERHEAD_BYTES: usize = 16;
-
-/// RocksDB, and the first thing that went wrong with it.
+/// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
 struct Database {
     rocks: DB,
+    backlog: Backlog,
     failure: OnceLock<StoreError>,
     /// For reading the newest state, kept so that each read need not allocate its own.
     of_newest: ReadOptions,
@@ -54,58 +65,100 @@ impl Database {
         action(&self.rocks).map_err(|error| self.failure.get_or_init(|| classify(error))).ok()
     }
 
-    fn get_newest(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.warmth.observe(|| self.attempt(|rocks| rocks.get_opt(key, &self.of_newest)))?
+    /// `waiting` is what the batches that RocksDB may lack say of the key.
+    fn get(
+        &self,
+        waiting: Option<Option<Vec<u8>>>,
+        options: &ReadOptions,
+        key: &[u8],
+    ) -> Option<Vec<u8>> {
+        self.attempt(|rocks| waiting.map_or_else(|| rocks.get_opt(key, options), Ok))?
     }
 
-    fn scan(&self, mut options: ReadOptions, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        self.attempt(|rocks| {
-            options.set_iterate_upper_bound(before);
-            let mut rows = rocks.raw_iterator_opt(options);
-            rows.seek(from);
-            while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
-                rows.next();
-            }
-            rows.status()
-        });
+    fn get_newest(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.warmth.observe(|| self.get(self.backlog.get(key), &self.of_newest, key))
+    }
+
+    /// It does no harm if RocksDB has the first of the `waiting` batches already.
+    fn scan(
+        &self,
+        waiting: &[Arc<Batch>],
+        options: impl Fn() -> ReadOptions,
+        range: Range<&[u8]>,
+        visit: &mut Visit<'_>,
+    ) {
+        let base = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
+            let is_through = self.attempt(|rocks| {
+                let mut options = options();
+                options.set_iterate_upper_bound(range.end);
+                let mut rows = rocks.raw_iterator_opt(options);
+                rows.seek(range.start);
+                while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+                    rows.next();
+                }
+                rows.status().map(|()| !rows.valid())
+            });
+            if is_through == Some(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        };
+        if self.failure.get().is_none() {
+            let _ = scan_through(waiting, &base, range, visit);
+        }
     }
 }
 
 type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
 
 self_cell::self_cell!(
-    struct Pinned {
+    struct Frozen {
         owner: Arc<Database>,
         #[covariant]
         dependent: RocksSnapshot,
     }
 );
 
-impl Pinned {
-    fn options(&self) -> ReadOptions {
+/// One state of the store: a snapshot of RocksDB, under the batches that it may have lacked.
+struct View {
+    waiting: Vec<Arc<Batch>>,
+    frozen: Frozen,
+}
+
+impl View {
+    fn new(database: &Arc<Database>, waiting: Vec<Arc<Batch>>) -> Arc<View> {
+        let frozen = Frozen::new(Arc::clone(database), |database| database.rocks.snapshot());
+        Arc::new(View { waiting, frozen })
+    }
+
+    fn options(&self, fills_cache: bool) -> ReadOptions {
         let mut options = ReadOptions::default();
-        options.set_snapshot(self.borrow_dependent());
+        options.set_snapshot(self.frozen.borrow_dependent());
+        options.fill_cache(fills_cache);
         options
     }
+
+    fn scan_with(&self, fills_cache: bool, range: Range<&[u8]>, visit: &mut Visit<'_>) {
+        self.frozen.borrow_owner().scan(&self.waiting, || self.options(fills_cache), range, visit);
+    }
 }
 
-impl Snapshot for Pinned {
+impl Snapshot for View {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.borrow_owner().attempt(|rocks| rocks.get_opt(key, &self.options()))?
+        let waiting = get_through(self.waiting.iter(), key);
+        self.frozen.borrow_owner().get(waiting, &self.options(true), key)
     }
 
+    /// A background read goes through much that no one will ask for again.
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        // A background read goes through much that no one will ask for again.
-        let mut options = self.options();
-        options.fill_cache(false);
-        self.borrow_owner().scan(options, from, before, visit);
+        self.scan_with(false, from..before, visit);
     }
 }
+
+/// Once RocksDB has reached a pinned state, its view is swapped for one that keeps no batches.
+type Pin = Arc<Mutex<Arc<View>>>;
 
 pub struct RocksStore {
     database: Arc<Database>,
-    pins: BTreeMap<Epoch, Arc<Pinned>>,
-    of_writing: WriteOptions,
+    pins: BTreeMap<Epoch, Pin>,
+    writer: Option<JoinHandle<()>>,
     flusher: Flusher,
     row_readers: Readers,
     background_readers: Readers,
@@ -114,31 +167,64 @@ pub struct RocksStore {
 impl RocksStore {
     /// Opens the store in `directory`, or creates an empty one.
     pub fn open(directory: impl AsRef<Path>) -> Result<RocksStore, StoreError> {
+        RocksStore::open_with_removal(directory, REMOVAL)
+    }
+
+    /// The same, with another bound than 28 days on how long a dead value stays on the disk.
+    pub fn open_with_removal(
+        directory: impl AsRef<Path>,
+        removal: Duration,
+    ) -> Result<RocksStore, StoreError> {
         directory::create(directory.as_ref()).map_err(failed)?;
-        RocksStore::new(DB::open(&options::options(), directory).map_err(classify)?)
+        let (options, cache) = options::options(removal);
+        let rocks = DB::open(&options, directory).map_err(classify)?;
+        RocksStore::new(rocks, Upkeep::new(cache, removal))
     }
 
     /// Opens a store that nothing is writing to, and leaves its files as they are.
     pub(crate) fn open_read_only(directory: &Path) -> Result<RocksStore, StoreError> {
-        let mut options = options::options();
+        let (mut options, cache) = options::options(REMOVAL);
         options.create_if_missing(false);
-        RocksStore::new(DB::open_for_read_only(&options, directory, false).map_err(classify)?)
+        let rocks = DB::open_for_read_only(&options, directory, false).map_err(classify)?;
+        RocksStore::new(rocks, Upkeep::new(cache, REMOVAL))
     }
 
-    fn new(rocks: DB) -> Result<RocksStore, StoreError> {
-        let (failure, of_newest, warmth) = Default::default();
-        let database = Arc::new(Database { rocks, failure, of_newest, warmth });
+    fn new(rocks: DB, upkeep: Upkeep) -> Result<RocksStore, StoreError> {
+        let mut store = RocksStore::without_writer(rocks, upkeep)?;
+        store.start_writer()?;
+        Ok(store)
+    }
+
+    fn without_writer(rocks: DB, mut upkeep: Upkeep) -> Result<RocksStore, StoreError> {
+        upkeep.size_cache(&rocks).map_err(classify)?;
+        let (backlog, failure, of_newest, warmth) = Default::default();
+        let database = Arc::new(Database { rocks, backlog, failure, of_newest, warmth });
         let shared = Arc::clone(&database);
-        let flusher =
-            Flusher::start(move || shared.attempt(DB::flush).is_some()).map_err(failed)?;
+        let flush = move || {
+            shared.backlog.wait();
+            shared.attempt(|rocks| upkeep.tend(rocks).and_then(|()| rocks.flush())).is_some()
+        };
         Ok(RocksStore {
             database,
             pins: BTreeMap::new(),
-            of_writing: options::write_options(),
-            flusher,
+            writer: None,
+            flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", ROW_READERS),
             background_readers: Readers::new("store-reads", BACKGROUND_READERS),
         })
+    }
+
+    /// A write is also where a failure of background compaction comes to light.
+    fn start_writer(&mut self) -> Result<(), StoreError> {
+        let (database, options) = (Arc::clone(&self.database), options::write_options());
+        let work = move || {
+            database.backlog.drain(|batch| {
+                database.attempt(|rocks| rocks.write_opt(batch.for_rocks(), &options));
+            });
+        };
+        let thread = thread::Builder::new().name("store-writer".into()).spawn(work);
+        self.writer = Some(thread.map_err(failed)?);
+        Ok(())
     }
 
     /// Removes a store that is not open, however damaged. A crash leaves all of it or none.
@@ -151,8 +237,17 @@ impl RocksStore {
         unless_absent(fs::remove_dir_all(&discarded))
     }
 
-    fn pinned(&self, at: Epoch) -> &Arc<Pinned> {
-        self.pins.get(&at).expect("the replica reads only what it has pinned")
+    fn pinned(&self, at: Epoch) -> Arc<View> {
+        let pin = self.pins.get(&at).expect("the replica reads only what it has pinned");
+        Arc::clone(&pin.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
+impl Drop for RocksStore {
+    /// Waits for the writer, so that the store is closed and can be opened again at once.
+    fn drop(&mut self) {
+        self.database.backlog.close();
+        let _ = self.writer.take().map(JoinHandle::join);
     }
 }
 
@@ -165,8 +260,13 @@ impl Store for RocksStore {
     }
 
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
-        let options = at.map(|epoch| self.pinned(epoch).options()).unwrap_or_default();
-        self.database.scan(options, from, before, visit);
+        match at {
+            Some(epoch) => self.pinned(epoch).scan_with(true, from..before, visit),
+            None => {
+                let waiting = self.database.backlog.batches();
+                self.database.scan(&waiting, ReadOptions::default, from..before, visit);
+            }
+        }
     }
 
     fn is_cold(&self) -> bool {
@@ -195,33 +295,25 @@ impl Store for RocksStore {
     }
 
     fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
-        let pinned = Arc::clone(self.pinned(at));
+        let pinned = self.pinned(at);
         self.background_readers.run(move || read(&*pinned));
     }
 
-    /// This is also where a failure of background compaction comes to light.
     fn write(&mut self, changes: Vec<Change>) {
-        let bytes = |change: &Change| match change {
-            Change::Put { key, value } => ROW_OVERHEAD_BYTES + key.len() + value.len(),
-            _ => ROW_OVERHEAD_BYTES,
-        };
-        let mut batch = WriteBatch::with_capacity_bytes(changes.iter().map(bytes).sum());
-        for change in changes {
-            match change {
-                Change::Put { key, value } => batch.put(key, value),
-                Change::Delete { key } => batch.delete(key),
-                Change::DeleteRange { from, before } if from < before => {
-                    batch.delete_range(from, before);
-                }
-                Change::DeleteRange { .. } => {}
-            }
-        }
-        self.database.attempt(|rocks| rocks.write_opt(batch, &self.of_writing));
+        self.database.backlog.push(Batch::new(changes));
+    }
+
+    fn is_behind(&self) -> bool {
+        self.database.backlog.is_behind()
     }
 
     fn pin(&mut self, epoch: Epoch) {
-        let pinned = Pinned::new(Arc::clone(&self.database), |database| database.rocks.snapshot());
-        self.pins.insert(epoch, Arc::new(pinned));
+        let database = Arc::clone(&self.database);
+        let pin = Arc::new(Mutex::new(View::new(&database, database.backlog.batches())));
+        self.pins.insert(epoch, Arc::clone(&pin));
+        self.database.backlog.when_written(Box::new(move || {
+            *pin.lock().unwrap_or_else(PoisonError::into_inner) = View::new(&database, Vec::new());
+        }));
         self.flusher.pin(epoch);
     }
 
@@ -262,3 +354,6 @@ fn unless_absent(result: io::Result<()>) -> Result<(), StoreError> {
         _ => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -82,7 +82,7 @@ fn what_is_durable_survives_a_crash_and_later_batches_go_whole() {
 fn a_crash_after_memory_overflowed_leaves_a_prefix_of_the_batches() {
     let directory = TempDir::new().unwrap();
     let mut store = RocksStore::open(&directory).unwrap();
-    for batch in 1..=40u8 {
+    for batch in 1..=80u8 {
         store.write(vec![
             put("a", [batch]),
             put([b'd', batch], vec![0; 1 << 20]),
@@ -101,6 +101,56 @@ fn a_crash_after_memory_overflowed_leaves_a_prefix_of_the_batches() {
         assert_eq!((first, usize::from(first[0])), (last, large.len()));
         true
     });
+}
+
+/// Rewrites the first and last keys, so that every compaction takes in all the tables.
+fn churn(store: &mut RocksStore, epoch: &mut u64) {
+    *epoch += 1;
+    store.write(vec![put("a", "1"), put(format!("e{epoch}"), vec![1; 1_000]), put("z", "1")]);
+    make_durable(store, *epoch);
+}
+
+#[test]
+fn compaction_leaves_documents_where_they_are() {
+    let directory = TempDir::new().unwrap();
+    let (mut store, mut epoch) = (RocksStore::open(&directory).unwrap(), 0);
+    let names = |suffix| Image::take(directory.path()).names(suffix);
+    (0..40).for_each(|_| churn(&mut store, &mut epoch));
+    let (blobs, tables) = (names(".blob"), names(".sst"));
+    assert_eq!(blobs.len(), 40);
+    eventually(|| {
+        churn(&mut store, &mut epoch);
+        epoch > 80 && names(".sst").iter().all(|table| !tables.contains(table))
+    });
+    assert!(names(".blob").starts_with(&blobs));
+}
+
+/// Only the idle store's metadata is written meanwhile, which overlaps none of the documents.
+#[test]
+fn what_was_deleted_or_replaced_leaves_the_disk_and_its_neighbours_stay() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open_with_removal(&directory, Duration::from_secs(4)).unwrap();
+    let secrets = [("d1", b"diagnosis".repeat(500)), ("d3", b"prognosis".into())];
+    store.write(secrets.iter().map(|(key, value)| put(*key, value.clone())).collect());
+    store.write(vec![put("d0", vec![0; 5_000]), put("d2", vec![2; 5_000])]);
+    make_durable(&mut store, 1);
+    let is_on_disk = || {
+        let Image(files) = Image::take(directory.path());
+        files.values().any(|bytes| memchr::memmem::find(bytes, b"gnosis").is_some())
+    };
+    assert!(is_on_disk());
+    store.write(vec![put("d1", "erased"), Change::Delete { key: "d3".into() }]);
+    let mut epoch = 1;
+    eventually(|| {
+        store.unpin(Epoch(epoch));
+        epoch += 1;
+        store.write(vec![put("m", "1")]);
+        make_durable(&mut store, epoch);
+        std::thread::sleep(Duration::from_millis(100));
+        !is_on_disk()
+    });
+    let lengths = everything(&store).into_iter().map(|(_, value)| value.len());
+    assert_eq!(Vec::from_iter(lengths), [5_000, 6, 5_000, 1]);
 }
 
 #[test]

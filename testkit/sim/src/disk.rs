@@ -23,7 +23,8 @@ pub struct Hardware {
     pub flush_every: Duration,
     /// The log prunes whole segments of this many records.
     pub segment_records: usize,
-    /// How long the store takes over a background read. Unless that is no time, it also says that it is cold.
+    /// How long the store takes over a background read. Unless that is no time, it also says that it is cold,
+    /// and that it is behind with its writes for five times as long in every second.
     pub background_read: Duration,
 }
 
@@ -360,6 +361,11 @@ impl Store for MemoryStore {
             contents.written += 1;
             batch.into_iter().for_each(|change| contents.apply(change));
         }
+    }
+
+    fn is_behind(&self) -> bool {
+        let BackgroundReads { now, each_takes, .. } = self.0.borrow().background;
+        Duration::from_micros(now.0 % 1_000_000) < 5 * each_takes
     }
 
     fn pin(&mut self, epoch: Epoch) {

@@ -25,8 +25,8 @@ pub(crate) use background::{Finding, PAGES_AT_ONCE};
 pub use format::DISK_FORMAT;
 pub use screen::{Screen, Screened};
 
-/// How often to ask the store whether a copy has become durable.
-const DURABILITY_POLL: Duration = Duration::from_millis(20);
+/// How often to ask the store whether a copy has become durable, or whether it has caught up.
+const STORE_POLL: Duration = Duration::from_millis(20);
 
 /// Only the node knows which store it has. To a handler it is a plain `&mut Context`.
 pub(crate) struct Context<S: ?Sized = dyn Store> {
@@ -133,9 +133,18 @@ impl<S: Store + ?Sized> Context<S> {
     pub fn poll_durable(&mut self) -> bool {
         let is_durable = self.ledger.is_durable();
         if !is_durable {
-            self.wake_by(self.now + DURABILITY_POLL);
+            self.wake_by(self.now + STORE_POLL);
         }
         is_durable
+    }
+
+    /// Whether writes to the store should be put off. If so, we look again soon.
+    pub fn poll_store_is_behind(&mut self) -> bool {
+        let is_behind = self.ledger.store().is_behind();
+        if is_behind {
+            self.wake_by(self.now + STORE_POLL);
+        }
+        is_behind
     }
 
     pub fn may_ask_for_work(&self, party: Party) -> bool {

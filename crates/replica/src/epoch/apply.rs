@@ -102,7 +102,7 @@ impl Epochs {
                 cx.wake_by(applying.next_slice_at);
                 break;
             }
-            if !self.apply_next(cx, txns) {
+            if cx.poll_store_is_behind() || !self.apply_next(cx, txns) {
                 break;
             }
             has_applied = true;

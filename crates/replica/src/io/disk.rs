@@ -52,6 +52,10 @@ pub trait Store: 'static {
     /// Makes the changes atomically, and in order.
     fn write(&mut self, batch: Vec<Change>);
 
+    /// Whether so much is waiting for the disk that writes should be put off, where they can be.
+    /// Otherwise one may come to wait.
+    fn is_behind(&self) -> bool;
+
     /// Keeps a snapshot of the present state, until it is unpinned or the process ends. Epochs are
     /// pinned in rising order, except that pinning an earlier one withdraws the claim of
     /// [`durable`](Self::durable) to any later one.

@@ -41,6 +41,9 @@ const USUAL_TIMES: u32 = 4;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
+/// No page is asked for until this long after our own store was last behind.
+const BEHIND_PAUSE: Duration = Duration::from_millis(2);
+
 /// The delay that counts against a peer for a page that it did not supply.
 const PENALTY: Duration = Duration::from_secs(2);
 
@@ -267,7 +270,7 @@ impl Syncer {
 
     fn begin_replay(&mut self, cx: &mut Context, epochs: &Epochs) -> Option<Replay> {
         let applied = cx.ledger.applied();
-        if epochs.is_applying() || cx.sealed() <= applied {
+        if epochs.is_applying() || cx.sealed() <= applied || cx.poll_store_is_behind() {
             return None;
         }
         let stuck = &mut self.catch_up.stuck;
@@ -300,6 +303,9 @@ impl Syncer {
     }
 
     fn request_pages(&mut self, cx: &mut Context, epochs: &Epochs, replay: &mut Replay) {
+        if cx.ledger.store().is_behind() {
+            replay.retry_at = cx.now + BEHIND_PAUSE;
+        }
         if cx.now < replay.retry_at {
             return;
         }

@@ -1,22 +1,23 @@
 //! How RocksDB is set up. `journal/{storage,store-costs}.md` have the measurements.
 
+use std::time::Duration;
+
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, LruCacheOptions, Options,
     WriteOptions,
 };
 use rustix::process::{Resource, getrlimit};
 
-/// The cache and the memtables are all the memory that the store keeps, however large it grows.
-const CACHE_BYTES: usize = 64 << 20;
-const MEMTABLE_BYTES: usize = 24 << 20;
+use super::upkeep::LEAST_CACHE_BYTES;
+
+/// Few shards, because a table's filter is one entry of up to a megabyte or two.
+const CACHE_SHARD_BITS: i32 = 2;
+
+const MEMTABLE_BYTES: usize = 48 << 20;
 const MEMTABLES: i32 = 3;
 
-/// Values of this size and more go to blob files, where compaction seldom has to copy them.
+/// Values of this size and more go to blob files, so that compaction does not copy them.
 const BLOB_BYTES: u64 = 512;
-
-/// Compaction empties this oldest share of the blob files. Most large values are never replaced, so
-/// a larger share would mostly copy live ones.
-const BLOB_COLLECTION_SHARE: f64 = 0.05;
 
 /// Each compaction of the newest files rewrites all of the level below, so it pays to gather more of
 /// them first, though a read must then ask more filters.
@@ -32,12 +33,18 @@ fn open_files() -> i32 {
     (descriptors / DESCRIPTORS_ONE_IN).min(MOST_OPEN_FILES) as i32
 }
 
-pub fn options() -> Options {
+/// [`upkeep`](super::upkeep) explains `removal`, and resizes the cache.
+pub fn options(removal: Duration) -> (Options, Cache) {
+    let mut of_cache = LruCacheOptions::default();
+    of_cache.set_capacity(LEAST_CACHE_BYTES);
+    of_cache.set_num_shard_bits(CACHE_SHARD_BITS);
+    let cache = Cache::new_lru_cache_opts(&of_cache);
+
     let mut options = Options::default();
     options.create_if_missing(true);
     options.set_paranoid_checks(true);
     options.set_compression_type(DBCompressionType::None);
-    options.set_block_based_table_factory(&table_options());
+    options.set_block_based_table_factory(&table_options(&cache));
 
     options.set_write_buffer_size(MEMTABLE_BYTES);
     options.set_max_write_buffer_number(MEMTABLES);
@@ -47,7 +54,9 @@ pub fn options() -> Options {
     options.set_enable_blob_files(true);
     options.set_min_blob_size(BLOB_BYTES);
     options.set_enable_blob_gc(true);
-    options.set_blob_gc_age_cutoff(BLOB_COLLECTION_SHARE);
+    options.set_blob_gc_age_cutoff(0.0);
+    options.set_ttl((removal / 4).as_secs());
+    options.set_periodic_compaction_seconds((removal / 4).as_secs());
 
     options.set_level_zero_file_num_compaction_trigger(NEWEST_FILES);
     options.set_max_background_jobs(2);
@@ -66,7 +75,7 @@ pub fn options() -> Options {
     options.set_keep_log_file_num(2);
     options.set_stats_dump_period_sec(0);
     options.set_stats_persist_period_sec(0);
-    options
+    (options, cache)
 }
 
 /// A batch's rows are sorted, so each one's search can begin where the last one's ended.
@@ -77,14 +86,13 @@ pub fn write_options() -> WriteOptions {
     options
 }
 
-/// Filters, because many reads are of keys that do not exist yet. They and the indexes are cut into
-/// blocks that compete for the cache, because together they outgrow any memory.
-fn table_options() -> BlockBasedOptions {
+/// Most reads are of keys that do not exist yet, so each table has a filter, in one piece, and the
+/// cache grows to hold them all. The indexes are far larger, and are cut into blocks that compete for it.
+fn table_options(cache: &Cache) -> BlockBasedOptions {
     let mut table = BlockBasedOptions::default();
-    table.set_block_cache(&Cache::new_lru_cache(CACHE_BYTES));
+    table.set_block_cache(cache);
     table.set_bloom_filter(10.0, false);
     table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
-    table.set_partition_filters(true);
     table.set_cache_index_and_filter_blocks(true);
     table.set_cache_index_and_filter_blocks_with_high_priority(true);
     table.set_pin_top_level_index_and_filter(true);

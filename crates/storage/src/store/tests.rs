@@ -1,0 +1,108 @@
+//! The store while RocksDB takes no writes at all.
+
+use std::panic::AssertUnwindSafe;
+
+use proptest::prelude::*;
+
+use super::*;
+
+type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn stalled(directory: &Path) -> RocksStore {
+    let (options, cache) = options::options(REMOVAL);
+    let rocks = DB::open(&options, directory).unwrap();
+    RocksStore::without_writer(rocks, Upkeep::new(cache, REMOVAL)).unwrap()
+}
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(0..3u8, 0..3)
+}
+
+fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
+    let change = prop_oneof![
+        4 => (key(), any::<u8>()).prop_map(|(key, byte)| Change::Put { key, value: vec![byte] }),
+        1 => key().prop_map(|key| Change::Delete { key }),
+        1 => (key(), key()).prop_map(|(from, before)| Change::DeleteRange { from, before }),
+    ];
+    prop::collection::vec(prop::collection::vec(change, 0..8), 1..6)
+}
+
+fn write(store: &mut RocksStore, model: &mut Model, batch: Vec<Change>) {
+    store.write(batch.clone());
+    for change in batch {
+        match change {
+            Change::Put { key, value } => drop(model.insert(key, value)),
+            Change::Delete { key } => drop(model.remove(&key)),
+            Change::DeleteRange { from, before } => {
+                model.retain(|key, _| *key < from || *key >= before);
+            }
+        }
+    }
+}
+
+fn check(store: &RocksStore, at: Option<Epoch>, model: &Model, range: &Range<Vec<u8>>) {
+    assert_eq!(store.get(at, &range.start).as_ref(), model.get(&range.start));
+    for limit in [1, 3, usize::MAX] {
+        let mut rows = Vec::new();
+        store.scan(at, &range.start, &range.end, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        let expected = model.clone().into_iter().filter(|(key, _)| range.contains(key));
+        assert_eq!(rows, Vec::from_iter(expected.take(limit)));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn writes_are_seen_at_once_and_snapshots_hold_while_and_after_it_stalls(
+        earlier in batches(),
+        later in batches(),
+        ranges in prop::collection::vec((key(), key()).prop_map(|(from, before)| from..before), 16),
+    ) {
+        let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new());
+        let mut store = RocksStore::open(&directory).unwrap();
+        earlier.into_iter().for_each(|batch| write(&mut store, &mut model, batch));
+        drop(store);
+
+        let (mut store, mut states) = (stalled(directory.path()), Vec::new());
+        for (epoch, batch) in (1..).map(Epoch).zip(later) {
+            write(&mut store, &mut model, batch);
+            store.pin(epoch);
+            states.push((Some(epoch), model.clone()));
+        }
+        states.push((None, model));
+        let check_all = |store: &RocksStore| {
+            for (at, model) in &states {
+                ranges.iter().for_each(|range| check(store, *at, model, range));
+            }
+        };
+        let checked = std::panic::catch_unwind(AssertUnwindSafe(|| check_all(&store)));
+        store.start_writer().unwrap();
+        prop_assert!(checked.is_ok());
+        check_all(&store);
+        store.write(Vec::new());
+        store.database.backlog.wait();
+        check_all(&store);
+        prop_assert!(store.pins.keys().all(|epoch| store.pinned(*epoch).waiting.is_empty()));
+    }
+}
+
+#[test]
+fn a_stalled_store_says_that_it_is_behind_and_claims_nothing_durable() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = stalled(directory.path());
+    while !store.is_behind() {
+        store.write(vec![Change::Put { key: vec![1], value: vec![2] }]);
+    }
+    store.pin(Epoch(1));
+    store.flush();
+    thread::sleep(Duration::from_millis(200));
+    let claimed = store.durable();
+    store.start_writer().unwrap();
+    assert_eq!(claimed, None);
+    store.database.backlog.wait();
+    assert!(!store.is_behind());
+}
