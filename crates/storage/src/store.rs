@@ -6,6 +6,7 @@
 
 mod backlog;
 mod batch;
+mod fetching;
 mod flusher;
 mod options;
 mod readers;
@@ -15,19 +16,19 @@ mod warmth;
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, OnceLock, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{BackgroundRead, Change, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{BackgroundRead, Change, Fetch, Snapshot, Store, StoreError, Visit};
 use rocksdb::{DB, ErrorKind, ReadOptions};
 
 use crate::directory;
 use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
+use fetching::Fetching;
 use flusher::Flusher;
 use readers::Readers;
 use upkeep::Upkeep;
@@ -41,7 +42,7 @@ const REMOVAL: Duration = Duration::from_hours(28 * 24);
 const ROW_READERS: usize = 16;
 
 /// Many of them will be found in memory, which is quicker than waking a reader.
-const KEYS_FOR_A_READER: usize = 3;
+const KEYS_FOR_A_READER: usize = 8;
 
 /// Threads for background reads. A rebuilding peer keeps about three pages waiting at each replica.
 const BACKGROUND_READERS: usize = 3;
@@ -98,7 +99,11 @@ impl Database {
                 }
                 rows.status().map(|()| !rows.valid())
             });
-            if is_through == Some(true) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if is_through == Some(true) {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
         };
         if self.failure.get().is_none() {
             let _ = scan_through(waiting, &base, range, visit);
@@ -273,25 +278,17 @@ impl Store for RocksStore {
         self.database.warmth.is_cold()
     }
 
-    /// This thread takes keys too, so it never waits for a reader that has not begun.
-    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>> {
-        let count = keys.len();
-        let (found, results) = mpsc::channel();
-        let (database, queue) = (Arc::clone(&self.database), Arc::new((keys, AtomicUsize::new(0))));
-        let read = move || {
-            let (keys, next) = &*queue;
-            let places = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-            for place in places.take_while(|place| *place < count) {
-                let _ = found.send((place, database.get_newest(&keys[place])));
-            }
-        };
-        for _ in 0..(count / KEYS_FOR_A_READER).min(ROW_READERS) {
-            self.row_readers.run(read.clone());
-        }
-        read();
-        let mut rows = vec![None; count];
-        results.iter().take(count).for_each(|(place, row)| rows[place] = row);
-        rows
+    /// The thread that waits takes keys too, so it never waits for a reader that has not begun.
+    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch {
+        let readers = keys.len().div_ceil(KEYS_FOR_A_READER).min(ROW_READERS);
+        let fetching = Arc::new(Fetching::new(keys, room_bytes));
+        let (database, shared) = (Arc::clone(&self.database), Arc::clone(&fetching));
+        let read = move || shared.read_with(|key| database.get_newest(key));
+        (0..readers).for_each(|_| self.row_readers.run(read.clone()));
+        Box::new(move || {
+            read();
+            fetching.finish()
+        })
     }
 
     fn read_in_background(&self, at: Epoch, read: BackgroundRead) {

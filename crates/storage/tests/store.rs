@@ -234,7 +234,7 @@ fn a_disk_that_refuses_is_a_failure_and_not_damage() {
 }
 
 #[test]
-fn rows_that_are_fetched_together_come_back_in_the_order_asked() {
+fn rows_that_are_fetched_together_all_come_back_unless_they_outgrow_their_room() {
     let directory = TempDir::new().unwrap();
     let mut store = RocksStore::open(&directory).unwrap();
     store.write((0..=255).step_by(2).map(|row| put([row], vec![row; 1_000])).collect());
@@ -242,8 +242,11 @@ fn rows_that_are_fetched_together_come_back_in_the_order_asked() {
     for count in [0, 1, 7, 255] {
         let expected = (0..count).rev().map(|row| (row % 2 == 0).then(|| vec![row; 1_000]));
         let keys = (0..count).rev().map(|row| vec![row]).collect();
-        assert_eq!(store.get_together(keys), Vec::from_iter(expected));
+        let mut rows = store.fetch(keys, usize::MAX)();
+        rows.sort();
+        assert_eq!(rows, Vec::from_iter(expected.enumerate()));
     }
+    assert!((10..30).contains(&store.fetch(vec![vec![0]; 255], 10_000)().len()));
 }
 
 #[test]

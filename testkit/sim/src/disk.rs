@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
-use ledgerline_replica::{BackgroundRead, Change, Log, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{BackgroundRead, Change, Fetch, Log, Snapshot, Store, StoreError, Visit};
 
 type Bytes = Rc<[u8]>;
 
@@ -344,8 +344,14 @@ impl Store for MemoryStore {
         !self.0.borrow().background.each_takes.is_zero()
     }
 
-    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>> {
-        keys.iter().map(|key| self.get(None, key)).collect()
+    /// The rows are as old as they may be.
+    fn fetch(&self, keys: Vec<Vec<u8>>, mut room_bytes: usize) -> Fetch {
+        let rows = Vec::from_iter(keys.iter().enumerate().map_while(|(place, key)| {
+            let row = (room_bytes > 0).then(|| self.get(None, key))?;
+            room_bytes = room_bytes.saturating_sub(row.as_ref().map_or(0, Vec::len));
+            Some((place, row))
+        }));
+        Box::new(|| rows)
     }
 
     fn read_in_background(&self, at: Epoch, read: BackgroundRead) {

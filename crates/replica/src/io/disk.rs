@@ -42,8 +42,9 @@ pub trait Store: 'static {
     /// Whether reads of the newest state have lately had to wait for the disk.
     fn is_cold(&self) -> bool;
 
-    /// Reads the newest state of every key. Their waits for the disk overlap.
-    fn get_together(&self, keys: Vec<Vec<u8>>) -> Vec<Option<Vec<u8>>>;
+    /// Begins to read the keys, without holding up the caller. Their waits for the disk overlap. Each
+    /// row is the newest at some moment before the fetch ends. No more are begun once they fill the room.
+    fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch;
 
     /// Runs a read soon, without holding up the caller, on the snapshot pinned `at` an epoch.
     /// That must exist now, and may be unpinned meanwhile. The caller bounds how many wait.
@@ -78,6 +79,9 @@ pub trait Snapshot {
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
 }
+
+/// Waits for a [`Store::fetch`] to end, and gives each row that it read with its key's place.
+pub type Fetch = Box<dyn FnOnce() -> Vec<(usize, Option<Vec<u8>>)> + Send>;
 
 /// Reading that is too long for a tick.
 pub type BackgroundRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;

@@ -7,7 +7,7 @@ mod peers;
 mod timers;
 mod wal_record;
 
-pub use disk::{BackgroundRead, Change, Log, Snapshot, Store, StoreError, Visit};
+pub use disk::{BackgroundRead, Change, Fetch, Log, Snapshot, Store, StoreError, Visit};
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};

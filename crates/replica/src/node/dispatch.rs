@@ -18,8 +18,8 @@ const HEALTH_WORK_BYTES: usize = 64 << 10;
 impl<S: Store> Replica<S> {
     pub(super) fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
+        self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
-        read::prefetch(&mut self.cx, &inbox);
         for (from, message) in &inbox {
             if let Message::Request(request) = message
                 && !self.cx.policy.owes(from.party(), Work::Forgery, self.cx.now)

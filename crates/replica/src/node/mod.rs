@@ -12,7 +12,7 @@ use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
 use crate::lifecycle::Lifecycle;
-use crate::read::{Disclosure, Reads};
+use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::safety::sign_gate::Moment;
 use crate::sync::Syncer;
 use crate::txn::{Transactions, equivocation};
@@ -21,6 +21,7 @@ pub use replay::Recovery;
 /// One replica of one shard. See the [crate] for how to drive it.
 pub struct Replica<S> {
     inbox: Vec<(Address, Message)>,
+    prefetcher: Prefetcher,
     next_beat: Timestamp,
     lifecycle: Lifecycle,
     syncer: Syncer,
@@ -34,6 +35,7 @@ impl<S: Store> Replica<S> {
     fn new(cx: Context<S>, seed: u64) -> Replica<S> {
         Replica {
             inbox: Vec::new(),
+            prefetcher: Prefetcher::default(),
             next_beat: Timestamp::default(),
             lifecycle: Lifecycle::new(seed),
             syncer: Syncer::new(seed),
@@ -169,7 +171,7 @@ impl<S: Store> Replica<S> {
         if !self.cx.is_starting() {
             wake = wake.min(self.cx.timers.next());
         }
-        if self.inbox.is_empty() { wake } else { self.cx.now }
+        if self.inbox.is_empty() && !self.prefetcher.is_holding() { wake } else { self.cx.now }
     }
 
     pub fn health(&self) -> Health {

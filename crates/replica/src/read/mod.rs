@@ -6,6 +6,6 @@ mod prefetch;
 mod serve;
 
 pub(crate) use check::CheckRequest;
-pub(crate) use prefetch::prefetch;
+pub(crate) use prefetch::Prefetcher;
 pub use serve::Disclosure;
 pub(crate) use serve::Reads;

@@ -1,80 +1,118 @@
-//! Fetching the rows that a tick will need all together, so that it waits for the disk once and not
-//! for each. This only fills the row cache, and decides nothing.
+//! Fetching ahead. While the store is cold, members' requests wait for one step: a step has the store
+//! begin on the rows that its own requests will need, and judges the requests of the step before.
+//!
+//! This only fills the row cache and delays messages, as a network may. It decides nothing.
+
+use std::iter;
 
 use ledgerline_protocol::{
-    Address, Item, Key, Message, Party, Phase, Query, Request, Target, Write, limits,
+    Address, Key, MemberId, Message, Party, Phase, Query, Request, Target, Write, limits,
 };
 
-use super::serve::check_right;
 use crate::context::Context;
-use crate::io::Event;
+use crate::io::{Event, Fetch};
+use crate::state::schema;
 
-/// Rows fetched at a time. It is also the most by which a party can overdraw its quota.
-const WAVE_ROWS: usize = 64;
+/// What one step fetches at most: a quarter of the row cache. It is also about the most by which a
+/// party can overdraw its quota. A row that is left out is read when it is needed.
+const FETCH_BYTES: usize = 8 << 20;
 
-/// What a row from the disk costs beyond its value, in bytes of reading.
+/// What a row from the disk costs at least, in bytes of reading.
 const DISK_WORK_BYTES: usize = 4 << 10;
 
-pub(crate) fn prefetch(cx: &mut Context, inbox: &[(Address, Message)]) {
-    if !cx.ledger.store().is_cold() || cx.phase() != Phase::Serving {
-        return;
-    }
-    let mut wave = Vec::new();
-    for (from, message) in inbox {
-        for key in keys_needed(cx, from.party(), message) {
-            if !cx.ledger.is_at_hand(key) && cx.may_ask_for_work(from.party()) {
-                wave.push((from.party(), key));
-            }
-            if wave.len() == WAVE_ROWS {
-                fetch_wave(cx, &std::mem::take(&mut wave));
-            }
-        }
-    }
-    fetch_wave(cx, &wave);
+type Inbox = Vec<(Address, Message)>;
+
+#[derive(Default)]
+pub(crate) struct Prefetcher {
+    held: Inbox,
+    /// Each with who pays for it.
+    keys: Vec<(Party, Key)>,
+    fetch: Option<Fetch>,
 }
 
-/// Only those that the sender has a right to: what it is charged would tell it of the others.
-fn keys_needed<'a>(cx: &Context, sender: Party, message: &'a Message) -> Vec<&'a Key> {
-    let (Party::Member(member), Message::Request(request)) = (sender, message) else {
-        return Vec::new();
-    };
+impl Prefetcher {
+    pub fn is_holding(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    /// Turns what has arrived into what is to be handled now. Each sender's order is kept.
+    pub fn exchange(&mut self, cx: &mut Context, inbox: &mut Inbox) {
+        self.end_fetch(cx);
+        let mut due = std::mem::take(&mut self.held);
+        if cx.ledger.store().is_cold() && cx.phase() == Phase::Serving {
+            self.begin_fetch(cx, inbox);
+        }
+        if self.fetch.is_some() {
+            let is_members = |(from, _): &mut (Address, _)| matches!(from, Address::Member { .. });
+            self.held = inbox.extract_if(.., is_members).collect();
+        }
+        if !due.is_empty() {
+            due.append(inbox);
+            *inbox = due;
+        }
+    }
+
+    fn begin_fetch(&mut self, cx: &mut Context, inbox: &Inbox) {
+        for (from, message) in inbox {
+            let (payer @ Party::Member(member), Message::Request(request)) =
+                (from.party(), message)
+            else {
+                continue;
+            };
+            for key in keys_needed(request) {
+                if !cx.may_ask_for_work(payer) {
+                    break;
+                }
+                if !cx.ledger.is_at_hand(key) && may_fetch(cx, member, key) {
+                    cx.spend_work(payer, DISK_WORK_BYTES);
+                    cx.ledger.expect_row(key);
+                    self.keys.push((payer, key.clone()));
+                }
+            }
+        }
+        if !self.keys.is_empty() {
+            cx.events.note(Event::ReadAhead);
+            let rows = self.keys.iter().map(|(_, key)| schema::keyed(schema::DATA, key.as_str()));
+            self.fetch = Some(cx.ledger.store().fetch(rows.collect(), FETCH_BYTES));
+        }
+    }
+
+    fn end_fetch(&mut self, cx: &mut Context) {
+        let Some(wait) = self.fetch.take() else { return };
+        for (place, row) in wait() {
+            let (payer, key) = &self.keys[place];
+            cx.ledger.keep_fetched(key, row.as_deref());
+            cx.spend_work(*payer, row.map_or(0, |row| row.len().saturating_sub(DISK_WORK_BYTES)));
+        }
+        cx.ledger.end_fetch();
+        self.keys.clear();
+    }
+}
+
+fn keys_needed(request: &Request) -> Box<dyn Iterator<Item = &Key> + '_> {
     match request {
         // A snapshot's row is nearly always the newest, and is then found in memory too.
-        Request::Read { query: Query { target: target @ Target::Key(key), .. }, .. } => {
-            if check_right(cx, member, target).is_ok() {
-                vec![key]
-            } else {
-                Vec::new()
-            }
+        Request::Read { query: Query { target: Target::Key(key), .. }, .. } => {
+            Box::new(iter::once(key))
         }
-        Request::Check { check, .. }
-            if check.reads.len() <= limits::PART_KEYS && cx.may_ask_for_work(sender) =>
-        {
-            let may_read =
-                |key: &&Key| check_right(cx, member, &Target::Key((*key).clone())).is_ok();
-            check.reads.iter().map(|read| &read.key).filter(may_read).collect()
+        Request::Check { check, .. } if check.reads.len() <= limits::PART_KEYS => {
+            Box::new(check.reads.iter().map(|read| &read.key))
         }
-        Request::Prepare { header, part, .. }
-            if header.author() == member
-                && cx.may_speak_on(header)
-                && part.charter_record().is_none()
-                && part.check(&cx.charter, header, cx.me.shard).is_ok() =>
-        {
-            let is_needed =
-                |item: &&Item| item.read.is_some() || matches!(item.write, Some(Write::Add(_)));
-            part.items.iter().filter(is_needed).map(|item| &item.key).collect()
+        Request::Prepare { part, .. } => {
+            let items = part.items.iter();
+            let needed =
+                items.filter(|it| it.read.is_some() || matches!(it.write, Some(Write::Add(_))));
+            Box::new(needed.map(|item| &item.key))
         }
-        _ => Vec::new(),
+        _ => Box::new(iter::empty()),
     }
 }
 
-fn fetch_wave(cx: &mut Context, wave: &[(Party, &Key)]) {
-    if wave.is_empty() {
-        return;
-    }
-    cx.events.note(Event::ReadAhead);
-    let sizes = cx.ledger.bring_to_hand(wave.iter().map(|(_, key)| *key));
-    for ((party, _), value_bytes) in wave.iter().zip(sizes) {
-        cx.spend_work(*party, DISK_WORK_BYTES + value_bytes);
-    }
+/// What a member is charged for a record tells it the record's size. Counters are all alike.
+fn may_fetch(cx: &Context, member: MemberId, key: &Key) -> bool {
+    let charter = cx.charter.at(cx.now);
+    let (Some(member), Ok(place)) = (charter.in_good_standing(member), charter.locate(key)) else {
+        return false;
+    };
+    place.is_in(cx.me.shard) && (place.kind().is_counter() || place.may_look_up(member))
 }

@@ -1,7 +1,7 @@
 //! Committed data: the store, which holds what is sealed, under the writes that committed since.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashSet, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::time::Duration;
 
@@ -41,6 +41,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     debits: Debits,
     /// Exactly what the store's data holds now, for some keys.
     cache: RefCell<RowCache>,
+    /// The keys that are being fetched for the cache. A write takes its key out.
+    fetching: HashSet<Key>,
     /// No transaction after this epoch is spilled. `None` if none is.
     spilled_through: Option<Epoch>,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
@@ -61,6 +63,7 @@ impl<S: Store> Ledger<S> {
             locks: Locks::default(),
             debits: Debits::default(),
             cache: RowCache::new(seed).into(),
+            fetching: HashSet::new(),
             spilled_through: None,
             spilled_keys: Bloom::default(),
             snapshots: VecDeque::new(),
@@ -222,6 +225,13 @@ impl<S: Store + ?Sized> Ledger<S> {
                 Change::Delete { key } => cache.put(&key[1..], None),
                 Change::DeleteRange { .. } => cache.clear(),
             }
+            match change {
+                _ if self.fetching.is_empty() => {}
+                Change::Put { key, .. } | Change::Delete { key } => {
+                    self.fetching.remove(&*String::from_utf8_lossy(&key[1..]));
+                }
+                Change::DeleteRange { .. } => self.fetching.clear(),
+            }
         }
         if self.damage.get().is_none() {
             batch.push(schema::put(schema::start(schema::METADATA), &self.metadata));
@@ -299,21 +309,27 @@ impl<S: Store + ?Sized> Ledger<S> {
         look(&row)
     }
 
-    /// Whether a key can be looked at without asking the store.
+    /// Whether a key can be looked at without asking the store, now or once the fetch has ended.
     pub fn is_at_hand(&self, key: &Key) -> bool {
-        self.locks.writes(key).next().is_some()
-            || self.cache.borrow().get(key.as_str().as_bytes()).is_some()
+        self.cache.borrow().get(key.as_str().as_bytes()).is_some()
+            || self.locks.writes(key).next().is_some()
+            || self.fetching.contains(key)
     }
 
-    /// Fetches the keys' rows together into the cache, and returns their sizes.
-    pub fn bring_to_hand<'a>(&mut self, keys: impl Iterator<Item = &'a Key> + Clone) -> Vec<usize> {
-        let wanted = keys.clone().map(|key| schema::keyed(schema::DATA, key.as_str()));
-        let found = self.store.get_together(wanted.collect());
-        let keep = |(key, row): (&Key, Option<Vec<u8>>)| {
-            self.cache.get_mut().put(key.as_str().as_bytes(), row.as_deref());
-            row.map_or(0, |row| row.len())
-        };
-        keys.zip(found).map(keep).collect()
+    /// Lists a key for the next fetch.
+    pub fn expect_row(&mut self, key: &Key) {
+        self.fetching.insert(key.clone());
+    }
+
+    /// Keeps a row that a fetch has brought, unless its key has been written since it was listed.
+    pub fn keep_fetched(&mut self, key: &Key, row: Option<&[u8]>) {
+        if self.fetching.remove(key) {
+            self.cache.get_mut().put(key.as_str().as_bytes(), row);
+        }
+    }
+
+    pub fn end_fetch(&mut self) {
+        self.fetching.clear();
     }
 
     /// What a key holds in a snapshot, or now.
