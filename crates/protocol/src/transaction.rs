@@ -240,6 +240,15 @@ impl Value {
         EMPTY.clone()
     }
 
+    /// For bytes that were stored together with their digest. Nothing checks that the two belong together.
+    pub fn with_digest(digest: Digest, bytes: Vec<u8>) -> Value {
+        Value(Arc::new((digest, bytes)))
+    }
+
+    pub fn digest_of(bytes: &[u8]) -> Digest {
+        Hasher::new("value").with(bytes).finish()
+    }
+
     pub fn digest(&self) -> Digest {
         self.0.0
     }
@@ -248,7 +257,7 @@ impl Value {
 impl<T: Into<Vec<u8>>> From<T> for Value {
     fn from(bytes: T) -> Self {
         let bytes = bytes.into();
-        Value(Arc::new((Hasher::new("value").with(&bytes).finish(), bytes)))
+        Value::with_digest(Value::digest_of(&bytes), bytes)
     }
 }
 

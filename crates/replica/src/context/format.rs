@@ -64,7 +64,10 @@ mod tests {
         let (header, key) = (payment().header, Key::from("note/r0/m0/1"));
         let seal = receipt(&header, ShardId(0), Commit).seal;
         let data = |write| encode(&Stored::after(None, header.stamp(), &write).unwrap());
-        let slice = History::Slice { keys: vec![key.clone()], headers: vec![header.clone()] };
+        let slice = History::Slice {
+            keys: vec![key.clone(), "note/r0/m0/2".into()],
+            headers: vec![header.clone()],
+        };
         let mut metadata = Metadata::default();
         (metadata.seal, metadata.base, metadata.frontier) =
             (Some(seal.clone()), Epoch(3), Epoch(4));
@@ -74,6 +77,7 @@ mod tests {
         let data_row = schema::keyed(schema::DATA, key.as_str());
         vec![
             ("record", data_row.clone(), data(Write::Put(Digest([1; 32]).0.into()))),
+            ("document", data_row.clone(), data(Write::Put([1; 257].into()))),
             ("counter", data_row, data(Write::Add(-5))),
             ("seal", schema::history(Epoch(3), 0), encode(&History::Seal(seal))),
             ("slice", schema::history(Epoch(3), 1), encode(&slice)),

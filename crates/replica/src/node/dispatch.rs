@@ -10,7 +10,7 @@ use crate::io::Store;
 use crate::policy::Work;
 use crate::read::CheckRequest;
 use crate::txn::{Transactions, Votes, equivocation};
-use crate::{epoch, lifecycle, read};
+use crate::{epoch, lifecycle};
 
 /// What answering for its health costs a replica, in bytes of reading.
 const HEALTH_WORK_BYTES: usize = 64 << 10;

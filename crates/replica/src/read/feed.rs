@@ -98,6 +98,8 @@ fn span(cx: &Context, query: &FeedQuery, shows: impl Fn(&str) -> bool) -> Span {
             return ControlFlow::Break(());
         }
         let is_whole = schema::visit_keys_of_slice(value, |key| {
+            // It may take only a few bytes of the row.
+            span.bytes_read += key.len();
             if shows(key) && query.from.precedes(span.last, key) {
                 span.add(key);
             }

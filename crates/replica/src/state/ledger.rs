@@ -15,7 +15,7 @@ use super::bloom::Bloom;
 use super::conflicts::Locks;
 use super::debits::Debits;
 use super::row_cache::RowCache;
-use super::schema::{self, History, Metadata, Stored};
+use super::schema::{self, History, Metadata, RecordRow, Stored};
 use crate::io::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -358,9 +358,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
             return self.look_at(None, key).map_or(Version::Absent, |stored| stored.version());
         }
-        let outline = self.with_row(key, |row| {
-            Stored::outline(row).or_else(|| self.parse(row).map(|it: Stored| (it.version(), 0)))
-        });
+        let outline =
+            self.with_row(key, |row| match RecordRow::of(row).filter(RecordRow::is_whole) {
+                Some(record) => Some((Version::Written(record.stamp), record.length)),
+                None => self.parse(row).map(|it: Stored| (it.version(), 0)),
+            });
         let (version, bytes) = outline.unwrap_or((Version::Absent, 0));
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes);
         version

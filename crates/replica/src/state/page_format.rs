@@ -39,18 +39,23 @@ pub(crate) fn seal_in(key: &[u8], value: &[u8]) -> Option<Seal> {
     }
 }
 
-/// It covers a seal's report but not its signatures, which differ between honest replicas.
+/// It covers a seal's report but not its signatures, which differ between honest replicas, and a
+/// document's digest but not its bytes. Whoever takes a page must check both for itself.
 pub(crate) fn digest(page: &Page) -> Digest {
-    if page.rows.first().is_none_or(|(key, _)| schema::history_place(key).is_none()) {
-        return page.digest();
-    }
-    let mut unsigned = page.clone();
-    for (key, value) in &mut unsigned.rows {
-        if let Some(seal) = value.as_deref().and_then(|value| seal_in(key, value)) {
-            *value = Some(encode(&History::Seal(Seal { signatures: Default::default(), ..seal })));
-        }
-    }
-    unsigned.digest()
+    let covered = |key: &[u8], value: &[u8]| match seal_in(key, value) {
+        Some(seal) => encode(&History::Seal(Seal { signatures: Default::default(), ..seal })),
+        None if schema::is_data(key) => schema::without_document(value).to_vec(),
+        None => value.to_vec(),
+    };
+    let rows = page.rows.iter();
+    let rows = rows.map(|(key, value)| (key.clone(), value.as_ref().map(|it| covered(key, it))));
+    Page { rows: rows.collect(), more: page.more }.digest()
+}
+
+/// Whether every document is the one that its digest names.
+pub(crate) fn documents_hold(page: &Page) -> bool {
+    let data = page.rows.iter().filter(|(key, _)| schema::is_data(key));
+    data.filter_map(|(_, row)| row.as_deref()).all(schema::document_holds)
 }
 
 /// What a page costs whoever asked for it, in bytes of reading.

@@ -3,10 +3,12 @@
 //! Data and history are the same on every honest replica at a given seal, so peers can copy and
 //! compare them. The other spaces are private.
 
+use std::io::{self, Read};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
     Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Value, Version,
-    Write, encode,
+    Write, encode, limits,
 };
 
 use crate::io::Change;
@@ -50,10 +52,14 @@ pub(crate) fn data(key: &Key, stored: Option<&Stored>) -> Change {
     }
 }
 
+pub(crate) fn is_data(row: &[u8]) -> bool {
+    row.first() == Some(&DATA)
+}
+
 /// Whether a change could alter any row in [`DATA`].
 pub(crate) fn reaches_data(change: &Change) -> bool {
     match change {
-        Change::Put { key, .. } | Change::Delete { key } => key.first() == Some(&DATA),
+        Change::Put { key, .. } | Change::Delete { key } => is_data(key),
         Change::DeleteRange { from, before } => *from < end(DATA) && *before > start(DATA),
     }
 }
@@ -107,14 +113,73 @@ pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {
 pub(crate) enum Stored {
     Record {
         stamp: Stamp,
+        #[borsh(serialize_with = "encode_value", deserialize_with = "decode_value")]
         value: Value,
     },
     /// `stamp` is the last add's. Every earlier add is counted, and no later one.
-    Counter {
-        stamp: Stamp,
-        total: i128,
-        adds: Digest,
-    },
+    Counter { stamp: Stamp, total: i128, adds: Digest },
+}
+
+/// A longer value is a document, and is stored after its digest. A shorter one costs less to hash
+/// again than its digest would to keep.
+const UNHASHED_BYTES: usize = 256;
+
+fn encode_value(value: &Value, writer: &mut impl io::Write) -> io::Result<()> {
+    (value.len() as u32).serialize(writer)?;
+    if value.len() > UNHASHED_BYTES {
+        value.digest().serialize(writer)?;
+    }
+    writer.write_all(value)
+}
+
+fn decode_value(reader: &mut impl Read) -> io::Result<Value> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > limits::PART_BYTES {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let digest =
+        (length > UNHASHED_BYTES).then(|| Digest::deserialize_reader(reader)).transpose()?;
+    let mut bytes = vec![0; length];
+    reader.read_exact(&mut bytes)?;
+    Ok(Value::with_digest(digest.unwrap_or_else(|| Value::digest_of(&bytes)), bytes))
+}
+
+/// An encoded [`Stored::Record`], where it lies.
+pub(crate) struct RecordRow<'a> {
+    pub stamp: Stamp,
+    /// Of its value.
+    pub length: usize,
+    /// Only a document has one.
+    digest: Option<Digest>,
+    rest: &'a [u8],
+}
+
+impl RecordRow<'_> {
+    pub fn of(row: &[u8]) -> Option<RecordRow<'_>> {
+        const RECORD_VARIANT: u8 = 0;
+        let mut rest = row.strip_prefix(&[RECORD_VARIANT])?;
+        let (stamp, length) = <(Stamp, u32)>::deserialize(&mut rest).ok()?;
+        let length = length as usize;
+        let digest = (length > UNHASHED_BYTES).then(|| Digest::deserialize(&mut rest));
+        Some(RecordRow { stamp, length, digest: digest.transpose().ok()?, rest })
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.rest.len() == self.length
+    }
+}
+
+/// A row of [`DATA`] without its document, if it has one. The digest stays, and stands for it.
+pub(crate) fn without_document(row: &[u8]) -> &[u8] {
+    let record = RecordRow::of(row).filter(|record| record.digest.is_some());
+    &row[..row.len() - record.map_or(0, |record| record.rest.len())]
+}
+
+/// Whether all that [`without_document`] leaves out of a row is what the rest says that it is.
+pub(crate) fn document_holds(row: &[u8]) -> bool {
+    RecordRow::of(row).is_none_or(|record| {
+        record.digest.is_none_or(|it| record.is_whole() && it == Value::digest_of(record.rest))
+    })
 }
 
 impl Stored {
@@ -129,14 +194,6 @@ impl Stored {
 
     pub fn value_bytes(&self) -> usize {
         if let Stored::Record { value, .. } = self { value.len() } else { 0 }
-    }
-
-    /// The version and the value's length in an encoded [`Stored::Record`], if that is what it is.
-    pub fn outline(row: &[u8]) -> Option<(Version, usize)> {
-        const RECORD_VARIANT: u8 = 0;
-        let mut rest = row.strip_prefix(&[RECORD_VARIANT])?;
-        let (stamp, value_bytes) = <(Stamp, u32)>::deserialize(&mut rest).ok()?;
-        (rest.len() == value_bytes as usize).then_some((Version::Written(stamp), rest.len()))
     }
 
     /// What a key holds after a write. A write that is already reflected changes nothing, so that
@@ -189,21 +246,48 @@ pub(crate) enum History {
     Seal(Seal),
     /// Some of the epoch's committed transactions in serial order, and the keys that they wrote.
     /// The keys come first, for [`visit_keys_of_slice`].
-    Slice { keys: Vec<Key>, headers: Vec<Header> },
+    Slice {
+        #[borsh(serialize_with = "encode_keys", deserialize_with = "decode_keys")]
+        keys: Vec<Key>,
+        headers: Vec<Header>,
+    },
 }
 
-/// Visits the keys of an encoded [`History::Slice`] where they lie, or fails if it is not one.
-/// Decoding it would allocate each key and hash each header.
-pub(crate) fn visit_keys_of_slice(row: &[u8], mut visit: impl FnMut(&str)) -> Option<()> {
-    const SLICE_VARIANT: u8 = 1;
-    let (count, mut rest) = row.strip_prefix(&[SLICE_VARIANT])?.split_first_chunk()?;
-    for _ in 0..u32::from_le_bytes(*count) {
-        let (length, after) = rest.split_first_chunk()?;
-        let (key, after) = after.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        visit(str::from_utf8(key).ok()?);
-        rest = after;
+/// The keys are sorted, so each is written as the length that it shares with the last, and the rest.
+fn encode_keys(keys: &[Key], writer: &mut impl io::Write) -> io::Result<()> {
+    (keys.len() as u32).serialize(writer)?;
+    let mut last: &[u8] = &[];
+    for key in keys.iter().map(|key| key.as_str().as_bytes()) {
+        let alike = last.iter().zip(key).take_while(|(one, other)| one == other);
+        let shared = alike.take(u8::MAX.into()).count();
+        (shared as u8, (key.len() - shared) as u16).serialize(writer)?;
+        writer.write_all(&key[shared..])?;
+        last = key;
     }
-    Some(())
+    Ok(())
+}
+
+fn visit_keys(reader: &mut impl Read, mut visit: impl FnMut(&str)) -> io::Result<()> {
+    let mut key = Vec::new();
+    for _ in 0..u32::deserialize_reader(reader)? {
+        let (shared, rest) = <(u8, u16)>::deserialize_reader(reader)?;
+        key.resize(usize::from(shared) + usize::from(rest), 0);
+        reader.read_exact(&mut key[shared.into()..])?;
+        visit(str::from_utf8(&key).map_err(|_| io::ErrorKind::InvalidData)?);
+    }
+    Ok(())
+}
+
+fn decode_keys(reader: &mut impl Read) -> io::Result<Vec<Key>> {
+    let mut keys = Vec::new();
+    visit_keys(reader, |key| keys.push(key.into())).map(|()| keys)
+}
+
+/// Visits the keys of an encoded [`History::Slice`], or fails if it is not one. Decoding it would
+/// allocate each key and hash each header.
+pub(crate) fn visit_keys_of_slice(row: &[u8], visit: impl FnMut(&str)) -> Option<()> {
+    const SLICE_VARIANT: u8 = 1;
+    visit_keys(&mut row.strip_prefix(&[SLICE_VARIANT])?, visit).ok()
 }
 
 /// How far the store has come. It changes in the same batch as the rows that it describes.

@@ -356,7 +356,9 @@ impl Syncer {
             *usual = (*usual * 3 + cx.now.since(request.sent_at)) / 4;
         }
         let page = page.filter(|page| {
-            request.asked_in_full[peer.seat] && Some(page_format::digest(page)) == digest
+            request.asked_in_full[peer.seat]
+                && Some(page_format::digest(page)) == digest
+                && page_format::documents_hold(page)
         });
         // A peer that was asked for the page and sent only its digest has not really answered.
         if digest.is_some() && (page.is_some() || !request.asked_in_full[peer.seat]) {

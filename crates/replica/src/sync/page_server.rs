@@ -55,11 +55,15 @@ impl Syncer {
         }
         let (order, is_to_send) =
             (self.orders.next, matches!(purpose, Purpose::Peer { full: true, .. }));
+        // A peer checks the documents that it is sent. The scrub and an audit get only a digest, so we
+        // check for them, and a page that fails gets a digest that no sound replica has.
+        let is_to_check = !matches!(purpose, Purpose::Peer { .. });
         cx.read_in_background(payer, query.at, move |snapshot| {
             let page = page_format::cut(snapshot, &query);
             let work_bytes = page_format::work_bytes(&page);
+            let is_rotten = is_to_check && !page_format::documents_hold(&page);
             let cut = Cut {
-                digest: page_format::digest(&page),
+                digest: if is_rotten { page.digest() } else { page_format::digest(&page) },
                 rest: page_format::continuation(&page).filter(|_| page.more),
                 more: page.more,
                 page: is_to_send.then_some(page),

@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
@@ -23,6 +24,9 @@ const SEGMENT_SUFFIX: &str = ".segment";
 
 /// Enough to carry 20 MB/s from one flush of the store, and so one round of pruning, to the next.
 const SPARES: usize = 32;
+
+/// A file that is used again may keep old records beyond its new ones, and documents must not linger.
+const SPARE_LIFE: Duration = Duration::from_hours(24);
 
 /// Segments double from 256 KiB to 8 MiB, so that a log that is hardly used costs hardly anything.
 pub fn segment_bytes(number: u64) -> u64 {
@@ -103,7 +107,13 @@ impl Folder {
 
     pub fn remove_spares(&self, first: u64, keep: usize) -> io::Result<()> {
         let spares = self.numbers()?.into_iter().filter(|number| *number < first);
-        spares.rev().skip(keep).try_for_each(|spare| fs::remove_file(self.segment_path(spare)))
+        for (newer, path) in spares.rev().map(|spare| self.segment_path(spare)).enumerate() {
+            let age = fs::metadata(&path)?.created().ok().and_then(|made| made.elapsed().ok());
+            if newer >= keep || age.is_none_or(|age| age > SPARE_LIFE) {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably makes an empty segment, out of a spare if there is one before `first`.

@@ -188,3 +188,51 @@ fn a_copied_seal_is_kept_only_with_good_signatures() {
     }
     world.settle();
 }
+
+/// A page's digest leaves the documents out, so these pages are vouched for.
+#[test]
+fn a_copied_document_is_kept_only_if_it_matches_its_digest() {
+    let forgeries: [fn(&mut Vec<u8>); 2] =
+        [|row| *row.last_mut().unwrap() ^= 1, |row| row.truncate(row.len() - 1_000)];
+    for forge in forgeries {
+        let mut world = World::new(Setup::default());
+        let ([l, r, ..], document) = (cast(), "x".repeat(1_000));
+        save(&mut world, KEY, &document);
+        world.run_for(ms(10_000));
+        world.corrupt(l);
+        let was_forged = Rc::new(Cell::new(false));
+        let forging = was_forged.clone();
+        rewrite_peer_from(&mut world, l, move |peer| {
+            let Peer::Page { page: Some(page), .. } = peer else { return };
+            let rows = page.rows.iter_mut().filter_map(|(_, row)| row.as_mut());
+            for row in rows.filter(|row| row.ends_with(&[b'x'; 1_000])) {
+                forge(row);
+                forging.set(true);
+            }
+        });
+        let has_forged = was_forged.clone();
+        world.drop_if(move |packet| {
+            let is_page = matches!(packet.peer(), Some(Peer::Page { page: Some(_), .. }));
+            is_page && !packet.is_from(l) && !has_forged.get()
+        });
+        world.wipe(r);
+        start_and_await(&mut world, r);
+        assert!(was_forged.get());
+        assert_eq!(value_at(&mut world, r, KEY), Some(document));
+        world.settle();
+    }
+}
+
+/// The digest that the document was stored with is still right.
+#[test]
+fn the_scrub_finds_a_flipped_bit_in_a_document() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let header = save(&mut world, KEY, &"x".repeat(1_000));
+    world.run_until_sealed(header.ts());
+    let good = world.stored_row(r, KEY);
+    assert!(world.corrupt_store(r) && world.stored_row(r, KEY) != good);
+    world.run_for(ms(15_000));
+    assert_eq!(world.stored_row(r, KEY), good);
+    world.settle();
+}
