@@ -15,12 +15,15 @@ use ledgerline_storage::Condition::{self, Damaged, Intact};
 use ledgerline_storage::VoteLog;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tempfile::TempDir;
 
-/// Record `number` is also of epoch `number`.
+/// Record `number` is also of epoch `number`. It does not compress, so it takes its size on the disk.
 fn record(number: u64, bytes: usize) -> Vec<u8> {
-    let mut record = number.to_le_bytes().to_vec();
-    record.resize(bytes.max(8), number as u8 | 1);
+    let mut record = vec![0; bytes.max(8)];
+    StdRng::seed_from_u64(number).fill_bytes(&mut record);
+    record[..8].copy_from_slice(&number.to_le_bytes());
     record
 }
 
@@ -108,6 +111,19 @@ fn check_damaged(harm: impl Fn(&mut Image)) {
 #[test]
 fn what_was_synced_comes_back_across_segments() {
     assert_eq!(judge(&SAMPLE.0), (Intact, SAMPLE.1.clone()));
+}
+
+#[test]
+fn what_the_records_of_one_sync_repeat_is_written_once() {
+    let (directory, repeated) = (TempDir::new().unwrap(), record(0, 1_000));
+    let mut log = open(directory.path()).log;
+    (0..100).for_each(|_| log.append(Epoch(1), &repeated).unwrap());
+    log.sync().unwrap();
+    drop(log);
+    assert!(synced(&fs::read(directory.path().join("synced")).unwrap()).1 < 2_000);
+    let mut replayed = Vec::new();
+    let _ = VoteLog::open(&directory, |record| replayed.push(record.to_vec())).unwrap();
+    assert_eq!(replayed, vec![repeated; 100]);
 }
 
 #[test]

@@ -21,11 +21,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let segment = |number: u64, groups: &[(&[u8], bool)]| {
         let salt = [0xa0 + number as u8; 8];
         let mut bytes =
-            [b"LDGRVOTE", &[1, 0, 0, 0][..], &number.to_le_bytes(), &salt, &[0; 4]].concat();
+            [b"LDGRVOTE", &[2, 0, 0, 0][..], &number.to_le_bytes(), &salt, &[0; 4]].concat();
         for (record, is_last) in groups {
             let length = record.len() as u32;
-            let header = [&salt[..], &(length + 4).to_le_bytes(), &[1; 8], &[u8::from(*is_last)]];
-            bytes.extend([&header.concat()[..], &length.to_le_bytes(), record, &[0; 4]].concat());
+            // An LZ4 block of under 15 bytes, all of them literal, begins with their number.
+            let (whole, token) = ((length + 4).to_le_bytes(), (length as u8 + 4) << 4);
+            let packed = [&whole[..], &[token], &length.to_le_bytes(), record].concat();
+            let packed_bytes = (packed.len() as u32).to_le_bytes();
+            let header = [&salt[..], &packed_bytes, &[1; 8], &[u8::from(*is_last)]];
+            bytes.extend([&header.concat()[..], &packed, &[0; 4]].concat());
         }
         mend_segment(&mut bytes);
         bytes

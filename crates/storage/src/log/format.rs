@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! segment = checked(magic, version, number, salt) group* filler
-//! group   = checked(salt, length of the records, newest epoch, is last, record*)
+//! group   = checked(salt, length of what is packed, newest epoch, is last, packed)
+//! packed  = length of the records, one LZ4 block of record*
 //! record  = length, bytes
 //! ```
 //!
@@ -14,9 +15,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::Epoch;
+use lz4_flex::block::{compress_into, decompress, get_maximum_output_size};
 
 pub const MAGIC: [u8; 8] = *b"LDGRVOTE";
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 pub const CHECKSUM_BYTES: usize = 4;
 pub const SEGMENT_HEADER_BYTES: usize = 28 + CHECKSUM_BYTES;
@@ -28,6 +30,7 @@ pub const RECORD_BYTES: usize = 16 << 20;
 
 /// A group is synced unasked once it is this long, which bounds both memory and a torn tail.
 const FULL_GROUP_BYTES: usize = 4 << 20;
+const MOST_RECORDS_BYTES: usize = FULL_GROUP_BYTES + LENGTH_BYTES + RECORD_BYTES;
 
 pub type Salt = [u8; 8];
 
@@ -43,7 +46,7 @@ pub struct SegmentHeader {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct GroupHeader {
     pub salt: Salt,
-    pub records_bytes: u32,
+    pub packed_bytes: u32,
     pub newest: Epoch,
     /// Whether the log goes on in the next segment.
     pub is_last: bool,
@@ -52,9 +55,9 @@ pub struct GroupHeader {
 impl GroupHeader {
     /// The length of the whole group, unless it is more than a group can be.
     pub fn group_bytes(&self) -> Option<usize> {
-        let records_bytes = self.records_bytes as usize;
-        (records_bytes <= FULL_GROUP_BYTES + LENGTH_BYTES + RECORD_BYTES)
-            .then_some(GROUP_HEADER_BYTES + records_bytes + CHECKSUM_BYTES)
+        let packed_bytes = self.packed_bytes as usize;
+        (packed_bytes <= LENGTH_BYTES + get_maximum_output_size(MOST_RECORDS_BYTES))
+            .then_some(GROUP_HEADER_BYTES + packed_bytes + CHECKSUM_BYTES)
     }
 }
 
@@ -69,7 +72,7 @@ pub struct Place {
 
 pub fn encode_checked(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = ledgerline_protocol::encode(value);
-    append_checksum(&mut bytes);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
@@ -77,18 +80,20 @@ pub fn decode_checked<T: BorshDeserialize>(bytes: &[u8]) -> Option<T> {
     borsh::from_slice(strip_checksum(bytes)?).ok()
 }
 
-fn append_checksum(bytes: &mut Vec<u8>) {
-    bytes.extend(crc32fast::hash(bytes).to_le_bytes());
-}
-
 fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk()?;
     (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(content)
 }
 
-/// The records of a group, if it is whole.
-pub fn records(group: &[u8]) -> Option<Vec<&[u8]>> {
-    let mut rest = strip_checksum(group)?.get(GROUP_HEADER_BYTES..)?;
+/// The records of a group end to end, if it is whole.
+pub fn unpack(group: &[u8]) -> Option<Vec<u8>> {
+    let (length, block) = strip_checksum(group)?.get(GROUP_HEADER_BYTES..)?.split_first_chunk()?;
+    let length =
+        Some(u32::from_le_bytes(*length) as usize).filter(|it| *it <= MOST_RECORDS_BYTES)?;
+    decompress(block, length).ok()
+}
+
+pub fn records(mut rest: &[u8]) -> Option<Vec<&[u8]>> {
     let mut records = Vec::new();
     while !rest.is_empty() {
         let (length, after) = rest.split_first_chunk()?;
@@ -99,32 +104,30 @@ pub fn records(group: &[u8]) -> Option<Vec<&[u8]>> {
     Some(records)
 }
 
-/// The records appended since the last sync, laid out so that one write stores them.
+/// The records appended since the last sync.
+///
+/// They are compressed together, because a tick's parts repeat each other's keys and quotes.
+#[derive(Default)]
 pub struct Group {
-    bytes: Vec<u8>,
+    records: Vec<u8>,
+    newest: Epoch,
+    /// Room for the group as it goes to the disk.
+    room: Vec<u8>,
+}
+
+/// A group that lacks only its header and its checksum.
+pub struct Packed<'a> {
+    bytes: &'a mut [u8],
     newest: Epoch,
 }
 
 impl Group {
-    pub fn new() -> Group {
-        Group { bytes: vec![0; GROUP_HEADER_BYTES], newest: Epoch(0) }
-    }
-
     pub fn is_empty(&self) -> bool {
-        self.bytes.len() == GROUP_HEADER_BYTES
+        self.records.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.len() >= FULL_GROUP_BYTES
-    }
-
-    pub fn newest(&self) -> Epoch {
-        self.newest
-    }
-
-    /// The length that [`finish`](Self::finish) will return.
-    pub fn finished_bytes(&self) -> u64 {
-        (self.bytes.len() + CHECKSUM_BYTES) as u64
+        self.records.len() >= FULL_GROUP_BYTES
     }
 
     pub fn push(&mut self, epoch: Epoch, record: &[u8]) -> io::Result<()> {
@@ -132,23 +135,49 @@ impl Group {
             let message = format!("a record of {} bytes is too long for the log", record.len());
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        self.bytes.extend((record.len() as u32).to_le_bytes());
-        self.bytes.extend(record);
+        self.records.extend((record.len() as u32).to_le_bytes());
+        self.records.extend(record);
         self.newest = self.newest.max(epoch);
         Ok(())
     }
 
-    pub fn finish(&mut self, salt: Salt, is_last: bool) -> io::Result<&[u8]> {
-        let records_bytes = (self.bytes.len() - GROUP_HEADER_BYTES) as u32;
-        let header = GroupHeader { salt, records_bytes, newest: self.newest, is_last };
-        header.serialize(&mut &mut self.bytes[..GROUP_HEADER_BYTES])?;
-        append_checksum(&mut self.bytes);
-        Ok(&self.bytes)
+    pub fn pack(&mut self) -> io::Result<Packed<'_>> {
+        const BLOCK_AT: usize = GROUP_HEADER_BYTES + LENGTH_BYTES;
+        let most = BLOCK_AT + get_maximum_output_size(self.records.len()) + CHECKSUM_BYTES;
+        self.room.resize(most.max(self.room.len()), 0);
+        let length = (self.records.len() as u32).to_le_bytes();
+        self.room[GROUP_HEADER_BYTES..BLOCK_AT].copy_from_slice(&length);
+        let block_bytes =
+            compress_into(&self.records, &mut self.room[BLOCK_AT..]).map_err(io::Error::other)?;
+        let bytes = &mut self.room[..BLOCK_AT + block_bytes + CHECKSUM_BYTES];
+        Ok(Packed { bytes, newest: self.newest })
     }
 
     pub fn reset(&mut self) {
-        self.bytes.truncate(GROUP_HEADER_BYTES);
-        self.bytes.shrink_to(FULL_GROUP_BYTES);
+        self.records.clear();
+        self.records.shrink_to(FULL_GROUP_BYTES);
+        self.room.truncate(FULL_GROUP_BYTES);
+        self.room.shrink_to(FULL_GROUP_BYTES);
         self.newest = Epoch(0);
+    }
+}
+
+impl<'a> Packed<'a> {
+    /// The length that [`finish`](Self::finish) will return.
+    pub fn finished_bytes(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn newest(&self) -> Epoch {
+        self.newest
+    }
+
+    pub fn finish(self, salt: Salt, is_last: bool) -> io::Result<&'a [u8]> {
+        let (content, checksum) = self.bytes.split_at_mut(self.bytes.len() - CHECKSUM_BYTES);
+        let packed_bytes = (content.len() - GROUP_HEADER_BYTES) as u32;
+        let header = GroupHeader { salt, packed_bytes, newest: self.newest, is_last };
+        header.serialize(&mut &mut content[..GROUP_HEADER_BYTES])?;
+        checksum.copy_from_slice(&crc32fast::hash(content).to_le_bytes());
+        Ok(self.bytes)
     }
 }

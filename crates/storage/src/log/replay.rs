@@ -15,7 +15,7 @@ use rustix::fs::{Advice, fadvise};
 use super::folder::{Folder, Segment, segment_bytes};
 use super::format::{
     GROUP_HEADER_BYTES, GroupHeader, MAGIC, Place, SEGMENT_HEADER_BYTES, Salt, SegmentHeader,
-    VERSION, decode_checked, records,
+    VERSION, decode_checked, records, unpack,
 };
 use super::writer::Tail;
 
@@ -102,7 +102,8 @@ fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -
         let Some(header) = read_group(&mut reader, &tail.segment, &mut group)? else {
             return Ok(false);
         };
-        let Some(records) = records(&group) else { return Ok(false) };
+        let unpacked = unpack(&group);
+        let Some(records) = unpacked.as_deref().and_then(records) else { return Ok(false) };
         records.into_iter().for_each(&mut *visit);
         tail.offset += group.len() as u64;
         tail.newest = tail.newest.max(header.newest);

@@ -51,7 +51,7 @@ impl Writer {
             appender: folder.append_at(tail.end())?,
             first_on_disk: tail.segment.number - full.len() as u64,
             folder,
-            group: Group::new(),
+            group: Group::default(),
             full,
             tail,
             next: None,
@@ -69,15 +69,15 @@ impl Writer {
             return Ok(());
         }
         self.collect_chore()?;
-        let tail = &mut self.tail;
-        let end = tail.offset + self.group.finished_bytes();
+        let (tail, group) = (&mut self.tail, self.group.pack()?);
+        let end = tail.offset + group.finished_bytes();
         // Roll while another group like this one would still fit, so that the file seldom grows.
         // If the next segment is not ready, growing is still better than waiting for it.
-        let is_full = end + self.group.finished_bytes() > segment_bytes(tail.segment.number);
+        let is_full = end + group.finished_bytes() > segment_bytes(tail.segment.number);
         let next = self.next.take_if(|_| is_full);
-        tail.newest = tail.newest.max(self.group.newest());
+        tail.newest = tail.newest.max(group.newest());
 
-        let bytes = self.group.finish(tail.segment.salt, next.is_some())?;
+        let bytes = group.finish(tail.segment.salt, next.is_some())?;
         self.appender.append(bytes)?;
         tail.offset = end;
         self.group.reset();
