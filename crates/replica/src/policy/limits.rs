@@ -25,11 +25,11 @@ pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 
 // Time, in graces: so that a charter for a slower network stretches all of it.
 
-/// How long after its `ts` a part may wait for a write that is in its way.
+/// How long after its `ts` a part may wait for a key.
 pub(super) const WAIT_GRACES: u32 = 2;
 
 /// After how long a prepared transaction is finished if it is in no one's way. That is also how long
-/// a part may wait for a slot, which outlasts a holder that waits for a write.
+/// a part may wait for a slot, which outlasts a holder that waits for a key.
 pub(super) const IDLE_GRACES: f64 = 2.5;
 
 /// The same if it is in someone's way, in round trips to our peers, which no member can stretch. But

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `window` | its transactions that hold keys and are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
-//! | `reservations` | its readers, while a write that they have displaced tries again |
+//! | `reservations` | its readers, while a write that could not wait for them tries again |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
 
@@ -168,7 +168,7 @@ impl Policy {
         self.windows.take_turns(now)
     }
 
-    /// When a part stops waiting for a write, by the shard's clock.
+    /// When a part stops waiting for a key, by the shard's clock.
     pub fn waits_until(&self, header: &Header) -> Timestamp {
         header.ts() + self.grace * WAIT_GRACES
     }
@@ -190,8 +190,8 @@ impl Policy {
         }
     }
 
-    /// An appeal has turned away a part whose reads are current.
-    pub fn displaced(&mut self, part: &Part, now: Timestamp) {
+    /// A part whose reads are current may not wait for its keys, or no longer.
+    pub fn reserve(&mut self, part: &Part, now: Timestamp) {
         self.reservations.reserve(part, now + self.finisher_life());
     }
 

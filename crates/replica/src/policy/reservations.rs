@@ -1,7 +1,7 @@
-//! Keys that are kept for a write which an appeal has turned away.
+//! Keys that are kept for a write which could not wait for them.
 //!
-//! A write that waits keeps new readers out. One that meets an appealed reader may not wait, so readers
-//! that appeal one after another could starve it. A reservation keeps its place until it tries again.
+//! A write that waits keeps new readers out. But it may wait only so long, and not at all for a reader
+//! that has appealed. A reservation keeps its place until it tries again, or readers could starve it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;

@@ -19,22 +19,26 @@ pub(super) struct Rivals {
     exist: bool,
     /// Whether a later write or add is waiting its turn.
     has_waiting_write: bool,
-    /// Whether it would have to wait for any that does more than read.
-    has_earlier_write: bool,
 }
 
 impl Rivals {
     pub fn of(cx: &Context, stamp: Stamp, part: &Part) -> Rivals {
         let mut rivals = Rivals::default();
         cx.ledger.locks().conflicts(part, |other, access, lock| {
-            let (obstacle, writes) =
-                (vote_rules::obstacle(stamp, other, lock), access != Access::Read);
-            rivals.obstacle = rivals.obstacle.max(obstacle);
+            rivals.obstacle = rivals.obstacle.max(vote_rules::obstacle(stamp, other, lock));
             rivals.exist |= other != stamp;
-            rivals.has_earlier_write |= writes && obstacle == Some(Obstacle::Earlier(other));
-            rivals.has_waiting_write |= writes && lock == Lock::Queued && other > stamp;
+            rivals.has_waiting_write |=
+                access != Access::Read && lock == Lock::Queued && other > stamp;
         });
         rivals
+    }
+}
+
+/// Keeps new readers from what a part writes until its author tries again, if it could have committed.
+fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
+    let may_check = cx.policy.check(Party::Member(header.author()), cx.now).is_ok();
+    if may_check && freshness(cx, part) == Freshness::Current {
+        cx.policy.reserve(part, cx.now);
     }
 }
 
@@ -57,9 +61,10 @@ impl Transactions {
         // Whatever its timestamp, or a stream of backdated readers could starve the write.
         let would_pass = known.lock == Lock::None
             && (rivals.has_waiting_write || cx.policy.is_kept_for_a_write(part, cx.now));
-        // Readers can be waited out, since no more get in. So a write outlasts all that were before it.
-        let is_overdue = rivals.has_earlier_write && cx.clock >= cx.policy.waits_until(header);
-        if would_pass || is_overdue || awaited.is_some_and(|it| it.is_stuck()) {
+        if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
+            Err(Objection::Abort(Reason::Overtaken))
+        } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
+            keep_place(cx, header, part);
             Err(Objection::Abort(Reason::Overtaken))
         } else if rivals.exist {
             cx.policy.share_key(header, awaited.is_some(), cx.now, cx.clock)
@@ -68,7 +73,7 @@ impl Transactions {
         }
     }
 
-    /// A part must give way to an `appealed` transaction. If it could have committed, it keeps its place.
+    /// A part must give way to an `appealed` transaction.
     pub(super) fn displace(
         &mut self,
         cx: &mut Context,
@@ -78,10 +83,7 @@ impl Transactions {
     ) {
         cx.events.note(Event::Displaced);
         self.note_blocked(cx, header, appealed);
-        let may_check = cx.policy.check(Party::Member(header.author()), cx.now).is_ok();
-        if may_check && freshness(cx, part) == Freshness::Current {
-            cx.policy.displaced(part, cx.now);
-        }
+        keep_place(cx, header, part);
     }
 
     pub(super) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
@@ -104,10 +106,7 @@ impl Transactions {
         } else if !std::mem::replace(&mut pending.has_hastened_all, true) {
             self.hasten_all_before(cx, header);
         }
-        let left = cx.policy.waits_until(header).since(cx.clock);
-        if !left.is_zero() {
-            cx.timers.set(stamp, Timer::Vote, cx.now + left);
-        }
+        cx.timers.set(stamp, Timer::Vote, cx.now + cx.policy.waits_until(header).since(cx.clock));
         self.note_blocked(cx, header, earlier);
     }
 

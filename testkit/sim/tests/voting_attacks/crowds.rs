@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     Submission, Timestamp, Write, limits,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, Ticket, World, ms, raw};
+use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -190,6 +190,28 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_accomplices_in_another_shard
         let reader = world.build(member(tick + 7), &draft([(X, Absent)], [(FAR, put("waiting"))]));
         world.start_commit(&reader);
     });
+    world.settle();
+}
+
+/// Each reader of the key also writes, in another shard, what the one before it has read there. So they
+/// can only be finished one at a time, and the last is stuck for all that the victim can tell.
+#[test]
+fn attack_42_readers_hold_a_key_while_they_wait_for_each_other_in_a_long_chain() {
+    let mut world = with_a_crowd(2);
+    world.set_weather(Weather { latency: ms(8), ..Weather::default() });
+    let (mut victim, link) = (None, |number: u32| format!("rec/r1/g/{number}"));
+    for number in 1..1_600 {
+        let member = MemberId(CROWD.start + number as u16 % CROWD.len() as u16);
+        let reads = [(X, Absent), (&link(number), Absent)];
+        let reader = world.build(member, &draft(reads, [(&link(number - 1), Write::Delete)]));
+        world.start_commit(&reader);
+        world.run_for(ms(5));
+        if number >= 400 && number % 40 == 0 {
+            let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
+            victim.step(&mut world);
+            assert!(victim.slowest < ms(1_500), "{} writes were saved", victim.saved);
+        }
+    }
     world.settle();
 }
 
