@@ -46,6 +46,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Liars that stay alive, and scripts that can fail](adversaries.md)
 - [Abusing the budgets](abusing-the-budgets.md)
 - [Overload, desertion and a contested record](overload.md)
+- [Windows in place of scores](windows.md)
 - [Hot keys: who waits, and who is kept out](hot-keys.md)
 - [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md)
 - [Why a long overload fed on itself](long-overload.md)

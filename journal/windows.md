@@ -1,0 +1,84 @@
+# Windows in place of scores
+
+**The problem.** The replica kept three reputations for each member: debts, strikes and trust. An independent check read them, and walked between them.
+Thirty members that announced outcomes without evidence stopped a shard's seals for 100 s, and none was suspended. One backdated reader froze a record for 44 s.
+Junk filled the room for parts. Each score had been added to catch what the last one missed ([1](abusing-the-budgets.md), [2](hot-keys.md), [3](overload.md)).
+
+We wanted limits that hold without catching anyone. [The protocol](../docs/protocol.md#what-one-member-can-hold) has the result, and the sum. The attacks
+are 41 to 45 in [the list](../docs/attacks.md). Of the first eight scripts, seven failed on the old code.
+
+## The window
+
+| option | verdict |
+|---|---|
+| A fixed share for each member | One member must be able to send half of all traffic, and 340 such shares bound nothing. |
+| Grow and shrink as TCP does, out of a pool | Needs a size for the pool, which depends on the machine, and attackers can earn the pool and sit on it. |
+| **A floor, plus what the member committed in the last second** | Chosen. The windows add up to what the shard has just shown that it can do, so there is no pool. |
+
+The first two were rejected on paper. There is a window for each shard that a header names, and a commit's credit is divided among them. Without that,
+credit earned in fifteen shards could all be spent on the sixteenth.
+
+A full window delays a part and does not refuse it. Six replicas would refuse different parts, and none of those transactions would commit.
+A burst of 500 from a member with no past is saved without one finisher.
+
+**A wrong guess.** The floor for other shards was 2, which halves the sum. In the simulator's seed 6817 an honest member's two transactions took each other's
+last slot in two shards, and both were aborted. It is 4.
+
+## Lock time
+
+A window bounds how long a key can be held. It does not keep a hot key fast, since 30 members can each hold it for a grace. We tried three tests for a stall.
+
+| charged when | what happened |
+|---|---|
+| replicas ended it, or it took 100 ms, unless 2 replicas said that it was waiting | Honest authors lost races to finishers, and were charged. Attack 27 and seeds 1490 and 3808 failed. |
+| the same, but only if its author had a head start | Stalls queued behind each other, and each held the key for only 30 ms. Attack 44 held it for 8.7 s of 10. |
+| **3 replicas lack its part** | Chosen. Attack 44 held the key for 0.6 s of 10 at most. It does not depend on the load, and needs no excuses. |
+
+So a plain stall is never charged. It is finished after two round trips, which replicas measure by their leases. The median of members' latencies is gone,
+since members could stretch it.
+
+## Attacks on our own drafts
+
+- **Readers that appeal.** A write may not wait for an appealed reader, so it never kept the next reader out. In the script no write was saved. Charging the
+  appeals would have let a hundred members take turns. A reservation needs no one to be charged.
+- **A chain of readers.** At first a write could wait for readers without limit, so as to outlast them. But a reader can be such a write in another shard, and a
+  long chain of those starved the victim too. Now every wait ends at 400 ms, and the write gets the same reservation. That was less code.
+- **The tick itself.** With windows in place, a burst of 8,000 from each of 102 members still cost replicas their leases. The transport gave each member 1 MiB of
+  every poll. With shares that shrink in a crowd, the p99 went from 3.7 s to 0.3 s (2 shards, one run each, on a busy machine).
+- **Junk that is small.** Equal shares of bytes are not equal shares of work: 6 bytes make an item. Under 102 members' junk, none of 14 writes of 1 MiB
+  got in, on 16 shards. Long lists now cost 64 bytes a field.
+
+## What clearing costs
+
+`ledgerline bench --shards 1 --members 1340 --rate 300 --seconds 8`, with `--hostile-members 1000 --misbehave flood` and without. The figures are the
+difference in the six replicas' processor time, from single runs on a busy machine. So the rate in the sum is derived, and was not itself observed.
+
+| | transactions | µs each, for a replica |
+|---|---|---|
+| deserted in one burst (`--hostile-percent 1 --hostile-burst 24`) | 21,244 | 23 |
+| deserted steadily (`--hostile-percent 90`) | 21,597 | 58 |
+| honest claims (`--rate 3000`) | 21,492 | 125 |
+
+The seals were no later in the burst than without it. Finishers needed no new message: all that start in one tick already share a sync and a signature. What
+held them back was a rest of 250 ms whenever they were all busy.
+
+## The counts
+
+| | 870e621 | now |
+|---|---|---|
+| mechanisms | 16 | 10 |
+| named constants | 66 | 31 |
+| lines, without tests | 1,060 | 1,240 |
+
+Before: a quota of undecided bytes, room, debts, their repayment, keys barred to debtors, strikes, probation, suspension, appeals against it, trust, deserted keys, the median
+latency, witnesses and excuses, a cap on queueing behind oneself, finishers and token buckets. Now: windows, their backlog, no passing, a limit on waits, reservations,
+stuck transactions, lock time, room, finishers and token buckets. The lines are those of `policy/`, the finishers and the waiting, and of what they replaced.
+**There are more of them**, where we had hoped for fewer. The transport also gained about 50 lines and 4 constants.
+
+## What is left open
+
+- Lock time is learned one member at a time, and only when someone waits. So every hostile member gets at least one stall of a grace in each shard.
+- With a silent liar among them, only 2 replicas say that a part is missing. A member that then delivers it just in time is not charged.
+- An honest member whose parts reach 3 replicas over 100 ms late, while someone waits, is charged like any other.
+- Transactions that wait for two dead shards fill a small member's own window, until finishers give up on them a second or two later.
+- A member may commit as fast as it can, and its share of a busy replica is the same as anyone's. A crowd that does so is an overload.
