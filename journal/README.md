@@ -66,7 +66,9 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [The gateway and the console](gateway.md)
 - [The shell: resuming an import, and what else was decided](shell.md)
 - [Python over the one client](python.md)
-- [FHIR Claims on Harbor's records](fhir.md)
+- [Lines, denials, corrections and voids](a-claims-life.md)
+- [Reading and writing X12](x12.md)
+- [FHIR Claims on Harbor's records, and over HTTP](fhir.md)
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md)
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)

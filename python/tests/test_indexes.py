@@ -5,13 +5,13 @@ from ledgerline import harbor
 
 def test_a_hospital_pages_through_its_waiting_claims(cluster: Cluster, name: str) -> None:
     insurer, hospital = cluster.client("m9"), cluster.client("m90")
-    insurer.save(harbor.offer(payer="m9", provider="m90", fees={1: 5}))
+    insurer.save(harbor.offer(payer="m9", provider="m90", fees={"1": 5}))
     hospital.save(harbor.accept(payer="m9", provider="m90"))
     statuses = set()
     for region in ["r0", "r1"]:
         insurer.save(harbor.enrol(region=region, patient=name, payer="m9"))
         claim = harbor.ClaimId(region=region, patient=name, provider="m90", payer="m9", id=1)
-        proof = hospital.save(harbor.submit(claim, procedure=1, billed=5)).proof
+        proof = hospital.save(harbor.submit(claim, [harbor.Line("1", 5)])).proof
         statuses.add(claim.key.replace("claim", "status", 1))
     assert proof
     snapshot = eventually(lambda: it if (it := hospital.snapshot()).as_of > proof.time else None)

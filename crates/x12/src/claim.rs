@@ -72,7 +72,7 @@ pub struct Party {
     pub street: String,
     /// The city, the state and the postal code.
     pub place: [String; 3],
-    /// As `2030-01-31`.
+    /// As `2030-01-31`. Only a dependant's is read, for whom it stands in for an id.
     pub born: Option<String>,
 }
 
@@ -218,7 +218,7 @@ impl Party {
             id,
             street: text("N3", 1),
             place: [1, 2, 3].map(|element| text("N4", element)),
-            born: any("DMG").map(|it| first_day(it, 2)).transpose()?,
+            born: any("DMG").filter(|_| code == "QC").map(|it| first_day(it, 2)).transpose()?,
         })
     }
 }

@@ -13,7 +13,7 @@ ClaimResponse = dict[str, Any]
 
 
 def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:
-    """Maps each Claim or Bundle in JSON or NDJSON text, or raises `ValueError` naming the line at fault.
+    """Maps each Claim or Bundle in JSON or NDJSON text. A `ValueError` names the line at fault.
 
     The directory says what the hospital's references and codes mean on the exchange.
     """

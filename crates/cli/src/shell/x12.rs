@@ -105,13 +105,14 @@ async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
     for some in claims.chunks(AT_ONCE) {
         let bills = some.iter().map(|(found, batch)| map(member, found, batch, &directory));
         let fates = save_all(member, &Vec::from_iter(bills)).await.map_err(|error| {
-            let error = advised(error).context("it has stopped: run it again to resume");
-            member.explain(error, ["claim"])
+            let error =
+                advised(error).context(format!("stopped at segment {}", some[0].0.position));
+            let advice = "Run the same command again: it resumes, and bills nothing twice.";
+            Failure::of(&error).unadvised().advise(advice)
         })?;
-        for ((found, _), fate) in some.iter().zip(fates) {
-            *tally.entry(word(&fate)).or_default() += 1;
-            bar.suspend(|| tell(member, found, &fate))?;
-        }
+        fates.iter().for_each(|fate| *tally.entry(word(fate)).or_default() += 1);
+        let mut results = some.iter().zip(&fates);
+        bar.suspend(|| results.try_for_each(|((found, _), fate)| tell(member, found, fate)))?;
         bar.inc(some.len() as u64);
         bar.set_message(count(bar.position(), "claim"));
     }

@@ -243,7 +243,10 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
 #[tokio::test]
 async fn a_hospital_cannot_file_a_claim_that_its_insurer_could_not_read() {
     let (_cluster, exchange, _) = start().await;
+    let many = ["1"; LINES + 1].join(",");
+    let too_long = format!("procedures={many} units={many} charges={many}");
     for (id, lists, why) in [
+        ("1", &*too_long, "at most 450 lines"),
         ("07", "procedures=7 units=1 charges=1", "id is a number"),
         ("1", "procedures=7,7 units=1 charges=1,1", "each line has"),
         ("1", "procedures=7 units=0 charges=1", "each line has"),

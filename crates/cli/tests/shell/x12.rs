@@ -8,6 +8,7 @@ use std::process::Stdio;
 use serde_json::{Value, json};
 
 use crate::Desk;
+use crate::common::replica;
 use crate::common::tools::{repository, succeed, tool};
 
 const SUBMIT: &str = "x12 submit in --directory directory --json --as m7";
@@ -179,6 +180,24 @@ fn a_remittance_is_valid_whatever_the_other_party_wrote_and_however_the_claim_ca
     desk.said("x12 remit out");
     assert_eq!(desk.check_x12("out"), 0);
     assert_eq!(desk.segments("out", "CLP"), ["CLP*SE*4*100*0**ZZ*1~", "CLP*SE*22*-100*0**ZZ*1~"]);
+}
+
+#[test]
+fn an_outage_stops_a_file_and_rejects_none_of_its_claims() {
+    let desk = open();
+    let lost = [0, 1, 2, 3].map(|seat| replica(1, seat));
+    lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
+    desk.write("in", sample("professional"));
+    let stopped = desk.run("x12 submit in --directory directory --timeout 2s --as m7");
+    let said = String::from_utf8_lossy(&[stopped.stdout, stopped.stderr].concat()).into_owned();
+    assert!(!stopped.status.success() && said.contains("Run the same command again"), "{said}");
+    assert!(!said.contains("rejected"), "{said}");
+
+    lost.iter().for_each(|replica| desk.cluster.resume(*replica).unwrap());
+    let results = desk.submit(&sample("professional"));
+    assert!(results.iter().all(|result| result["claim"].is_string()), "{results:?}");
+    desk.cluster.wait_until_sealed();
+    assert_eq!(desk.said("claim list submitted").lines().count(), 2);
 }
 
 #[test]

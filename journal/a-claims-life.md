@@ -1,0 +1,41 @@
+# Lines, denials, corrections and voids
+
+**The problem.** A claim was one numbered procedure and one amount, and could only go forward. Real claims have many lines, and are denied, corrected and voided. The replicas
+must enforce all of that, since either party may run any code, and the benchmark's four operations must keep their reads and writes.
+
+## Where the lines go
+
+| | for | against |
+|---|---|---|
+| A claim for each line, as [FHIR had](fhir.md) | no change to the rules | No rule ties the lines together, so a hospital could void only the line that was denied. Settling touches 4 keys a line, and correcting 8, of a part's 1,000 |
+| Lines in the body, totals in the fields | the smallest records | Rules cannot price the bill, so an insurer could rule below the contract unseen |
+| Lists in the fields | one record of each kind, and every line enforced | the rules need a loop |
+
+We chose lists. The loop is `sum(…)` and `each(…)`, which go through lists side by side and do not nest. The plain way, to evaluate the body once for each place, would find and split
+each field again for every line, which is quadratic in a size that an attacker picks. So each operator is applied to whole columns, and a list of prices becomes a map once. Lists of
+different lengths make the result unknown, which is how a ruling is held to one entry for each line.
+
+Modifiers, dates and the hospital's own number are in the body, because no rule needs them.
+
+## When the money goes back
+
+Only an account's owner can debit it, so an insurer cannot take a payment back.
+
+- **Net it off:** the hospital keeps the payment, and the correction pays or owes the difference. But a hospital that corrects downward need never pay, and each rule must then sum over a chain of versions.
+- **Return it at once:** a correction is a void and a new claim, and the void carries the transfer. Every version is then an ordinary claim, and "paid once" needs no new argument: a claim has one
+  `void` key, so one successor, and only the last version holds money.
+
+We chose the second. It is also what an 835 says: a reversal, and then a new payment. The price is that the hospital is without the money until the insurer has ruled again.
+
+**The deductible** is a record that the hospital may not even read, so a void cannot restore it. A record of amounts to restore would add a read to every adjudication. Instead `voided` is a stage that
+the insurer's index lists, and the insurer moves it to `reversed` as it restores, so that happens once. Adjudicating a correction does so for the versions before it. At most 20 corrections bound that walk.
+
+## Holes that we closed while writing the rules
+
+- A ruling had to come with any status but `submitted`. With the new stages, an insurer could have ruled on a voided claim.
+- A void returns the payment less the refunds, but a refund could still have followed it, and been counted twice. It is now refused.
+- A correction priced by the contract in force would reprice an old bill after fees had risen. It keeps the first version's.
+- A claim's id could be any word. A hospital could then name `07` as a correction, and leave the insurer a story that it could not read.
+- A hospital could file more lines than a ruling has room for, so that the claim could not even be denied.
+
+`crates/cli/tests/billing` tries each of these, with the client's checks off and a liar in every shard.
