@@ -38,11 +38,10 @@ use warmth::Warmth;
 /// when the last snapshot that has it is let go, and provided that the store is being written to.
 const REMOVAL: Duration = Duration::from_hours(28 * 24);
 
-/// Threads that fetch a tick's rows. They mostly wait, so this is the depth of the disk's queue.
-const ROW_READERS: usize = 16;
-
-/// Many of them will be found in memory, which is quicker than waking a reader.
-const KEYS_FOR_A_READER: usize = 8;
+/// How many threads fetch a tick's rows at most, and how many keys make it worth waking another.
+/// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
+const COLD_READERS: (usize, usize) = (16, 8);
+const WARM_READERS: (usize, usize) = (3, 64);
 
 /// Threads for background reads. A rebuilding peer keeps about three pages waiting at each replica.
 const BACKGROUND_READERS: usize = 3;
@@ -214,7 +213,7 @@ impl RocksStore {
             pins: BTreeMap::new(),
             writer: None,
             flusher: Flusher::start(flush).map_err(failed)?,
-            row_readers: Readers::new("store-rows", ROW_READERS),
+            row_readers: Readers::new("store-rows", COLD_READERS.0),
             background_readers: Readers::new("store-reads", BACKGROUND_READERS),
         })
     }
@@ -280,7 +279,8 @@ impl Store for RocksStore {
 
     /// The thread that waits takes keys too, so it never waits for a reader that has not begun.
     fn fetch(&self, keys: Vec<Vec<u8>>, room_bytes: usize) -> Fetch {
-        let readers = keys.len().div_ceil(KEYS_FOR_A_READER).min(ROW_READERS);
+        let (most, keys_each) = if self.is_cold() { COLD_READERS } else { WARM_READERS };
+        let readers = keys.len().div_ceil(keys_each).min(most);
         let fetching = Arc::new(Fetching::new(keys, room_bytes));
         let (database, shared) = (Arc::clone(&self.database), Arc::clone(&fetching));
         let read = move || shared.read_with(|key| database.get_newest(key));

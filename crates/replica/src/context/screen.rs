@@ -45,6 +45,14 @@ impl Screen {
 }
 
 impl Screened {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn join(&mut self, other: Screened) {
+        self.0.extend(other.0);
+    }
+
     /// If this very part was screened, and so is the one that `header` names.
     pub(crate) fn verdict(&self, header: &Header, part: &Arc<Part>) -> Option<Verdict> {
         let (screened, verdict) = self.0.get(&header.stamp())?;

@@ -1,17 +1,19 @@
-//! Fetching ahead. While the store is cold, members' requests wait for one step: a step has the store
-//! begin on the rows that its own requests will need, and judges the requests of the step before.
+//! Fetching ahead. While the store is cold, or the replica is busy and has threads to spare, members'
+//! requests wait for one step. A step has the store begin on the rows that its own requests will need,
+//! and judges the requests of the step before. So the thread that votes finds every row in the cache.
 //!
 //! This only fills the row cache and delays messages, as a network may. It decides nothing.
 
 use std::iter;
+use std::mem::{replace, take};
 
 use ledgerline_protocol::{
     Address, Key, MemberId, Message, Party, Phase, Query, Request, Target, Write, limits,
 };
 
-use crate::context::Context;
+use crate::context::{Context, Screened};
 use crate::io::{Event, Fetch};
-use crate::state::schema;
+use crate::state::{KEY_WORK_BYTES, schema};
 
 /// What one step fetches at most: a quarter of the row cache. It is also about the most by which a
 /// party can overdraw its quota. A row that is left out is read when it is needed.
@@ -25,6 +27,8 @@ type Inbox = Vec<(Address, Message)>;
 #[derive(Default)]
 pub(crate) struct Prefetcher {
     held: Inbox,
+    /// What the driver had checked of those.
+    screened: Screened,
     /// Each with who pays for it.
     keys: Vec<(Party, Key)>,
     fetch: Option<Fetch>,
@@ -38,13 +42,19 @@ impl Prefetcher {
     /// Turns what has arrived into what is to be handled now. Each sender's order is kept.
     pub fn exchange(&mut self, cx: &mut Context, inbox: &mut Inbox) {
         self.end_fetch(cx);
-        let mut due = std::mem::take(&mut self.held);
-        if cx.ledger.store().is_cold() && cx.phase() == Phase::Serving {
-            self.begin_fetch(cx, inbox);
+        let mut due = take(&mut self.held);
+        let screened = take(&mut self.screened);
+        // A driver screens a batch only if it is large, and there are processors for it.
+        let is_cold = cx.ledger.store().is_cold();
+        if (is_cold || !cx.screened.is_empty()) && cx.phase() == Phase::Serving {
+            self.begin_fetch(cx, inbox, if is_cold { DISK_WORK_BYTES } else { KEY_WORK_BYTES });
         }
         if self.fetch.is_some() {
             let is_members = |(from, _): &mut (Address, _)| matches!(from, Address::Member { .. });
             self.held = inbox.extract_if(.., is_members).collect();
+            self.screened = replace(&mut cx.screened, screened);
+        } else {
+            cx.screened.join(screened);
         }
         if !due.is_empty() {
             due.append(inbox);
@@ -52,19 +62,28 @@ impl Prefetcher {
         }
     }
 
-    fn begin_fetch(&mut self, cx: &mut Context, inbox: &Inbox) {
+    fn begin_fetch(&mut self, cx: &mut Context, inbox: &Inbox, row_work_bytes: usize) {
         for (from, message) in inbox {
             let (payer @ Party::Member(member), Message::Request(request)) =
                 (from.party(), message)
             else {
                 continue;
             };
+            // Rule 1 has already asked about its author's right to every key.
+            let is_valid = matches!(request, Request::Prepare { header, part, .. }
+                if cx.screened.verdict(header, part).is_some_and(|verdict| verdict.is_valid()));
+            if !cx.may_ask_for_work(payer) {
+                continue;
+            }
             for key in keys_needed(request) {
+                if cx.ledger.is_at_hand(key) {
+                    continue;
+                }
                 if !cx.may_ask_for_work(payer) {
                     break;
                 }
-                if !cx.ledger.is_at_hand(key) && may_fetch(cx, member, key) {
-                    cx.spend_work(payer, DISK_WORK_BYTES);
+                if is_valid || may_fetch(cx, member, key) {
+                    cx.spend_work(payer, row_work_bytes);
                     cx.ledger.expect_row(key);
                     self.keys.push((payer, key.clone()));
                 }

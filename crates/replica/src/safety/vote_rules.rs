@@ -129,6 +129,10 @@ impl Verdict {
         Verdict { about, answer: part.check(charter, header, shard) }
     }
 
+    pub fn is_valid(&self) -> bool {
+        self.answer.is_ok()
+    }
+
     pub fn holds_for(&self, charter: &Charter, shard: ShardId, header: &Header) -> bool {
         self.about == (header.id(), shard, charter.version())
     }

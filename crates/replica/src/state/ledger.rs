@@ -1,11 +1,12 @@
 //! Committed data: the store, which holds what is sealed, under the writes that committed since.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Bound, ControlFlow};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use foldhash::HashSet;
 use ledgerline_protocol::{
     Cover, Entry, Epoch, Item, Key, KeyRange, Part, Row, Seal, Selection, Stamp, Timestamp,
     Version, Write, decode_stored, limits,
@@ -27,7 +28,7 @@ const SNAPSHOTS: usize = 16_384;
 const SCAN_STRIDE: usize = 128;
 
 /// What it costs to look at one key, and at one lock or unsealed write, in bytes of reading.
-const KEY_WORK_BYTES: usize = 512;
+pub(crate) const KEY_WORK_BYTES: usize = 512;
 const WRITE_WORK_BYTES: usize = 32;
 
 pub(crate) struct Ledger<S: ?Sized> {
@@ -63,7 +64,7 @@ impl<S: Store> Ledger<S> {
             locks: Locks::default(),
             debits: Debits::default(),
             cache: RowCache::new(seed).into(),
-            fetching: HashSet::new(),
+            fetching: HashSet::default(),
             spilled_through: None,
             spilled_keys: Bloom::default(),
             snapshots: VecDeque::new(),

@@ -11,4 +11,4 @@ pub(crate) mod schema;
 mod unsealed;
 
 pub(crate) use conflicts::{Handles, Locks};
-pub(crate) use ledger::Ledger;
+pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};

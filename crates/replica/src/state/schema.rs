@@ -139,6 +139,9 @@ fn decode_value(reader: &mut impl Read) -> io::Result<Value> {
     }
     let digest =
         (length > UNHASHED_BYTES).then(|| Digest::deserialize_reader(reader)).transpose()?;
+    if length == 0 {
+        return Ok(Value::empty());
+    }
     let mut bytes = vec![0; length];
     reader.read_exact(&mut bytes)?;
     Ok(Value::with_digest(digest.unwrap_or_else(|| Value::digest_of(&bytes)), bytes))
