@@ -250,7 +250,7 @@ pub(crate) fn rule_late(
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::{Appeal, Digest, Seat, Timestamp};
-    use ledgerline_samples::{charter, payment, verifier, votes};
+    use ledgerline_samples::{amendment, charter, next_terms, payment, proposal, verifier, votes};
 
     use super::*;
 
@@ -343,6 +343,15 @@ mod tests {
             let verdict = admit_late(charter(), *shard, &hard, (header, part), &appeal);
             assert_eq!(verdict.is_some(), admitted, "{reported}, seat {seat}");
         }
+    }
+
+    #[test]
+    fn a_verdict_lapses_when_the_chain_of_charters_grows() {
+        let (header, (shard, part)) = (&payment().header, &payment().parts[0]);
+        let verdict = Verdict::of(charter(), *shard, header, part);
+        let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
+        assert!(verdict.holds_for(charter(), *shard, header));
+        assert!(!verdict.holds_for(&longer, *shard, header));
     }
 
     #[test]
