@@ -264,6 +264,7 @@ impl Writer<'_> {
             records,
             consults: &declared.consults,
             old: Default::default(),
+            failure: Default::default(),
             consulted: Default::default(),
         };
         let rules =
@@ -276,8 +277,9 @@ impl Writer<'_> {
         if let (Some(transfer), Some(_)) = (&declared.transfer, new) {
             transfer.oblige(&subject, consequences)?;
         }
+        let old = if declared.indexes.is_empty() { None } else { records.before(key.as_str())? };
         for index in &declared.indexes {
-            if let Some((written, old)) = subject.old()? {
+            if let Some((written, old)) = old {
                 consequences.writes.insert(index.row(location, written, old), Write::Delete);
             }
             if let Some(new) = new {

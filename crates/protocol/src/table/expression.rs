@@ -57,6 +57,8 @@ pub(crate) enum Operator {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+// A whole word for the tag, so that terms are copied in aligned pieces.
+#[repr(u64)]
 pub(crate) enum Term<'a> {
     /// A field of a record that does not exist, a price that is not listed, or an overflow. As with
     /// SQL's null, whatever depends on it is unknown too, and a rule that is unknown is broken.
@@ -139,92 +141,101 @@ pub(crate) struct Subject<'a> {
     pub consults: &'a [Template],
     /// Each record is looked up when a rule first needs it, so that a transaction has to read only
     /// those that bear on it.
-    pub old: OnceCell<Option<(Timestamp, Fields<'a>)>>,
+    pub old: OnceCell<Option<Fields<'a>>>,
     pub consulted: [OnceCell<Option<Fields<'a>>>; limits::TABLE_CONSULTS],
+    /// Why a record could not be looked up. Every term is then void. To return this with each of them
+    /// was measured to cost more than evaluating them.
+    pub failure: OnceCell<Violation>,
 }
 
 impl<'a> Subject<'a> {
-    /// The record that is replaced, and when it was written.
-    pub fn old(&self) -> Result<Option<(Timestamp, Fields<'a>)>, Violation> {
-        if let Some(known) = self.old.get() {
-            return Ok(*known);
-        }
-        let found = self.records.before(self.key.as_str())?;
-        Ok(*self.old.get_or_init(|| found))
+    pub fn evaluate(&self, expression: &'a Expression) -> Result<Term<'a>, Violation> {
+        self.unless_failed(self.term(expression))
     }
 
-    fn record(&self, source: Source) -> Result<Option<Fields<'a>>, Violation> {
-        let number = match source {
-            Source::New => return Ok(self.new),
-            Source::Old => return Ok(self.old()?.map(|(_, fields)| fields)),
-            Source::Consulted(number) => number,
+    pub fn fill(&self, template: &'a Template) -> Result<Option<String>, Violation> {
+        self.unless_failed(self.key(template))
+    }
+
+    fn unless_failed<T>(&self, value: T) -> Result<T, Violation> {
+        self.failure.get().map_or(Ok(value), |violation| Err(*violation))
+    }
+
+    fn record(&self, source: Source) -> Option<Fields<'a>> {
+        let kept = match source {
+            Source::New => return self.new,
+            Source::Old => &self.old,
+            Source::Consulted(number) => &self.consulted[number],
         };
-        if let Some(known) = self.consulted[number].get() {
-            return Ok(*known);
-        }
-        let found = match self.fill(&self.consults[number])? {
-            Some(key) => self.records.after(&key)?,
-            None => None,
+        *kept.get_or_init(|| self.look_up(source))
+    }
+
+    /// After one has failed, no other is looked up: it may not bear on the rule at all.
+    fn look_up(&self, source: Source) -> Option<Fields<'a>> {
+        let found = match source {
+            _ if self.failure.get().is_some() => return None,
+            Source::Consulted(number) => self.records.after(&self.key(&self.consults[number])?),
+            _ => self.records.before(self.key.as_str()).map(|old| Some(old?.1)),
         };
-        Ok(*self.consulted[number].get_or_init(|| found))
+        found.map_err(|violation| self.failure.set(violation)).ok()?
     }
 
     /// The key that `template` names, unless one of its segments is unknown.
-    pub fn fill(&self, template: &'a Template) -> Result<Option<String>, Violation> {
+    fn key(&self, template: &'a Template) -> Option<String> {
         let mut key = String::with_capacity(limits::KEY_BYTES);
         key.push_str(&template.table);
         for segment in &template.segments {
             key.push('/');
-            match self.evaluate(segment)? {
+            match self.term(segment) {
                 Term::Text(text) => key.push_str(text),
                 Term::Number(number) => write!(key, "{number}").expect("a string takes anything"),
-                Term::Unknown | Term::Truth(_) => return Ok(None),
+                Term::Unknown | Term::Truth(_) => return None,
             }
         }
-        Ok(Some(key))
+        Some(key)
     }
 
-    pub fn evaluate(&self, expression: &'a Expression) -> Result<Term<'a>, Violation> {
-        Ok(match expression {
+    fn term(&self, expression: &'a Expression) -> Term<'a> {
+        match expression {
             Expression::Number(number) => Term::Number(*number),
             Expression::Word(word) => Term::Text(word),
             Expression::Segment(place) => Term::Text(self.segments[*place]),
             Expression::Author => Term::Text(&self.author.name),
             Expression::Field(source, name) => {
-                self.record(*source)?.and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
+                self.record(*source).and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
             }
-            Expression::Exists(source) => Term::Truth(self.record(*source)?.is_some()),
+            Expression::Exists(source) => Term::Truth(self.record(*source).is_some()),
             Expression::IsMember(inner, _)
             | Expression::Not(inner)
-            | Expression::AsNumber(inner) => self.convert(expression, self.evaluate(inner)?),
-            Expression::Binary(operator, operands) => self.combine(*operator, operands)?,
+            | Expression::AsNumber(inner) => self.convert(expression, self.term(inner)),
+            Expression::Binary(operator, operands) => self.combine(*operator, operands),
             Expression::Entries(_) => {
                 unreachable!("the parser keeps lists inside `sum` and `each`")
             }
             Expression::Sum(inner) => {
-                self.column(inner)?.reduce(Operator::Arithmetic(i128::checked_add))
+                self.column(inner).reduce(Operator::Arithmetic(i128::checked_add))
             }
-            Expression::Each(inner) => self.column(inner)?.reduce(Operator::And),
-        })
+            Expression::Each(inner) => self.column(inner).reduce(Operator::And),
+        }
     }
 
     /// Evaluates all places of the lists at once, so that each field is found and split only once.
-    fn column(&self, expression: &'a Expression) -> Result<Column<'a>, Violation> {
-        Ok(match expression {
-            Expression::Entries(field) => Column::Varying(match self.evaluate(field)? {
+    fn column(&self, expression: &'a Expression) -> Column<'a> {
+        match expression {
+            Expression::Entries(field) => Column::Varying(match self.term(field) {
                 Term::Text(list) => fields::pieces(list, b',').map(Term::Text).collect(),
                 _ => Vec::new(),
             }),
             Expression::IsMember(inner, _)
             | Expression::Not(inner)
             | Expression::AsNumber(inner) => {
-                self.column(inner)?.map(|term| self.convert(expression, term))
+                self.column(inner).map(|term| self.convert(expression, term))
             }
             Expression::Binary(operator, operands) => {
-                self.column(&operands[0])?.combine(*operator, self.column(&operands[1])?)
+                self.column(&operands[0]).combine(*operator, self.column(&operands[1]))
             }
-            _ => Column::Same(self.evaluate(expression)?),
-        })
+            _ => Column::Same(self.term(expression)),
+        }
     }
 
     /// Applies an expression that has one operand.
@@ -247,17 +258,13 @@ impl<'a> Subject<'a> {
         member.is_some_and(|member| role.is_none_or(|role| role == member.role))
     }
 
-    fn combine(
-        &self,
-        operator: Operator,
-        [left, right]: &'a [Expression; 2],
-    ) -> Result<Term<'a>, Violation> {
+    fn combine(&self, operator: Operator, [left, right]: &'a [Expression; 2]) -> Term<'a> {
         use {Operator::*, Term::*};
-        let left = self.evaluate(left)?;
-        Ok(match (operator, left) {
+        let left = self.term(left);
+        match (operator, left) {
             (And, Truth(false)) | (Or, Truth(true)) | (Otherwise, Number(_) | Text(_)) => left,
-            _ => operator.apply(left, self.evaluate(right)?),
-        })
+            _ => operator.apply(left, self.term(right)),
+        }
     }
 }
 

@@ -36,7 +36,10 @@ impl<'a> Fields<'a> {
     }
 
     pub fn text(self, name: &str) -> Option<&'a str> {
-        self.each().find_map(|field| field.strip_prefix(name)?.strip_prefix('='))
+        // Most fields are ruled out by where their `=` is, without a comparison.
+        let is_named =
+            |it: &&str| it.as_bytes().get(name.len()) == Some(&b'=') && it.starts_with(name);
+        self.each().find(is_named).map(|field| &field[name.len() + 1..])
     }
 
     fn each(self) -> impl Iterator<Item = &'a str> {
@@ -59,7 +62,7 @@ impl<'a> Fields<'a> {
     }
 }
 
-/// As [`str::split`], which costs several times as much where the pieces are short.
+/// As [`str::split`], but with the processor's vector instructions.
 pub(crate) fn pieces(text: &str, separator: u8) -> impl Iterator<Item = &str> {
     let mut start = 0;
     let ends = memchr::memchr_iter(separator, text.as_bytes()).chain([text.len()]);
