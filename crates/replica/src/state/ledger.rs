@@ -48,6 +48,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     spilled_through: Option<Epoch>,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
     spilled_keys: Bloom,
+    /// How often the data has been changed other than by applying our own transactions.
+    copies: u64,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     damage: OnceCell<String>,
     /// What looking at keys has cost, in bytes of reading.
@@ -67,6 +69,7 @@ impl<S: Store> Ledger<S> {
             fetching: HashSet::default(),
             spilled_through: None,
             spilled_keys: Bloom::default(),
+            copies: 0,
             snapshots: VecDeque::new(),
             damage: OnceCell::new(),
             work_bytes: Cell::new(0),
@@ -150,6 +153,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Stores rows that were copied from the snapshot `at` an epoch.
     pub fn write_copied(&mut self, at: Epoch, rows: Vec<Change>) {
         self.metadata.frontier = at;
+        self.copies += 1;
         self.write(rows);
     }
 
@@ -288,6 +292,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.unpin_oldest();
         }
         let copying = Some(Selection::Data { after: None });
+        self.copies += 1;
         self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
         self.write(vec![schema::clear(schema::DATA), schema::clear(schema::HISTORY)]);
         // What was durable is being destroyed, and the store must stop claiming it.
@@ -340,18 +345,21 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// What a counter holds without the adds that are stamped after `time` and not in the store.
     pub fn counter_at(&self, key: &Key, time: Timestamp) -> Entry {
+        self.meter(self.replay(key, time)).map_or(Entry::Absent, Entry::from)
+    }
+
+    fn replay(&self, key: &Key, time: Timestamp) -> (Option<Stored>, usize) {
         let stored = self.stored(key);
-        let (counter, writes) = match self.locks.unsealed(key) {
-            Some(unsealed) if !self.spilled_keys.may_hold(key) => unsealed.replay(stored, time),
+        match self.locks.unsealed(key) {
+            Some(unsealed) if !self.spilled_keys.may_hold(key) => {
+                unsealed.replay(stored, self.copies, time)
+            }
             _ => {
                 let writes = self.unsealed_writes(key);
                 let due = writes.iter().filter(|(stamp, _)| stamp.ts <= time);
                 (Stored::after_all(stored, due), writes.len())
             }
-        };
-        let bytes = counter.as_ref().map_or(0, Stored::value_bytes);
-        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
-        counter.map_or(Entry::Absent, Entry::from)
+        }
     }
 
     /// Nearly always the store has the newest write, and then its value is not even copied.
@@ -410,10 +418,14 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn look_at(&self, at: Option<Epoch>, key: &Key) -> Option<Stored> {
-        let (stored, writes) = match at {
+        self.meter(match at {
             Some(_) => (self.get(at, &schema::keyed(schema::DATA, key.as_str())), 0),
             None => self.newest(key),
-        };
+        })
+    }
+
+    /// Notes the cost of a look that found `stored`, and passed so many unsealed `writes`.
+    fn meter(&self, (stored, writes): (Option<Stored>, usize)) -> Option<Stored> {
         let bytes = stored.as_ref().map_or(0, Stored::value_bytes);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes + writes * WRITE_WORK_BYTES);
         stored
@@ -422,6 +434,9 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// The store is asked even where a recent write seems to settle the matter, if a catch-up may
     /// have put something newer there.
     fn newest(&self, key: &Key) -> (Option<Stored>, usize) {
+        if let Some((_, Write::Add(_))) = self.locks.writes(key).next() {
+            return self.replay(key, Timestamp::NEVER);
+        }
         let writes = self.unsealed_writes(key);
         let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
         let exact = self.metadata.frontier == self.metadata.base;

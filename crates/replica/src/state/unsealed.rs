@@ -24,34 +24,39 @@ struct Earlier {
     subtotal: RefCell<Subtotal>,
 }
 
-/// A busy counter has thousands of unsealed adds, and its version is a hash over each in turn.
+/// A busy counter has thousands of unsealed adds, and its version is a hash over each in turn. This
+/// is the counter as of one of them. Sealing moves the same adds to the store, and leaves it true.
 #[derive(Default)]
 struct Subtotal {
-    /// What the store held.
-    base: Option<Stored>,
-    /// That, after so many `adds`. One that commits late changes the count, and so spoils it.
     counter: Option<Stored>,
-    adds: usize,
+    /// It is void once the store has taken rows from peers, which may hold adds that we never had.
+    copies: u64,
+}
+
+impl Subtotal {
+    fn stamp(&self) -> Option<Stamp> {
+        self.counter.as_ref().map(Stored::stamp)
+    }
 }
 
 impl Earlier {
-    /// How many of the writes `stored` has taken in.
-    fn place_after(&self, stored: Option<&Stored>) -> usize {
-        self.writes.partition_point(|(stamp, _)| Some(*stamp) <= stored.map(Stored::stamp))
-    }
-
-    fn replay(&self, base: Option<Stored>, time: Timestamp) -> (Option<Stored>, usize) {
-        let first = self.place_after(base.as_ref());
-        let place_at = |time| self.writes.partition_point(|(it, _)| it.ts <= time).max(first);
-        let (end, mut kept) = (place_at(time), self.subtotal.borrow_mut());
-        let reached = self.place_after(kept.counter.as_ref());
-        if kept.base != base || reached != first + kept.adds || reached > end {
-            *kept = Subtotal { counter: base.clone(), base, adds: 0 };
+    fn replay(
+        &self,
+        base: Option<Stored>,
+        copies: u64,
+        time: Timestamp,
+    ) -> (Option<Stored>, usize) {
+        let mut kept = self.subtotal.borrow_mut();
+        let is_of_use = kept.copies == copies
+            && kept.stamp() >= base.as_ref().map(Stored::stamp)
+            && kept.stamp().is_none_or(|stamp| stamp.ts <= time);
+        if !is_of_use {
+            *kept = Subtotal { counter: base, copies };
         }
-        let from = first + kept.adds;
-        let until = place_at(time - SUBTOTAL_LAG).max(from);
+        let from = self.writes.partition_point(|(stamp, _)| Some(*stamp) <= kept.stamp());
+        let place_at = |time| self.writes.partition_point(|(it, _)| it.ts <= time).max(from);
+        let (until, end) = (place_at(time - SUBTOTAL_LAG), place_at(time));
         kept.counter = Stored::after_all(kept.counter.take(), self.writes.range(from..until));
-        kept.adds = until - first;
         (Stored::after_all(kept.counter.clone(), self.writes.range(until..end)), end - from)
     }
 }
@@ -59,11 +64,14 @@ impl Earlier {
 impl Unsealed {
     pub fn insert(&mut self, stamp: Stamp, write: Write) {
         let mut entry = (stamp, write);
-        let Some(newest) = &mut self.newest else { return self.newest = Some(entry) };
+        let Some(newest) = &mut self.newest else {
+            return *self = Unsealed { newest: Some(entry), earlier: None };
+        };
         if newest.0 < stamp {
             std::mem::swap(newest, &mut entry);
         }
-        let earlier = &mut self.earlier.get_or_insert_default().writes;
+        let Earlier { writes: earlier, subtotal } = &mut **self.earlier.get_or_insert_default();
+        subtotal.get_mut().counter.take_if(|counter| entry.0 <= counter.stamp());
         // Outcomes come nearly in order, so the place is near the end.
         let later = earlier.iter().rev().take_while(|(other, _)| *other > entry.0).count();
         earlier.insert(earlier.len() - later, entry);
@@ -82,10 +90,16 @@ impl Unsealed {
         }
     }
 
-    /// What `stored` becomes with the writes up to `time`, and how many had to be looked at.
-    pub fn replay(&self, stored: Option<Stored>, time: Timestamp) -> (Option<Stored>, usize) {
-        let (stored, looked_at) = match &self.earlier {
-            Some(earlier) => earlier.replay(stored, time),
+    /// What `stored` becomes with the writes up to `time`, and how many had to be looked at. The
+    /// store has so far taken rows from peers `copies` times.
+    pub fn replay(
+        &self,
+        stored: Option<Stored>,
+        copies: u64,
+        time: Timestamp,
+    ) -> (Option<Stored>, usize) {
+        let (stored, looked_at) = match self.earlier.as_ref().zip(self.newest.as_ref()) {
+            Some((earlier, (newest, _))) => earlier.replay(stored, copies, time.min(newest.ts)),
             None => (stored, 0),
         };
         let last = self.newest.iter().filter(|(stamp, _)| stamp.ts <= time);
@@ -126,11 +140,22 @@ mod tests {
             }
             let time = Timestamp(now.0 - if step % 300 == 0 { 600_000 } else { step % 5 * 1_000 });
             let due = Vec::from_iter(all.iter().filter(|it| it.ts <= time).map(add));
-            let (counter, work) = unsealed.replay(stored.clone(), time);
+            let (counter, work) = unsealed.replay(stored.clone(), 0, time);
             assert!(counter == Stored::after_all(None, &due), "at step {step}");
             (looked_at, unsealed_in_all) = (looked_at + work, unsealed_in_all + due.len());
         }
         assert!(looked_at < unsealed_in_all / 4);
+    }
+
+    #[test]
+    fn a_subtotal_does_not_hide_an_add_that_was_copied_from_a_peer() {
+        let add =
+            |s: u64| (Stamp { ts: Timestamp(s * 1_000_000), ..Stamp::default() }, Write::Add(1));
+        let (all, mut unsealed) = ([1, 2, 3, 4].map(add), Unsealed::default());
+        all[1..].iter().for_each(|(stamp, write)| unsealed.insert(*stamp, write.clone()));
+        unsealed.replay(None, 0, Timestamp::NEVER);
+        let (counter, _) = unsealed.replay(Stored::after_all(None, &all[..1]), 1, Timestamp::NEVER);
+        assert!(counter == Stored::after_all(None, &all));
     }
 
     /// Every sequence of six changes to four stamps, each of which adds its stamp or removes it.
