@@ -27,6 +27,9 @@ const STALLED_RECORDS: u32 = 64;
 const RARE_UPDATES_PER_S: f64 = 2.0;
 const CONTESTED_UPDATES_PER_S: f64 = 1_000.0;
 
+/// What stallers add to the readers of a much-read record, as a share of the rate.
+const STALLED_READS: f64 = 0.06;
+
 /// Reads a second of the account that everyone pays.
 const BALANCE_READS_PER_S: f64 = 10.0;
 
@@ -53,6 +56,8 @@ pub enum Traffic {
     ReadMostly,
     /// Half read one record, which is updated twice a second.
     HotRead,
+    /// As `hot-read`, while 10% of the members add 6% to the traffic by reading it and stalling.
+    HotReadStalls,
     /// One record gets 1,000 more updates a second, from all members.
     HotUpdate,
     /// A fifth read one of 64 records, on which 30% of the members stall.
@@ -88,7 +93,9 @@ impl Traffic {
     fn honest(self, members: u32) -> u32 {
         match self {
             Traffic::HotStalls | Traffic::ZipfStalls => members - members * 3 / 10,
-            Traffic::Warm | Traffic::Stranded => members - members.div_ceil(10),
+            Traffic::HotReadStalls | Traffic::Warm | Traffic::Stranded => {
+                members - members.div_ceil(10)
+            }
             _ => members,
         }
     }
@@ -124,6 +131,7 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
     let mut drawing = Drawing { traffic, random, members, honest, regions };
     let extra_rate = match traffic {
         Traffic::HotRead => RARE_UPDATES_PER_S,
+        Traffic::HotReadStalls => RARE_UPDATES_PER_S + options.rate * STALLED_READS,
         Traffic::Balance => BALANCE_READS_PER_S,
         Traffic::HotUpdate => CONTESTED_UPDATES_PER_S,
         Traffic::HotStalls | Traffic::ZipfStalls => {
@@ -144,6 +152,15 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
         } else if traffic == Traffic::HotStalls {
             let how = Misbehave::ALL.choose(&mut drawing.random).copied();
             let stall = vec![Update(drawing.stalled_record(), RECORD_BYTES)];
+            (drawing.random.random_range(honest..members), stall, how)
+        } else if traffic == Traffic::HotReadStalls
+            && !drawing.random.random_bool(RARE_UPDATES_PER_S / extra_rate)
+        {
+            let how = Misbehave::ALL.choose(&mut drawing.random).copied();
+            let stall = vec![
+                Get(HOT_RECORD.into()),
+                Put(drawing.key("once", id, "document"), RECORD_BYTES),
+            ];
             (drawing.random.random_range(honest..members), stall, how)
         } else if traffic == Traffic::ZipfStalls {
             let member = drawing.random.random_range(honest..members);
@@ -250,7 +267,9 @@ impl Drawing {
             Traffic::OneAccount | Traffic::Balance => {
                 return vec![Add(format!("acct/m{member}/main"), -1), Add(BUSY_ACCOUNT.into(), 1)];
             }
-            Traffic::HotRead if self.random.random_bool(0.5) => HOT_RECORD.into(),
+            Traffic::HotRead | Traffic::HotReadStalls if self.random.random_bool(0.5) => {
+                HOT_RECORD.into()
+            }
             Traffic::HotStalls if self.random.random_bool(0.2) => self.stalled_record(),
             _ => self.record("terms"),
         };
