@@ -385,6 +385,12 @@ impl PeerScores {
         self.floor = Some(self.floor.map_or(took, |floor| took.min(floor + took / 64)));
     }
 
+    /// How long votes have lately taken in the slowest shard that has given any, queues included.
+    pub fn slowest_votes(&self) -> Duration {
+        let means = self.shards.iter().filter_map(|shard| shard.votes.0).map(|(mean, _)| mean);
+        means.max().unwrap_or_default()
+    }
+
     pub fn one_way_delay(&self) -> Duration {
         self.floor.unwrap_or_default() / 2
     }

@@ -27,7 +27,7 @@ const PROBE: Tag = 0;
 /// The replies that one replica may have queued for one task: more than an honest one sends.
 const REPLIES_PER_TASK: usize = 8;
 
-/// What the first retry adds to a timestamp's lead. Each further one doubles it.
+/// The least that the first retry adds to a timestamp's lead. Each further one doubles it.
 const RETRY_LEAD: Duration = Duration::from_millis(2);
 
 /// What one call of [`Session::step`] asks of its caller.
@@ -368,14 +368,15 @@ impl Session {
     /// It aims at the moment of arrival. Any more lead is pure latency, but a transaction that is
     /// early cannot be overtaken, which lets a writer in among a stream of readers.
     pub fn aim(&self, now: Timestamp, attempt: u32) -> Timestamp {
-        let extra = attempt.checked_sub(1).map(|doublings| RETRY_LEAD * (1 << doublings.min(16)));
+        let first = RETRY_LEAD.max(self.scores.slowest_votes() / 2);
+        let extra = attempt.checked_sub(1).map(|doublings| first * (1 << doublings.min(16)));
         let lead = self.scores.one_way_delay() + extra.unwrap_or_default();
         self.clock_offset.to_theirs(now) + lead.min(self.charter.timing().horizon() / 4)
     }
 
     /// The timestamp for a transaction that began to read at `read_at`, and is to come before the
-    /// writes that its reads did not meet. It passes such a write if that is still waiting for other
-    /// readers, where with a later timestamp it would queue behind it only to be found stale.
+    /// writes that its reads did not meet. It does not overtake such a write, and if that is already
+    /// waiting it is refused at once, where it would otherwise queue only to be found stale.
     ///
     /// Half of the grace is left, for its parts to arrive before anyone else may abort it.
     pub fn aim_back(&self, now: Timestamp, read_at: Timestamp) -> Timestamp {

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Stamp, Timestamp,
+    Access, Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Stamp,
+    Timestamp,
 };
 
 use super::Transactions;
@@ -40,6 +41,7 @@ pub(super) struct Appeals {
 struct Case {
     voters: Appealed,
     askers: Askers,
+    opened_at: Timestamp,
     /// Its entry in `keys`, once we have its part.
     entry: Option<(Arc<Part>, Handles)>,
     /// The peers that we have asked for the writers of what it read, and from where on.
@@ -59,6 +61,17 @@ impl Appeals {
         let obstacle = (!self.open.is_empty()).then(|| self.keys.obstacle(stamp, part))??;
         let (Obstacle::Earlier(rival) | Obstacle::Later(rival)) = obstacle;
         Some(rival)
+    }
+
+    /// When the oldest of the appeals in this one's way was made, if they are all of earlier readers.
+    pub fn of_readers_since(&self, stamp: Stamp, part: &Part) -> Option<Timestamp> {
+        let mut since = Some(Timestamp::NEVER);
+        self.keys.conflicts(part, |rival, access, _| {
+            since = since
+                .filter(|_| rival < stamp && access == Access::Read)
+                .map(|since| since.min(self.open[&rival].opened_at));
+        });
+        since
     }
 
     pub fn end(&mut self, stamp: Stamp) {
@@ -96,7 +109,15 @@ impl Transactions {
         let case = self.appeals.open.entry(stamp).or_insert_with(|| {
             cx.events.note(Event::Appealed);
             let (askers, entry, asked_before, ask_at, is_hopeless) = Default::default();
-            Case { voters: voters.clone(), askers, entry, asked_before, ask_at, is_hopeless }
+            Case {
+                voters: voters.clone(),
+                opened_at: cx.now,
+                askers,
+                entry,
+                asked_before,
+                ask_at,
+                is_hopeless,
+            }
         });
         case.voters.join(&voters);
         add_asker(&mut case.askers, from);

@@ -202,6 +202,8 @@ impl Transactions {
         self.stop_chasing(cx, stamp);
         self.end_agreement(cx, stamp);
         self.appeals.end(stamp);
+        // It may have been in the way only by its appeal, with no lock here.
+        self.wake_waiters(stamp);
         if let Some(part) = self.fetches.remove(&stamp).and_then(|fetch| fetch.part) {
             self.keep_part(cx, header, part);
         }

@@ -18,7 +18,7 @@ use crate::policy::{
 };
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
-use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Ruling, Verdict, Vote};
+use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Obstacle, Ruling, Verdict, Vote};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
@@ -268,7 +268,10 @@ impl Transactions {
             return abort(Reason::Overtaken);
         }
         // It might be prepared where the appealed one needs a late vote, and wait here for that one.
-        if let Some(appealed) = self.appeals.rival_of(stamp, part) {
+        let appealed = self.appeals.rival_of(stamp, part);
+        if let Some(appealed) = appealed
+            && !self.may_outwait_appeals(cx, stamp, part)
+        {
             self.displace(cx, header, part, appealed);
             return abort(Reason::Overtaken);
         }
@@ -279,7 +282,8 @@ impl Transactions {
         let has_fetched = pending.waited_for_version;
         let may_fetch =
             |writer| writer < stamp && cx.epoch_of(writer) > cx.sealed() && !has_fetched;
-        let rivals = Rivals::of(cx, stamp, part);
+        let mut rivals = Rivals::of(cx, stamp, part);
+        rivals.obstacle = rivals.obstacle.max(appealed.map(Obstacle::Earlier));
         match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
             Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
             Ruling::Cast(ballot)

@@ -86,6 +86,16 @@ impl Transactions {
         keep_place(cx, header, part);
     }
 
+    /// Whether a write may still wait for the appealed readers before it, where any other rival is
+    /// turned away at once. A write of a much-read record splits the votes of the readers that arrive
+    /// with it, and is seldom what keeps them from a late vote. If it is, that costs them the grace.
+    pub(super) fn may_outwait_appeals(&self, cx: &mut Context, stamp: Stamp, part: &Part) -> bool {
+        let since = self.appeals.of_readers_since(stamp, part);
+        let until =
+            since.map(|since| since + cx.charter.timing().grace()).filter(|it| cx.now < *it);
+        until.inspect(|until| cx.timers.set(stamp, Timer::Vote, *until)).is_some()
+    }
+
     pub(super) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
         cx.events.note(Event::HeldBack);
         self.set_lock(cx, stamp, Lock::None);
