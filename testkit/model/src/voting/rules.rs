@@ -1,6 +1,8 @@
 //! The quorums of voting, and a switch for each rule that the tests take away.
 
-use ledgerline_protocol::quorum::{CONSULTED, FAULTS, OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{
+    APPEAL, CLEARANCES, CONSULTED, FAST_ABORT, FAST_COMMIT, NOT_FAST, OVERLAP, REPLICAS, VOUCH,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
@@ -53,12 +55,12 @@ pub struct Rules {
 
 impl Rules {
     pub const BUILT: Rules = Rules {
-        final_commit: RESPONSIVE,
-        final_abort: RESPONSIVE,
+        final_commit: FAST_COMMIT,
+        final_abort: FAST_ABORT,
         justify_commit: OVERLAP,
-        justify_abort: VOUCH + FAULTS,
+        justify_abort: NOT_FAST,
         slow_votes: true,
-        appeal: OVERLAP - FAULTS,
+        appeal: APPEAL,
         appeals_count_slow_votes: true,
         appeals_end_waits: true,
         late_votes_wait_for_locks: true,
@@ -71,7 +73,7 @@ impl Rules {
         hand_over: CONSULTED,
         hand_over_strikes_votes: true,
         rejoiner_takes_locks: true,
-        clearances: RESPONSIVE,
+        clearances: CLEARANCES,
         readers_leave_marks: true,
         marks_survive_restarts: true,
         all_votes_are_fast: false,

@@ -6,6 +6,7 @@ mod cheating;
 mod crowds;
 mod desertion;
 mod hot_keys;
+mod much_read;
 mod overdrawing;
 mod passing_over;
 mod readers;
