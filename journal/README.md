@@ -49,6 +49,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Windows in place of scores](windows.md)
 - [Hot keys: who waits, and who is kept out](hot-keys.md)
 - [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md)
+- [Reading without locks](reading-without-locks.md)
+- [Why a writer's reads still take locks](read-locks.md)
 - [Why a long overload fed on itself](long-overload.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Ending calls in time when every replica restarts](redialling.md)
@@ -75,6 +77,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 
 ## Testing and measuring
 
+- [A model of the rules](model.md)
 - [A simulator that assumes the worst, and what it found](simulator.md)
 - [Checking histories](checking-histories.md)
 - [A local cluster that leaves nothing behind](local-cluster.md)
