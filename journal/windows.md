@@ -37,6 +37,10 @@ A window bounds how long a key can be held. It does not keep a hot key fast, sin
 So a plain stall is never charged. It is finished after two round trips, which replicas measure by their leases. The median of members' latencies is gone,
 since members could stretch it.
 
+**A wrong guess.** With the median went the stretching of the fallback's timers, and we thought that fixed ones would do. After `restart-all` on a starved machine
+(2 shards, 3,000 a second, both builds side by side), views then ended before they could succeed: 47,358 view changes, and no seal for 18 s. With timers of at least
+8 round trips there were 14, over three restarts, and the seals were back after 8.2, 5.5 and 3.1 s.
+
 ## Attacks on our own drafts
 
 - **Readers that appeal.** A write may not wait for an appealed reader, so it never kept the next reader out. In the script no write was saved. Charging the
@@ -67,8 +71,8 @@ held them back was a rest of 250 ms whenever they were all busy.
 | | 870e621 | now |
 |---|---|---|
 | mechanisms | 16 | 10 |
-| named constants | 66 | 31 |
-| lines, without tests | 1,060 | 1,240 |
+| named constants | 66 | 32 |
+| lines, without tests | 1,060 | 1,250 |
 
 Before: a quota of undecided bytes, room, debts, their repayment, keys barred to debtors, strikes, probation, suspension, appeals against it, trust, deserted keys, the median
 latency, witnesses and excuses, a cap on queueing behind oneself, finishers and token buckets. Now: windows, their backlog, no passing, a limit on waits, reservations,
@@ -78,6 +82,7 @@ stuck transactions, lock time, room, finishers and token buckets. The lines are 
 ## What is left open
 
 - Lock time is learned one member at a time, and only when someone waits. So every hostile member gets at least one stall of a grace in each shard.
+  `--shards 3 --members 256 --rate 1450 --traffic zipf-stalls` saved 98.3% over 20 s on an idle machine, with the first version of this policy. The aim was 99.5%.
 - With a silent liar among them, only 2 replicas say that a part is missing. A member that then delivers it just in time is not charged.
 - An honest member whose parts reach 3 replicas over 100 ms late, while someone waits, is charged like any other.
 - Transactions that wait for two dead shards fill a small member's own window, until finishers give up on them a second or two later.

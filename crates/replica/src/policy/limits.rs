@@ -37,6 +37,10 @@ pub(super) const IDLE_GRACES: f64 = 2.5;
 pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
 pub(super) const URGENT_GRACES: [f64; 2] = [0.025, 0.25];
 
+/// Under load, no timer that gives up on others runs out in fewer round trips than this. One that did
+/// so before they could have answered would only add to the load.
+pub(super) const PATIENT_ROUND_TRIPS: u32 = 8;
+
 /// The replicas of a shard begin this share of that time apart, so that the first spares the rest.
 pub(super) const URGENT_STAGGER: f64 = 0.5;
 pub(super) const IDLE_STAGGER: f64 = 0.1;

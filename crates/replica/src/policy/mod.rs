@@ -28,8 +28,8 @@ use ledgerline_protocol::{
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, URGENT_GRACES,
-    URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
+    URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -228,7 +228,12 @@ impl Policy {
     }
 
     pub fn note_round_trip(&mut self, took: Duration) {
-        self.round_trip = (3 * self.round_trip + took.min(self.grace)) / 4;
+        self.round_trip = (self.round_trip + took) / 2;
+    }
+
+    /// A `wait` for other replicas, stretched if they are slow to answer.
+    pub fn paced(&self, wait: Duration) -> Duration {
+        wait.max(self.round_trip * PATIENT_ROUND_TRIPS)
     }
 
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
@@ -242,7 +247,7 @@ impl Policy {
     }
 
     pub fn finisher_life(&self) -> Duration {
-        self.grace * FINISHER_GRACES
+        self.paced(self.grace * FINISHER_GRACES)
     }
 
     /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards

@@ -52,7 +52,7 @@ impl Transactions {
     /// Starts to talk if the transaction is still undecided in a while.
     pub(super) fn doubt(&mut self, cx: &mut Context, stamp: Stamp) {
         if !self.fallbacks.entry(stamp).or_default().talks {
-            cx.timers.set(stamp, Timer::Fallback, cx.now + DOUBT_FOR);
+            cx.timers.set(stamp, Timer::Fallback, cx.now + cx.policy.paced(DOUBT_FOR));
         }
     }
 
@@ -102,7 +102,7 @@ impl Transactions {
         if self.fallbacks[&stamp].talks && self.table[&stamp].state.view().is_some() {
             let all = cx.me.shard.replicas().collect();
             self.send_view(cx, stamp, all);
-            cx.timers.set(stamp, Timer::Fallback, cx.now + REPEAT_EVERY);
+            cx.timers.set(stamp, Timer::Fallback, cx.now + cx.policy.paced(REPEAT_EVERY));
         }
     }
 
@@ -261,7 +261,7 @@ impl Transactions {
         }
         let undecided = self.table[&stamp].state.outcome().is_none();
         if undecided && views.reached_by(OVERLAP) >= Some(ours.view()) {
-            let timeout = FIRST_VIEW_TIMEOUT * (1 << ours.view().min(16));
+            let timeout = cx.policy.paced(FIRST_VIEW_TIMEOUT) * (1 << ours.view().min(16));
             cx.timers.set(stamp, Timer::NextView, cx.now + timeout.min(LONGEST_VIEW_TIMEOUT));
         }
         self.propose_if_leader(cx, header, ours.view());
