@@ -52,6 +52,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Reading without locks](reading-without-locks.md)
 - [Why a writer's reads still take locks](read-locks.md)
 - [Why a long overload fed on itself](long-overload.md)
+- [One concurrency limit in the client](concurrency-limit.md)
+- [Attackers that work](raids.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Ending calls in time when every replica restarts](redialling.md)
 - [Reading the protocol as an attacker](protocol-review.md)

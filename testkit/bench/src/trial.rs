@@ -50,6 +50,8 @@ pub(crate) struct Trial<'a> {
 impl Trial<'_> {
     pub async fn run(&self, job: Job) -> Result<Findings> {
         let start = Instant::now();
+        // Loading may wait long for records that only the other hosts write.
+        self.ensure_in_time()?;
         let (setting, shares) = self.share_out(job)?;
         let arrivals = shares.iter().map(|share| share.arrivals.len()).sum();
         let mut pool = self.set_up(shares).await?;
@@ -117,13 +119,19 @@ impl Trial<'_> {
     }
 
     /// A host that started late would offer its first seconds all at once.
+    fn ensure_in_time(&self) -> Result<()> {
+        let Some(start) = self.options.start_time() else { return Ok(()) };
+        let late_s = (wall_clock() + COUNTDOWN).since(start).as_secs_f64();
+        ensure!(late_s == 0.0, "it was ready {late_s:.1} s too late: give a later --start-at");
+        Ok(())
+    }
+
     fn clock(&self) -> Result<Clock> {
         let Some(start) = self.options.start_time() else {
             return Ok(Clock::starting_in(COUNTDOWN));
         };
         let now = wall_clock();
-        let late_s = (now + COUNTDOWN).since(start).as_secs_f64();
-        ensure!(late_s == 0.0, "it was ready {late_s:.1} s too late: give a later --start-at");
+        self.ensure_in_time()?;
         self.progress
             .say(&format!("ready, {:.1} s before the start", start.since(now).as_secs_f64()));
         Ok(Clock::starting_in(start.since(wall_clock())))
