@@ -66,6 +66,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [What a message costs on a cold connection](cold-connections.md)
 - [The vote log and the store](storage.md)
 - [Data that is not in memory](cold-data.md)
+- [Taking the store off the thread that votes](off-the-voting-thread.md)
+- [Where a transaction's bytes go, and how a document leaves the disk](disk-bytes.md)
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
 - [The shell: resuming an import, and what else was decided](shell.md)

@@ -8,6 +8,8 @@ load while a quarter of that load failed.
 
 ## A tick's rows, together
 
+The tick [no longer waits](off-the-voting-thread.md#reads) for the fetch that is described here.
+
 A request could wait for its row while the replica went on with others. But then it would have to be woken, bounded, and checked against what was written
 meanwhile, in every handler that reads. Instead the replica looks through a tick's messages first, and has the store fetch their rows into the row cache on
 16 threads. No handler changed, and if this fetches the wrong rows only speed suffers.

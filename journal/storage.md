@@ -52,4 +52,5 @@ they cached. Collection has to stay on, or deleted history would never be freed.
 over days has not been measured.
 
 The process peaked at 100 to 153 MB in those runs, and at 173 MB with 10 million rows of 200 bytes. RocksDB still makes
-the writer wait if compaction falls far behind, and that wait is in the tick.
+the writer wait if compaction falls far behind, and that wait was in the tick, [until writes got a thread](off-the-voting-thread.md).
+Collection has since been made to go [by age](disk-bytes.md#a-document-is-not-rewritten-and-yet-it-can-be-removed).
