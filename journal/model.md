@@ -19,7 +19,7 @@ is undecided in any state where none is left, with the liar silent.
 The quick form takes about 3 s on 2 cores. The long searches covered 63 million states of voting and deciding, and 345 million of ordering in 10,000 scenarios.
 
 **What it found.** Nothing wrong with voting or deciding. It confirmed the two cases in which four replicas wait for a fifth, and that a fast
-commit on 6 votes has neither. For readers it changed the design: see [reading without locks](reading-without-locks.md).
+commit on 6 votes has neither. For readers it bore out what we had argued, the bad news included: see [reading without locks](reading-without-locks.md).
 
 **What we got wrong.** The first search of a wipe reported that two rivals could commit. The fault was the model's: having forgotten the votes on a
 committed transaction, it let the wiped replica come back without that transaction, which any hand-over would have listed.

@@ -27,6 +27,7 @@ dropped whenever sealing moved the store on, which happens in slices, many times
 ## What we measured
 
 On an idle machine of 32 cores, with 4 shards unless it says otherwise. *Before* is 38c41c9 with the new shapes of traffic. Each figure is one run.
+*After* also has the commit on five votes, except in the row of 10,000 a second.
 
 | `--rate 5000 --traffic balance` | before | after | `one-account`, which has no reads |
 |---|---|---|---|

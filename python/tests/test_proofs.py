@@ -50,3 +50,10 @@ def test_another_member_learns_the_outcome_and_gets_a_receipt(
     assert (checked.id, checked.kind, proof.kind) == (proof.id, "receipt", "votes")
     with pytest.raises(ValueError):
         other.outcome(b"not a header")
+
+
+def test_a_reader_gets_a_proof_if_it_asks(client: Client, name: str) -> None:
+    key = f"rec/r0/{name}/read"
+    save(client, key)
+    saved = client.transact(lambda it: it.get(key), prove=True)
+    assert saved.value == b"value" and saved.proof and saved.proof.shards == [0]
