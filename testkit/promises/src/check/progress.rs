@@ -92,7 +92,7 @@ pub fn summary(record: &Record) -> String {
         lengths.get(lengths.len().saturating_sub(1) * percent / 100).copied().unwrap_or_default()
     };
     let [median, high, longest] = [50, 99, 100].map(percentile);
-    let saved = calls.iter().filter(|call| call.answer == Answer::Saved).count();
+    let saved = calls.iter().filter(|it| matches!(it.answer, Answer::Saved | Answer::Read)).count();
     let recovery = record.recoveries.iter().map(|recovery| recovery.span.length()).max();
     let stalled: Duration = record.machine_stalls.iter().map(|stall| stall.length()).sum();
     let excused = calls.iter().filter(|call| is_excused(record, call)).count();
