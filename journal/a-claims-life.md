@@ -17,6 +17,16 @@ different lengths make the result unknown, which is how a ruling is held to one 
 
 Modifiers, dates and the hospital's own number are in the body, because no rule needs them.
 
+**What it costs** a claim of one line, as the benchmark's are. We expected nothing that could be seen, and were wrong. All figures are from a busy machine, with 2 shards and 40 members.
+
+| | before (f10992e) | with lists (8634713) | with cheaper rules (c80180c) |
+|---|---|---|---|
+| processor time for each transaction, in six alternating runs at 1,500/s | 1,462 µs (1,389 to 1,543) | 1,530 µs (1,394 to 1,979) | not run |
+| share of a profile in rules, Harbor and searching text, at 3,000/s | 2.7% | 5.7% | 3.5% |
+
+The runs differ by less than their noise, but the profile shows three points. Rules name more fields, and each was looked for from the start of a longer line. Making
+that search and the evaluator cheaper, which was done for all rules, won most of it back.
+
 ## When the money goes back
 
 Only an account's owner can debit it, so an insurer cannot take a payment back.
