@@ -259,7 +259,7 @@ impl Transactions {
                 Ok(admitted) => admitted,
                 Err(reason) => return abort(reason),
             };
-        // No reader is cleared past a write that is queued, so a mark cannot be meant for one.
+        // No honest reader is cleared past a write that is queued, so a mark cannot be meant for one.
         if cx.marks.bar(part, stamp.ts) && self.table[&stamp].lock != Lock::Queued {
             cx.events.note(Event::BehindReader);
             return abort(Reason::Overtaken);

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done, Doubt};
-use ledgerline_protocol::Version::Absent;
+use ledgerline_protocol::Version::{Absent, Written};
 use ledgerline_protocol::{
     Answer, Check, Draft, Entry, Key, KeyRange, Query, Reason, ReplicaId, Request, Scan, ShardId,
-    Target, Timestamp, Write, scan_version,
+    Stamp, Target, Timestamp, Write, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Rule, Setup, World, client, ms, raw};
+use ledgerline_sim::{Rule, Setup, Ticket, World, client, ms, raw};
 
 use crate::script::*;
 
@@ -191,21 +191,35 @@ fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
     world.settle();
 }
 
-/// Asks for marks on `X` every millisecond, now and ahead of time, until a transaction is decided.
-fn besiege(world: &mut World, ticket: ledgerline_sim::Ticket) -> Done {
+/// Asks `replicas` for marks on `X`, now and ahead of time, and lets a millisecond pass.
+fn mark(world: &mut World, replicas: &[ReplicaId]) {
+    for (replica, lead) in replicas.iter().flat_map(|it| [(*it, 0), (*it, 200)]) {
+        // No version is newer than this, so the replica takes it for one that it has yet to get.
+        let at = world.now() + ms(lead);
+        let check = check_at(at, draft([(X, Written(Stamp { ts: at, ..Stamp::default() }))], []));
+        let request = Request::Check { tag: 0, round: 0, check: Arc::new(check) };
+        world.send(raw(ATTACKER), replica, request);
+    }
+    world.run_for(ms(1));
+}
+
+/// Keeps marking `X` until a transaction is decided.
+fn besiege(world: &mut World, ticket: Ticket) -> Done {
     while world.done(ticket).is_none() {
-        for (replica, lead) in seats(0).into_iter().flat_map(|it| [(it, 0), (it, 200)]) {
-            // No version is newer than this, so the replica takes it for one that it has yet to get.
-            let at = world.now() + ms(lead);
-            let stamp = ledgerline_protocol::Stamp { ts: at, ..Default::default() };
-            let check =
-                check_at(at, draft([(X, ledgerline_protocol::Version::Written(stamp))], []));
-            let request = Request::Check { tag: 0, round: 0, check: Arc::new(check) };
-            world.send(raw(ATTACKER), replica, request);
-        }
-        world.run_for(ms(1));
+        mark(world, &seats(0));
     }
     world.wait(ticket)
+}
+
+#[test]
+fn marks_that_split_the_votes_on_a_write_do_not_bar_its_late_vote() {
+    let (mut world, [.., d, e, liar]) = one_shard();
+    world.take_over(liar);
+    let write = world.put(HONEST, X, "late");
+    (0..10).for_each(|_| mark(&mut world, &[d, e]));
+    world.save(&write);
+    assert_eq!([d, e].map(|it| world.count(it, Event::BehindReader)), [1, 1]);
+    world.settle();
 }
 
 #[test]
@@ -228,10 +242,13 @@ fn hostile_readers_can_refuse_only_a_write_that_arrives_after_its_timestamp() {
 #[test]
 fn hostile_readers_cannot_refuse_a_write_that_is_waiting_its_turn() {
     let (mut world, all) = one_shard();
+    let finishers = hold_finishers(&mut world);
     let holder = world.build(RIVAL, &draft([(X, Absent)], [(Y, put("slow"))]));
     world.prepare(&holder, all);
     let write = world.put(HONEST, X, "mine");
     let ticket = world.start_commit(&write);
+    (0..20).for_each(|_| mark(&mut world, &all));
+    world.lift(finishers);
     assert!(matches!(besiege(&mut world, ticket), Done::Committed { .. }));
     assert!(
         world.count(all[0], Event::Waited) > 0 && world.count(all[0], Event::ReaderCleared) > 0
