@@ -41,6 +41,10 @@ since members could stretch it.
 (2 shards, 3,000 a second, both builds side by side), views then ended before they could succeed: 47,358 view changes, and no seal for 18 s. With timers of at least
 8 round trips there were 14, over three restarts, and the seals were back after 8.2, 5.5 and 3.1 s.
 
+The same fixed timers made an overload feed on itself: up to 216,000 finishers ran in 12 s, on transactions whose authors were alive. Now finishers start later as round trips
+grow, and fewer run for what holds up no one. Starved of processors under attack, four side-by-side runs started 2,400 to 6,000 finishers, against 4,800 to 9,600 with only the
+fallback's timers stretched. Throughput differed by less than the noise, and the seals were at most 5.4 s old in all of them.
+
 ## Attacks on our own drafts
 
 - **Readers that appeal.** A write may not wait for an appealed reader, so it never kept the next reader out. In the script no write was saved. Charging the
@@ -71,8 +75,8 @@ held them back was a rest of 250 ms whenever they were all busy.
 | | 870e621 | now |
 |---|---|---|
 | mechanisms | 16 | 10 |
-| named constants | 66 | 32 |
-| lines, without tests | 1,060 | 1,250 |
+| named constants | 66 | 33 |
+| lines, without tests | 1,060 | 1,280 |
 
 Before: a quota of undecided bytes, room, debts, their repayment, keys barred to debtors, strikes, probation, suspension, appeals against it, trust, deserted keys, the median
 latency, witnesses and excuses, a cap on queueing behind oneself, finishers and token buckets. Now: windows, their backlog, no passing, a limit on waits, reservations,
@@ -82,7 +86,7 @@ stuck transactions, lock time, room, finishers and token buckets. The lines are 
 ## What is left open
 
 - Lock time is learned one member at a time, and only when someone waits. So every hostile member gets at least one stall of a grace in each shard.
-  `--shards 3 --members 256 --rate 1450 --traffic zipf-stalls` saved 98.3% over 20 s on an idle machine, with the first version of this policy. The aim was 99.5%.
+  `--shards 3 --members 256 --rate 1450 --traffic zipf-stalls` saved 98.4% over 60 s on an idle machine, at f915653. The aim was 99.5%.
 - With a silent liar among them, only 2 replicas say that a part is missing. A member that then delivers it just in time is not charged.
 - An honest member whose parts reach 3 replicas over 100 ms late, while someone waits, is charged like any other.
 - Transactions that wait for two dead shards fill a small member's own window, until finishers give up on them a second or two later.

@@ -33,9 +33,9 @@ pub(super) const WAIT_GRACES: u32 = 2;
 pub(super) const IDLE_GRACES: f64 = 2.5;
 
 /// The same if it is in someone's way, in round trips to our peers, which no member can stretch. But
-/// it is within these shares of the grace.
+/// it is at least this share of the grace.
 pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
-pub(super) const URGENT_GRACES: [f64; 2] = [0.025, 0.25];
+pub(super) const URGENT_GRACES: f64 = 0.025;
 
 /// Under load, no timer that gives up on others runs out in fewer round trips than this. One that did
 /// so before they could have answered would only add to the load.
@@ -49,8 +49,10 @@ pub(super) const IDLE_STAGGER: f64 = 0.1;
 /// for as long, which outlasts the readers that are in.
 pub(super) const FINISHER_GRACES: u32 = 5;
 
-/// The most finishers that run at once. Those of stuck transactions get half.
-pub(crate) const FINISHERS: usize = 256;
+/// The most finishers that run at once. There are fewer as a round trip grows beyond this share of the
+/// grace: under overload most slow transactions have live authors, and finishing them adds to the load.
+pub(super) const UNLOADED_GRACES: f64 = 0.1;
+pub(super) const FINISHERS: usize = 256;
 
 // Memory.
 

@@ -28,11 +28,11 @@ use ledgerline_protocol::{
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
-    URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, FINISHER_GRACES, FINISHERS, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
+    UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
-    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
+    CHANGE_WORK_BYTES, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
 };
 pub(crate) use room::weight;
 
@@ -217,14 +217,27 @@ impl Policy {
 
     /// Someone `is_waiting` for a prepared transaction, or else a seal is. Says when the replica that
     /// has this `turn` is to finish it.
-    pub fn hasten(&self, tab: &mut Tab, is_waiting: bool, turn: u32) -> Option<Timestamp> {
+    pub fn hasten(
+        &self,
+        tab: &mut Tab,
+        is_waiting: bool,
+        turn: u32,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
         let prepared_at = tab.prepared_at.filter(|_| !tab.is_stuck)?;
         tab.is_in_the_way |= is_waiting;
+        let urgent = (self.round_trip * URGENT_ROUND_TRIPS).max(self.grace.mul_f64(URGENT_GRACES));
         // Its time in the queue counts, or a row of stalls would each be waited for in turn.
-        let [least, most] = URGENT_GRACES.map(|share| self.grace.mul_f64(share));
-        let urgent = (self.round_trip * URGENT_ROUND_TRIPS).clamp(least, most);
         let first = prepared_at.max(tab.queued_at.unwrap_or(prepared_at) + urgent);
+        // An epoch closes at all replicas together, so their turns must count from then.
+        let first = if is_waiting { first } else { first.max(now) };
         Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
+    }
+
+    /// How many finishers may run, for what holds up no one yet or is stuck, and for the rest.
+    pub fn finishers(&self, is_needed: bool) -> usize {
+        let load = self.round_trip.div_duration_f64(self.grace.mul_f64(UNLOADED_GRACES)).max(1.0);
+        if is_needed { FINISHERS } else { (FINISHERS as f64 / 2.0 / load).ceil() as usize }
     }
 
     pub fn note_round_trip(&mut self, took: Duration) {
@@ -238,7 +251,11 @@ impl Policy {
 
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
     pub fn patience(&self, turn: u32) -> Duration {
-        self.grace.mul_f64(IDLE_GRACES * (1.0 + IDLE_STAGGER * turn as f64))
+        let stagger = self
+            .grace
+            .mul_f64(IDLE_GRACES * IDLE_STAGGER)
+            .max(self.round_trip * URGENT_ROUND_TRIPS);
+        self.paced(self.grace.mul_f64(IDLE_GRACES)) + stagger * turn
     }
 
     /// No wait that is shorter than this counts as a stall.

@@ -16,7 +16,7 @@ use super::entry::Pending;
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::{Ending, FINISHERS};
+use crate::policy::Ending;
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
@@ -49,8 +49,8 @@ impl Finishers {
         Finishers { session: Session::new(charter, seed), tags, headers, proving, fresh, line }
     }
 
-    fn next_in_line(&mut self) -> Option<Stamp> {
-        let room = if self.line.first()?.0 == Need::Stuck { FINISHERS / 2 } else { FINISHERS };
+    fn next_in_line(&mut self, cx: &Context) -> Option<Stamp> {
+        let room = cx.policy.finishers(self.line.first()?.0 <= Need::Seal(cx.closed()));
         (self.tags.len() < room).then(|| self.line.pop_first())?.map(|(.., stamp)| stamp)
     }
 }
@@ -139,7 +139,8 @@ impl Transactions {
     /// A read or a transaction `is_waiting` for a prepared one, or else a seal is.
     pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
         if let Some(known) = self.table.get_mut(&stamp)
-            && let Some(at) = cx.policy.hasten(&mut known.pending.tab, is_waiting, cx.turn(stamp))
+            && let Some(at) =
+                cx.policy.hasten(&mut known.pending.tab, is_waiting, cx.turn(stamp), cx.now)
         {
             cx.timers.set(stamp, Timer::Finish, at);
         }
@@ -173,7 +174,7 @@ impl Transactions {
     }
 
     fn start_finishers(&mut self, cx: &mut Context) {
-        while let Some(stamp) = self.finishers.next_in_line() {
+        while let Some(stamp) = self.finishers.next_in_line(cx) {
             if let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) {
                 let header = known.header.clone();
                 self.finish(cx, header);
