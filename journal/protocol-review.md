@@ -326,3 +326,28 @@ waits 2 to 3 s for that shard's seal. We had thought of that as rare and harmles
 Nothing needs the votes themselves. A replica already signs the outcome for whoever asks, so a proof may now hold 4 such signatures from a shard. The script of that attack had waited for the seal, and now takes under 100 ms. It still runs with the outcomes lost, and then gets its receipt.
 
 A reading of that change found no false proof, and one more delay: a vote with a bad path is found out only when the proof is put together, one shard at a time, and each cost a longer retry. Now every shard is tried, and asked again at once.
+
+## An independent attack
+
+Someone who had written none of it, and had not read this journal, attacked the code of the commit on 5 votes, appeals, view changes, checks, credit limits and fetching ahead.
+Nothing reversed a commit, got a wrong answer accepted or made a replica panic. That is from reading: only the three suspicions below were scripted, and each script worked.
+
+| attack | what it got | now |
+|---|---|---|
+| A member has its own reader aborted, tells only the 3 holders, and then shows the other 3 the appeal | They turned away every write of what it had read until the epoch was applied, which is for good while seals are held up. It took no liar, no slot and no right to write | They ask their peers for the outcome |
+| A request is being held for its rows when its sender's key is rotated | A commit vote, in the new key's time, on the old key's request. The transport drops only what it still has | What is held is dropped too |
+| Two of five working replicas hold a rival whose log shard is down | An honest transaction that touches only their shard stays undecided, against promise 4 as it was worded | [No rule can decide it](../docs/threat-model.md#an-outage-in-another-shard). The promise says so, and a script pins it |
+
+Left as it is, from reading alone:
+
+- An old appeal still holds its keys for a round trip, or until a finisher ends its late vote. A member with a stock of them could keep that up against one write. To close it, a replica would ask for the outcome
+  *before* it heeds an appeal on a reserved key. That delays honest appeals on much-read records, and has not been measured.
+- Voting slow while one peer is out and seals are held up would make the third attack rarer, and every commit slower meanwhile.
+
+Tried on paper, and sound:
+
+- **Late votes** against a report, a spill in either order, a hand-over by any 4 of the 5 peers, a charter's doubt, and a credit budget that a wipe has emptied.
+- **Checks** against a restart, a wipe, a queued write, a spilled delete, a replica that lags, and a liar's newest stamp.
+- **Acks** that are not verified: they are never passed on, and 2 of them include an honest one.
+- **A fetched row** that is written meanwhile, or still waits for the store's writer, and a verdict that outlives its charter.
+- **A round's numbers:** a quote of an absent record, a deleted round, and numbers long enough to overflow are all refused by rule 1.

@@ -7,11 +7,11 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Address, Amendment, Charter, Draft, Evidence, Header, Invalid, Kind, MemberId, MemberTerms,
     Party, Peer, Phase, Position, Proof, Proposal, Query, Reason, Refusal, ReplicaId, Reply,
-    Request, ShardId, Signer, Stamp, Statement, Submission, TableTerms, Target, Terms, Violation,
-    Write,
+    Request, ShardId, Signer, Stamp, Statement, Submission, TableTerms, Target, Terms, Version,
+    Violation, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Rule, Setup, World, client, later_key, ms, raw, replica};
+use ledgerline_sim::{Hardware, Rule, Setup, World, client, later_key, ms, raw, replica};
 
 const SHARD: ShardId = ShardId(0);
 const KEY: &str = "rec/r0/g/x";
@@ -145,6 +145,32 @@ fn a_key_that_is_about_to_be_rotated_cannot_write_into_its_successors_time() {
     let early = world.build_at(LODGER, &draft, begins + ms(50));
     world.prepare(&early, cast());
     assert!(cast().iter().all(|replica| world.vote(*replica, &early.header).is_none()));
+    world.settle();
+}
+
+#[test]
+fn a_request_that_waits_for_its_rows_does_not_outlive_the_key_that_sent_it() {
+    let hardware = Hardware { background_read: ms(1), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let change = proposal(&world, |terms| {
+        terms.members[7].key = later_key(Party::Member(LODGER), terms.version).public();
+    });
+    let begins = enact(&mut world, &change).begins();
+    world.run_for(begins.since(world.now()) - ms(10));
+    let (reads, writes) = ([(KEY.into(), Version::Absent)], [(KEY.into(), Write::Delete)]);
+    let draft = Draft { reads: reads.into(), writes: writes.into(), ..Default::default() };
+    let early = world.build_at(LODGER, &draft, begins + ms(50));
+    let (header, part) = (early.header, early.parts[0].1.clone());
+
+    let [voter, ..] = cast();
+    let fetches = world.count(voter, Event::ReadAhead);
+    world.send(raw(LODGER), voter, Request::Prepare { header: header.clone(), part, slow: false });
+    world.run_until(|world| world.count(voter, Event::ReadAhead) > fetches);
+    world.pause(voter);
+    run_until_it_begins(&mut world, &change);
+    world.resume(voter);
+    world.run_for(ms(100));
+    assert_eq!(world.vote(voter, &header), None);
     world.settle();
 }
 

@@ -2,7 +2,7 @@
 //! requests wait for one step. A step has the store begin on the rows that its own requests will need,
 //! and judges the requests of the step before. So the thread that votes finds every row in the cache.
 //!
-//! This only fills the row cache and delays messages, as a network may. It decides nothing.
+//! This only fills the row cache and delays or drops messages, as a network may. It decides nothing.
 
 use std::iter;
 use std::mem::{replace, take};
@@ -27,6 +27,8 @@ type Inbox = Vec<(Address, Message)>;
 #[derive(Default)]
 pub(crate) struct Prefetcher {
     held: Inbox,
+    /// The version of the charter that admitted their connections.
+    admitted_by: u32,
     /// What the driver had checked of those.
     screened: Screened,
     /// Each with who pays for it.
@@ -42,6 +44,7 @@ impl Prefetcher {
     /// Turns what has arrived into what is to be handled now. Each sender's order is kept.
     pub fn exchange(&mut self, cx: &mut Context, inbox: &mut Inbox) {
         self.end_fetch(cx);
+        self.drop_revoked(cx);
         let mut due = take(&mut self.held);
         let screened = take(&mut self.screened);
         // A driver screens a batch only if it is large, and there are processors for it.
@@ -59,6 +62,15 @@ impl Prefetcher {
         if !due.is_empty() {
             due.append(inbox);
             *inbox = due;
+        }
+    }
+
+    /// Whoever loses its key loses all that it has delivered, and the transport cannot reach these.
+    fn drop_revoked(&mut self, cx: &Context) {
+        let today = cx.charter.at(cx.now);
+        let version = replace(&mut self.admitted_by, today.version());
+        if let Some(then) = today.chain().skip(1).find(|it| it.version() == version) {
+            self.held.retain(|(from, _)| then.key_of(from.party()) == today.key_of(from.party()));
         }
     }
 

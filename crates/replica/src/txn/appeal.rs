@@ -184,13 +184,25 @@ impl Transactions {
             };
         };
         let may_vote = owes_vote && !case.is_hopeless;
-        if case.entry.is_none() {
+        let is_new = case.entry.is_none();
+        if is_new {
             let (_, handles) = case.entry.insert((part.clone(), Handles::default()));
             self.appeals.keys.change(stamp, &part, handles, Lock::None, Lock::Prepared);
             self.wake_waiters(stamp);
         }
         if may_vote {
             self.vote_late(cx, header, &part);
+        }
+        if is_new {
+            self.ask_if_decided(cx, stamp);
+        }
+    }
+
+    /// An appeal can be shown long after its transaction was decided. Unless we hold that one, no
+    /// finisher of ours would find out, and it would keep its rivals from their keys until the seal.
+    pub(super) fn ask_if_decided(&mut self, cx: &mut Context, appealed: Stamp) {
+        if self.table[&appealed].lock != Lock::Prepared {
+            self.fetch(cx, appealed);
         }
     }
 

@@ -83,6 +83,7 @@ impl Transactions {
     ) {
         cx.events.note(Event::Displaced);
         self.note_blocked(cx, header, appealed);
+        self.ask_if_decided(cx, appealed);
         keep_place(cx, header, part);
     }
 

@@ -4,8 +4,8 @@
 use ledgerline_commit::Goal;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Draft, Evidence, Header, LastViews, Past, Peer, ReplicaId, Request, Statement, Submission,
-    Version, VoteKind, Write,
+    Draft, Evidence, Header, LastViews, Past, Peer, ReplicaId, Request, ShardId, Statement,
+    Submission, Version, VoteKind, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -279,4 +279,55 @@ fn two_votes_against_two_wait_for_a_fifth_only_if_cast_before_the_outage_was_not
         assert_eq!(world.outcome(&header), Some(Abort));
         world.settle();
     }
+}
+
+#[test]
+fn the_appeal_of_a_reader_that_has_aborted_keeps_no_writer_out() {
+    const OWN: &str = "rec/r0/g/own";
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    stop_seals(&mut world);
+    let (reads, writes) = ([(KEY.into(), Version::Absent)], [(OWN.into(), Write::Delete)]);
+    let draft = Draft { reads: reads.into(), writes: writes.into(), ..Draft::default() };
+    let reader = world.build(OTHER, &draft);
+    world.prepare(&reader, [l, r, a]);
+    let later = world.put(OTHER, OWN, "later");
+    world.prepare(&later, [b, c, d]);
+    world.prepare(&reader, [b, c, d]);
+
+    // Its author tells only the holders of the abort, and makes a late vote impossible at the others.
+    let header = reader.header;
+    log(&mut world, &header, Abort, &cast());
+    let evidence = world.confirmations(&header, 0, Abort);
+    for holder in [l, r, a] {
+        let (header, evidence) = (header.clone(), evidence.clone());
+        world.ask(raw(OTHER), holder, Request::Decide { header, evidence });
+    }
+    save(&mut world, OWN, "last");
+    appeal(&mut world, &header, &[b, c, d]);
+
+    save(&mut world, KEY, "saved");
+    world.settle();
+}
+
+#[test]
+fn three_votes_wait_for_a_sixth_while_the_objectors_hold_a_rival_whose_log_shard_is_down() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [_, r, a, _, c, d] = cast();
+    ShardId(1).replicas().for_each(|replica| world.crash(replica));
+    world.pause(r);
+    let writes = [KEY, "rec/r1/g/x"].map(|key| (key.into(), Write::Delete));
+    let draft = Draft { writes: writes.into(), ..Draft::default() };
+    let mut rivals = std::iter::repeat_with(|| world.build(OTHER, &draft));
+    let rival = rivals.find(|it| it.header.log_shard() != SHARD).expect("they never end");
+    world.prepare(&rival, [c, d]);
+
+    let submission = world.put(AUTHOR, KEY, "in a shard that has five");
+    let ticket = world.start_commit(&submission);
+    world.run_for(ms(15_000));
+    assert!(world.done(ticket).is_none() && !are_settled(&world, &[a]));
+
+    world.resume(r);
+    assert!(world.run_within(ms(5_000), |world| world.done(ticket).is_some()));
+    world.settle();
 }
