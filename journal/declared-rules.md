@@ -43,6 +43,19 @@ of unsealed data. Instead the author includes the rows and every replica derives
 items in each adjudication and payment, and two in each submission. A row's date is its writer's `ts`, and the old row's is in the version that was read, so no record holds a date that
 could be wrong, and no transaction can be caught out by midnight.
 
+## What it costs
+
+Nine alternating pairs of `bench --shards 4 --rate 2500 --seconds 10`, before the rules (d970704) and with them, both indexes and credit limits (bbf0fa7).
+The machine was busy with other work, so the ranges overlap and this is a hint, not a result.
+
+| µs of CPU for each transaction | before | after | |
+|---|---|---|---|
+| replicas and clients | 1,729 (1,504 to 1,929) | 1,901 (1,657 to 2,462) | +10% |
+| replicas alone | 826 (712 to 965) | 999 (853 to 1,361) | +21% |
+
+The aim was under 10% of the whole, and this does not show that it is met. In a profile the rules' own functions came to about 3%, so most of the rest is probably
+the index rows, which are locked, logged and stored like any record. Deriving them only when an epoch is applied is the next thing to try.
+
 ## Two parties
 
 No clause says "two parties". Offers are write-once, and one record holds the number of the latest and of the agreed. Three ordinary rules say who may move which number.
