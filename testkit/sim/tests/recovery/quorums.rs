@@ -36,7 +36,8 @@ fn divided(world: &mut World, holders: &[ReplicaId], objectors: &[ReplicaId]) ->
 fn appeal(world: &mut World, header: &Header, replicas: &[ReplicaId]) {
     let appeal = world.appeal(header, SHARD);
     replicas.iter().for_each(|replica| world.send(raw(header.author()), *replica, appeal.clone()));
-    world.run_for(ms(50));
+    // The part is asked of one peer after another.
+    world.run_for(ms(600));
 }
 
 #[test]
@@ -153,8 +154,8 @@ fn the_vote_of_a_replica_that_was_handed_over_to_no_longer_counts_in_an_appeal()
             appeal(&mut world, &forgotten.header, &[b]);
         }
         world.finish(OTHER, &rival.header, Goal::Outcome);
-        world.run_until(|world| are_settled(world, &[b]));
         world.run_for(ms(50));
+        assert_eq!(world.outcome(&rival.header), Some(Abort));
         assert_eq!(world.vote_kinds(b, &forgotten.header), [VoteKind::Abort]);
         world.settle();
     }
@@ -188,6 +189,7 @@ fn there_is_no_late_vote_behind_a_commit_that_has_been_spilled() {
     let [l, r, a, b, ..] = cast();
     world.corrupt(l);
     hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
     stop_finishers(&mut world);
     let header = divided(&mut world, &[r, a], &[b]);
     save(&mut world, KEY, "later");
