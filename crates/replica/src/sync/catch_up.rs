@@ -132,7 +132,10 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch
     let least = cx.ledger.metadata().frontier.max(cx.ledger.applied() + 1);
     // A copy cannot be abandoned, and one of two sources may be a liar that will not finish it.
     // In a gap there is another way on, and it may be that no honest replica but one is past it.
-    let sources = if epochs.is_in_a_gap(cx, cx.ledger.applied() + 1) { VOUCH + 1 } else { VOUCH };
+    // That way is gone once an honest peer has pruned its seals, which it does only when 3 others are past.
+    let next = cx.ledger.applied() + 1;
+    let can_follow = epochs.is_in_a_gap(cx, next) && cx.peers.oldest_kept(next + 1) <= next;
+    let sources = if can_follow { VOUCH + 1 } else { VOUCH };
     let reached = (sources..REPLICAS).filter_map(|count| cx.peers.applied_by(count));
     let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
     usable.get((1 + failures as usize) % usable.len().max(1)).copied()
