@@ -21,7 +21,7 @@ pub const RESPONSIVE: usize = REPLICAS - FAULTS;
 pub const CLEARANCES: usize = REPLICAS - FAULTS;
 
 /// Fast votes, from every shard, that make a commit final.
-pub const FAST_COMMIT: usize = REPLICAS;
+pub const FAST_COMMIT: usize = REPLICAS - FAULTS;
 
 /// Replicas that have voted, but not fast, which show that there is no fast commit.
 pub const NOT_FAST: usize = REPLICAS - FAST_COMMIT + VOUCH;

@@ -54,7 +54,6 @@ impl Ballot {
     }
 
     /// A slow vote says less than a fast one, so it is safe wherever that is.
-    #[cfg(test)]
     pub fn slowed(self) -> Ballot {
         if self.0 == Vote::Commit { Ballot(Vote::Slow) } else { self }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::quorum::FAULTS;
 use ledgerline_protocol::{
     Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp, limits, scan_version,
 };
@@ -290,7 +291,10 @@ impl Transactions {
             {
                 abort(Reason::Uncovered)
             }
-            ruling => self.review(cx, header, part, &rivals, &ruling).map(|()| ruling),
+            ruling => self.review(cx, header, part, &rivals, &ruling).map(|()| match ruling {
+                Ruling::Cast(it) if self.votes_slow(cx, header) => Ruling::Cast(it.slowed()),
+                ruling => ruling,
+            }),
         }
     }
 
@@ -315,6 +319,16 @@ impl Transactions {
             cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
         }
         Ok(*kept.insert(Verdict::of(&cx.charter, cx.me.shard, header, part)))
+    }
+
+    /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a
+    /// fifth, where a slow one lets the four abort. Safety does not depend on this.
+    fn votes_slow(&self, cx: &Context, header: &Header) -> bool {
+        let out = cx.peers.out(header.ts(), cx.now);
+        // A liar can send heartbeats and no votes. Then what it has stranded gives it away.
+        let is_short = out > FAULTS || (out > 0 && self.settled(cx) < cx.closed());
+        (is_short || self.table[&header.stamp()].pending.wants_slow_vote)
+            && !header.changes_charter()
     }
 
     fn cast(&mut self, cx: &mut Context, header: &Header, ballot: Ballot) {
