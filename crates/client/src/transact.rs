@@ -107,7 +107,8 @@ pub struct Commit {
     pub proof: Verified<Proof>,
     /// The header and the parts, which show beside the proof what was read and written.
     pub submission: Submission,
-    /// How many calls share it: 1, unless it is a [batch](Options::batch_on).
+    /// How many calls share it: 1, unless it is a [batch](Options::batch_on). A call that failed in
+    /// the batch counts, for its reads are part of it.
     pub calls: usize,
     /// Whether the votes alone decided it, in one round trip.
     pub fast: bool,

@@ -39,14 +39,19 @@ pub async fn insist<T>(mut ask: impl AsyncFnMut() -> Result<T, Error>) -> Result
 }
 
 /// A caller that is killed leaves no header. If its transaction committed, its mark leads to one.
+/// A true repeat leaves the same mark, but has a header to show that it was the writer.
 pub async fn trace_orphans(auditor: &Client, made: &mut [Made]) -> Result<()> {
+    let known: BTreeSet<_> = made.iter().filter_map(|made| made.call.stamp).collect();
     for orphan in made.iter_mut().filter(|made| made.call.orphaned) {
         let mark = orphan.call.writes().find(|(_, write)| matches!(write, Write::Create(_)));
         let mark = Key::from(mark.context("an orphan has no mark")?.0.as_str());
         let entry = insist(async || auditor.entry(&mark).await).await;
         if let Entry::Record { stamp, .. } = entry.with_context(|| format!("reading {mark}"))? {
             let proof = insist(async || auditor.provenance(&mark, stamp).await).await;
-            orphan.sent(proof.with_context(|| format!("the writer of {mark}"))?.header.clone());
+            let header = proof.with_context(|| format!("the writer of {mark}"))?.header.clone();
+            if !known.contains(&calls::stamp(&header)) {
+                orphan.sent(header);
+            }
         }
     }
     Ok(())

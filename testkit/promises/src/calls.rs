@@ -1,5 +1,6 @@
 //! Carries out a plan through the client library, and writes down all that it sent and got back.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use ledgerline_client::{
 use tokio::time::{sleep, timeout};
 
 use crate::record::{
-    Answer, Attempt, Call, Held, Purpose, Ruling, Signed, Span, Stamp, Write, now,
+    Answer, Attempt, Batch, Call, Held, Purpose, Ruling, Signed, Span, Stamp, Write, now,
 };
 use crate::workload::{Plan, SLOTS, Step};
 
@@ -40,6 +41,8 @@ impl Made {
             purpose: plan.purpose,
             shards: plan.steps.iter().map(shard).collect(),
             idempotency_key: plan.idempotency_key,
+            request: plan.idempotency_key.map(|_| format!("{:?}", plan.steps)),
+            batch: plan.batch_on.as_ref().map(|_| Batch::default()),
             lawful_under: plan.lawful_under.clone(),
             span: Span::since(now()),
             ..Call::default()
@@ -54,6 +57,9 @@ impl Made {
     }
 
     fn saved(&mut self, commit: Commit) {
+        if let Some(batch) = &mut self.call.batch {
+            batch.calls = Some(commit.calls);
+        }
         self.proved(commit.proof.into_inner());
     }
 
@@ -70,9 +76,13 @@ impl Made {
             Error::Conflict => Answer::Conflict,
             Error::Denied(_) | Error::BrokenRule { .. } => Answer::Denied,
             Error::AlreadyExists { key } => Answer::Taken(key.to_string()),
-            Error::AlreadySaved { proof } | Error::KeyReused { proof } => {
+            Error::AlreadySaved { proof } => {
                 self.call.repeats = proof.map(|proof| stamp(&proof.header));
                 Answer::AlreadySaved
+            }
+            Error::KeyReused { proof } => {
+                self.call.repeats = proof.map(|proof| stamp(&proof.header));
+                Answer::KeyReused
             }
             other => Answer::Refused(format!("{other:?}")),
         };
@@ -89,24 +99,22 @@ pub fn stamp(header: &Header) -> Stamp {
     Stamp { ts: header.ts().0, id: header.id().0.0 }
 }
 
-/// The client library does not export the type of a shard's share, so this reads its encoding.
+/// The client library does not export the type of a shard's share, so this reads how it prints.
 fn signers(proof: &Proof) -> Vec<(u16, Signed)> {
-    const VOTES: u8 = 0;
-    const RECEIPT: u8 = 1;
-    const OUTCOMES: u8 = 3;
+    let seats = |printed: &str| {
+        let seats = printed.split("Signature { seat: ").skip(1).map(|it| it.split(',').next());
+        Signed::Replicas(seats.collect::<BTreeSet<_>>().len() as u32)
+    };
     let finality: Vec<_> =
         proof.finality.iter().flat_map(|it| it.certificates(&proof.header)).collect();
     let shares = proof.header.shards().zip(&proof.shards).map(|(shard, share)| {
-        let signed = match borsh::to_vec(share).expect("a vector takes any write")[..] {
-            [VOTES | OUTCOMES, a, b, c, d, ..] => {
-                Signed::Replicas(u32::from_le_bytes([a, b, c, d]))
+        let signed = match format!("{share:?}") {
+            share if share.starts_with("Receipt") => Signed::Seal,
+            // The log shard's confirmations may stand for its votes.
+            share if share == "Confirmed" => {
+                seats(&format!("{:?}", finality.iter().find(|(signer, _)| *signer == shard)))
             }
-            [RECEIPT, ..] => Signed::Seal,
-            // The log shard's acks may stand for its votes.
-            _ => {
-                let acks = finality.iter().find(|(signer, _)| *signer == shard);
-                Signed::Replicas(acks.map_or(0, |(_, acks)| acks.0.len() as u32))
-            }
+            share => seats(&share),
         };
         (shard.0, signed)
     });
@@ -190,20 +198,36 @@ async fn transact(
     made: &mut Made,
     attempts: &Mutex<Vec<Attempt>>,
 ) -> Result<(), Error> {
+    static NEXT_TURN: AtomicU64 = AtomicU64::new(1);
+    let id = made.call.id;
+    // Some of those that only read still ask for a proof, so that both ways are checked.
+    let prove = plan.purpose != Purpose::Contended || id.is_multiple_of(4);
+    let skip_local_checks = match plan.purpose {
+        Purpose::Forbidden | Purpose::Probe | Purpose::Unbacked => true,
+        Purpose::Debit => id.is_multiple_of(3),
+        _ => false,
+    };
     let options = Options {
-        batch_on: None,
+        batch_on: plan.batch_on.as_deref().map(Key::from),
         idempotency_key: plan.idempotency_key.map(|key| key.to_string().into()),
-        // Some of those that only read still ask for a proof, so that both ways are checked.
-        prove: plan.purpose != Purpose::Contended || made.call.id.is_multiple_of(4),
+        prove,
         request: None,
         timeout: if plan.purpose == Purpose::ReadBack { PATIENCE } else { TIMEOUT },
-        skip_local_checks: matches!(plan.purpose, Purpose::Forbidden | Purpose::Probe),
+        skip_local_checks,
     };
-    let id = made.call.id;
-    let work = |transaction| attempt(transaction, plan, id, attempts);
-    let saved = client.transact_with(options, work).await?;
+    let turn = AtomicU64::default();
+    let work = |transaction| {
+        turn.store(NEXT_TURN.fetch_add(1, Ordering::Relaxed), Ordering::Relaxed);
+        attempt(transaction, plan, id, attempts)
+    };
+    let ended = client.transact_with(options, work).await;
+    if let Some(batch) = &mut made.call.batch {
+        batch.turn = turn.into_inner();
+    }
+    let saved = ended?;
     match saved.commit {
         Some(commit) => made.saved(commit),
+        None if prove => made.call.answer = Answer::Garbled("no proof, though asked".into()),
         None => (made.call.answer, made.call.checked_at) = (Answer::Read, Some(saved.at.0)),
     }
     Ok(())

@@ -51,6 +51,10 @@ pub enum Fault {
     /// Every shard is cut into halves, with clients on both sides.
     Split,
     KillAll,
+    /// Every shard gets a silent liar, and then its victim is killed.
+    SilentAndKill,
+    /// The same, but the victim is paused.
+    SilentAndPause,
 }
 
 pub struct Saboteur {
@@ -58,6 +62,7 @@ pub struct Saboteur {
     pub relentless: bool,
     pub fleet: Fleet,
     pub outages: Vec<Outage>,
+    pub with_four: Vec<Span>,
     pub recoveries: Vec<Recovery>,
     pub monitor: Client,
     random: StdRng,
@@ -81,17 +86,28 @@ impl Saboteur {
         }
         let monitor = fleet.home.client(0, Site::Major).await?;
         let (outages, recoveries, has_liars) = (Vec::new(), Vec::new(), lie.is_some());
-        let mut saboteur =
-            Saboteur { relentless: false, fleet, outages, recoveries, monitor, random, has_liars };
+        let mut saboteur = Saboteur {
+            relentless: false,
+            fleet,
+            outages,
+            with_four: Vec::new(),
+            recoveries,
+            monitor,
+            random,
+            has_liars,
+        };
         saboteur.recover("the first start").await?;
         Ok(saboteur)
     }
 
     /// Goes through all of `faults` in a random order, and again until `duration` is up.
+    /// Those with a silent liar come last, and once.
     pub async fn run(&mut self, mut faults: Vec<Fault>, duration: Duration) -> Result<()> {
         let end = now() + duration;
         // Two liars in one shard are beyond every promise.
         faults.retain(|&fault| !(self.has_liars && fault == Fault::Lie));
+        let is_last = |it: &mut Fault| matches!(it, Fault::SilentAndKill | Fault::SilentAndPause);
+        let last: Vec<Fault> = faults.extract_if(.., is_last).collect();
         for round in 0.. {
             faults.shuffle(&mut self.random);
             sleep(CALM).await;
@@ -105,6 +121,10 @@ impl Saboteur {
                 break;
             }
         }
+        for fault in last {
+            self.inflict(fault).await?;
+            sleep(CALM).await;
+        }
         Ok(())
     }
 
@@ -116,31 +136,34 @@ impl Saboteur {
         let one = self.random.random_range(0..all.len() as u16);
         let lose =
             |count| move |replica: &Replica| replica.id.shard.0 == one && replica.rank < count;
+        // Each way gives the shards with fewer than 4 replicas, unless all keep 5.
         let (shards, dark) = match fault {
             Fault::LoseTwo => {
                 self.fleet.kill(lose(2))?;
                 sleep(LONG).await;
-                ([one].into(), None)
+                (Some(self.has_liars.then_some(one).into_iter().collect()), None)
             }
             Fault::LoseFive => {
                 self.fleet.kill(lose(LIAR_RANK))?;
-                ([one].into(), Some(hold(SHORT).await))
+                (Some([one].into()), Some(hold(SHORT).await))
             }
             Fault::Split => {
                 self.fleet.network.cut_after(Site::Minor);
-                (all, Some(hold(SHORT).await))
+                (Some(all), Some(hold(SHORT).await))
             }
             Fault::KillAll => {
                 self.fleet.kill(|_| true)?;
-                (all, None)
+                (Some(all), None)
             }
+            Fault::SilentAndKill => return self.leave_four(Signal::KILL).await,
+            Fault::SilentAndPause => return self.leave_four(Signal::STOP).await,
             _ => {
                 self.strike_victims(fault).await?;
-                (if self.has_liars { all } else { BTreeSet::new() }, None)
+                (self.has_liars.then(BTreeSet::new), None)
             }
         };
         self.recover(&format!("{fault:?}")).await?;
-        if !shards.is_empty() {
+        if let Some(shards) = shards {
             self.outages.push(Outage { shards, span: Span::since(start), dark });
         }
         let stale = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Corrupt);
@@ -155,8 +178,29 @@ impl Saboteur {
         Ok(())
     }
 
-    /// Beside a liar, what was in flight when a disk went stale may stay undecided "until the silent
-    /// one is back". So the liars come back honest, and every shard must then seal up to the present.
+    /// The victims come back while the liars are still silent. Every shard must then seal up to the
+    /// present, since a tie waits only for a fifth replica.
+    async fn leave_four(&mut self, signal: Signal) -> Result<()> {
+        let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
+        self.stop_to_be(liar, |_| Some("silent".into()))?;
+        self.fleet.start()?;
+        sleep(CALM).await;
+        let start = now();
+        if signal == Signal::KILL {
+            self.fleet.kill(victim)?;
+        }
+        self.fleet.signal(victim, signal)?;
+        self.with_four.push(hold(LONG).await);
+        self.fleet.signal(victim, Signal::CONT)?;
+        self.recover("an outage beside a silent liar").await?;
+        self.await_seals("an outage beside a silent liar").await;
+        self.outages.push(Outage { shards: BTreeSet::new(), span: Span::since(start), dark: None });
+        self.stop_to_be(liar, |_| lie.clone())?;
+        self.recover("a silence").await
+    }
+
+    /// Beside a liar, what was in flight when a disk went stale may stay undecided until the silent
+    /// one is back. So the liars come back honest, and every shard must then seal up to the present.
     async fn truce(&mut self) -> Result<()> {
         let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
         self.stop_to_be(liar, |_| None)?;

@@ -68,8 +68,12 @@ impl Home {
     async fn found(&self, shards: u16) -> Result<Charter> {
         let output = self.folder.with_file_name("dev.log");
         let log = File::create(&output)?;
+        let tables = self.folder.with_file_name("tables.toml");
+        fs::write(&tables, include_str!("tables.toml"))?;
         let mut dev = Command::new(&self.binary)
             .args(["dev", "--shards", &shards.to_string(), "--members", &FOUNDERS.to_string()])
+            .arg("--tables")
+            .arg(tables)
             .arg("--dir")
             .arg(&self.folder)
             .stdout(log.try_clone()?)

@@ -42,7 +42,7 @@ pub async fn steady(
 }
 
 /// Asks about an unknown outcome at once, as an application would. An outage may outlast the asking.
-async fn make_and_follow_up(client: Client, plan: Plan) -> Made {
+pub async fn make_and_follow_up(client: Client, plan: Plan) -> Made {
     let mut made = calls::make(&client, &plan).await;
     if let (Answer::Unknown, Some(header)) = (&made.call.answer, &made.header) {
         let ruling = calls::ruling(|| client.outcome(header)).await;

@@ -14,6 +14,7 @@ mod load;
 mod machine;
 mod network;
 mod probes;
+mod races;
 mod record;
 mod run;
 mod visits;

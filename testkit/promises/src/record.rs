@@ -19,6 +19,8 @@ pub fn now() -> Duration {
 pub struct Record {
     pub calls: Vec<Call>,
     pub outages: Vec<Outage>,
+    /// When every shard had a silent liar, and another replica dead or paused.
+    pub with_four: Vec<Span>,
     /// When the machine itself ran no thread, or synced no file, on time.
     pub machine_stalls: Vec<Span>,
     pub processor: ProcessorTime,
@@ -117,6 +119,10 @@ pub struct Call {
     pub purpose: Purpose,
     pub shards: BTreeSet<u16>,
     pub idempotency_key: Option<u64>,
+    /// What its idempotency key stands for.
+    pub request: Option<String>,
+    /// It is there if the call asked to be batched.
+    pub batch: Option<Batch>,
     /// The versions of the charter that let its key make this call, if not all do.
     pub lawful_under: Option<RangeInclusive<u32>>,
     pub span: Span,
@@ -128,7 +134,7 @@ pub struct Call {
     pub stamp: Option<Stamp>,
     /// The time at which it says that it read, if it was confirmed without a vote.
     pub checked_at: Option<u64>,
-    /// The transaction whose proof came with `AlreadySaved`.
+    /// The transaction whose proof came with `AlreadySaved` or `KeyReused`.
     pub repeats: Option<Stamp>,
     /// Each shard in the commit proof, and who signed for it.
     pub proof: Vec<(u16, Signed)>,
@@ -136,7 +142,20 @@ pub struct Call {
     pub rulings: Vec<Ruling>,
 }
 
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Batch {
+    /// Counts the attempts of all calls as they begin. This is its last one's.
+    pub turn: u64,
+    /// How many calls were said to share its proof.
+    pub calls: Option<usize>,
+}
+
 impl Call {
+    /// Orders the calls that share a stamp.
+    pub fn turn(&self) -> u64 {
+        self.batch.map_or(0, |batch| batch.turn)
+    }
+
     pub fn committed(&self) -> bool {
         match self.answer {
             Answer::Saved => true,
@@ -168,6 +187,10 @@ pub enum Purpose {
     Contended,
     /// A transaction on keys that no one else touches, which has no cause to conflict.
     Private,
+    /// A payment with its receipt, which races others to a credit limit.
+    Debit,
+    /// A receipt without its transfer, sent with the client's own checks off.
+    Unbacked,
     LoneRead,
     /// Reads of the state before this timestamp, which is the newest that was on offer.
     Snapshot(u64),
@@ -235,8 +258,10 @@ pub enum Answer {
     Conflict,
     Denied,
     Taken(String),
-    /// Its idempotency key is spent, whether on this request or on another.
+    /// Its idempotency key is spent on this same request.
     AlreadySaved,
+    /// Its idempotency key is spent on another request.
+    KeyReused,
     Refused(String),
     Unknown,
     /// No answer that the documents list: another exception or status, or a caller that died.
@@ -244,6 +269,12 @@ pub enum Answer {
     /// The call outlived its own timeout many times over.
     #[default]
     Never,
+}
+
+impl Answer {
+    pub fn is_key_spent(&self) -> bool {
+        matches!(self, Answer::AlreadySaved | Answer::KeyReused)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -269,6 +300,7 @@ pub enum Ruling {
 /// A time in which some shards had fewer than 5 connected, working replicas.
 #[derive(Serialize)]
 pub struct Outage {
+    /// Those that had fewer than 4. The others still owe an answer to a call that has no rival.
     pub shards: BTreeSet<u16>,
     pub span: Span,
     /// The part of it in which no client could reach more than 3 replicas of any of these shards.

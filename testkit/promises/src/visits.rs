@@ -49,7 +49,7 @@ pub async fn visit(
 }
 
 /// Starts each payment through one door, kills the caller, and repeats it through any door until
-/// it is known to be saved.
+/// it is known to be saved. Every other payment is repeated with another body under the same key.
 pub async fn run_errands(
     home: Home,
     mut workload: Workload,
@@ -70,9 +70,9 @@ pub async fn run_errands(
         let mut caller = Caller::start(&home, door, payer).await?;
         let mut deadline = now() + 3 * PATIENCE;
         while now() < deadline {
-            let plan = workload.errand(payer, key);
+            let plan = if key % 2 == 1 { plan.clone() } else { workload.errand(payer, key) };
             let made = caller.make(&workload.charter, &plan).await;
-            let is_settled = matches!(made.call.answer, Answer::Saved | Answer::AlreadySaved);
+            let is_settled = made.call.answer == Answer::Saved || made.call.answer.is_key_spent();
             all.push(made);
             sleep(BETWEEN_ERRANDS).await;
             if is_settled {

@@ -32,7 +32,7 @@ pub fn visitor(door: Door) -> u16 {
     MEMBERS + door as u16
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub enum Step {
     Get(String),
     Counter(String),
@@ -42,6 +42,8 @@ pub enum Step {
     Create(String),
     /// Creates a record by which the transaction can be found if its caller dies.
     Mark(String),
+    /// Creates a record that says that this amount was paid.
+    Receipt(String, i64),
     Delete(String),
     Add(String, i64),
 }
@@ -56,6 +58,7 @@ impl Step {
             | Step::PutOversized(key)
             | Step::Create(key)
             | Step::Mark(key)
+            | Step::Receipt(key, _)
             | Step::Delete(key)
             | Step::Add(key, _) => key.clone(),
         }
@@ -69,6 +72,7 @@ impl Step {
             Step::PutOversized(_) => Write::Put("one byte over the limit".into()),
             Step::Create(_) => Write::Create(text.into()),
             Step::Mark(_) => Write::Create(MARK.into()),
+            Step::Receipt(_, amount) => Write::Create(format!("amount={amount}")),
             Step::Delete(_) => Write::Delete,
             Step::Add(_, amount) => Write::Add(amount),
         };
@@ -84,12 +88,13 @@ pub struct Plan {
     pub steps: Vec<Step>,
     /// In the main load, a plan that has one is run twice at once.
     pub idempotency_key: Option<u64>,
+    pub batch_on: Option<String>,
     pub lawful_under: Option<RangeInclusive<u32>>,
 }
 
 impl Plan {
     pub fn new(member: u16, purpose: Purpose, steps: Vec<Step>) -> Plan {
-        Plan { member, purpose, steps, idempotency_key: None, lawful_under: None }
+        Plan { member, purpose, steps, idempotency_key: None, batch_on: None, lawful_under: None }
     }
 }
 
@@ -177,7 +182,7 @@ impl Workload {
         tour.into_iter().map(|(purpose, steps)| Plan::new(member, purpose, steps)).collect()
     }
 
-    /// Each repeat differs from the last, so that nothing but its key can tell that it is one.
+    /// Each differs from the last, so that nothing but its key can tie the two together.
     pub fn errand(&mut self, payer: u16, key: u64) -> Plan {
         let steps = [self.pay(payer), vec![Step::Mark(self.fresh("once"))]].concat();
         Plan { idempotency_key: Some(key), ..Plan::new(payer, Purpose::Errand, steps) }

@@ -17,6 +17,9 @@ pub fn proofs_have_quorums(record: &Record) -> Finding {
         let violation = || format!("{} has only {:?}", describe(call), call.proof);
         finding.expect(call.shards.iter().all(has_quorum), violation);
     }
+    let unproved = |call: &&Call| call.answer == Answer::Read && call.writes().next().is_some();
+    let unproved = record.calls.iter().filter(unproved);
+    finding.violations.extend(unproved.map(|call| format!("{} wrote unproved", describe(call))));
     finding
 }
 
@@ -60,7 +63,7 @@ pub fn at_most_once(record: &Record) -> Finding {
         }
     }
     for call in record.calls.iter().filter(|call| call.purpose != Purpose::Forbidden) {
-        if matches!(call.answer, Answer::Taken(_) | Answer::AlreadySaved) {
+        if matches!(call.answer, Answer::Taken(_)) || call.answer.is_key_spent() {
             let lost = prizes(call).iter().any(|prize| winners.contains_key(prize));
             finding.expect(lost, || format!("{} lost to no one", describe(call)));
         }

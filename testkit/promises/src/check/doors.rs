@@ -40,7 +40,7 @@ pub fn errands_pay_once(record: &Record) -> Finding {
     let mut finding = Finding::default();
     for calls in requests(record).into_values().filter(|it| it[0].purpose == Purpose::Errand) {
         let paid = calls.iter().filter(|call| call.committed()).count();
-        let told = calls.iter().any(|it| matches!(it.answer, Answer::Saved | Answer::AlreadySaved));
+        let told = calls.iter().any(|it| it.answer == Answer::Saved || it.answer.is_key_spent());
         finding.evidence += calls.iter().filter(|call| call.orphaned).count();
         if paid != 1 || !told {
             let told = if told { "" } else { ", and its payer was never told" };
@@ -57,6 +57,25 @@ pub fn repeats_get_the_first_proof(record: &Record) -> Finding {
         for repeat in calls.iter().filter(|call| call.repeats.is_some()) {
             let is_first = calls.iter().any(|it| it.committed() && it.stamp == repeat.repeats);
             finding.expect(is_first, || format!("{} got {:?}", describe(repeat), repeat.repeats));
+        }
+    }
+    finding
+}
+
+/// Only the refusals of other content count as evidence.
+pub fn keys_stand_for_one_request(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    for calls in requests(record).into_values() {
+        let Some(first) = calls.iter().find(|call| call.committed()) else { continue };
+        for call in calls.iter().filter(|call| call.answer.is_key_spent()) {
+            let is_refused = call.answer == Answer::KeyReused;
+            finding.evidence += usize::from(is_refused);
+            if is_refused == (call.request == first.request) {
+                let (asked, saved) = (&call.request, &first.request);
+                finding
+                    .violations
+                    .push(format!("{} asked {asked:?} after {saved:?}", describe(call)));
+            }
         }
     }
     finding

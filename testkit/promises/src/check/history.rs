@@ -3,7 +3,7 @@
 //! The documents say that stamp order is a serial order. That claim is used as a witness and is not
 //! trusted: if running the transactions one by one in that order gives every read, they are serializable.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, NodeIndex};
@@ -12,15 +12,15 @@ use super::{Finding, describe};
 use crate::record::{Answer, Call, Held, Purpose, Record, Stamp, Write};
 
 pub fn serializable(record: &Record) -> Finding {
-    replay(record, |purpose| purpose.snapshot().is_none() && purpose != Purpose::ReadBack)
+    replay(record, |call| call.purpose.snapshot().is_none() && call.purpose != Purpose::ReadBack)
 }
 
 pub fn snapshots_are_exact(record: &Record) -> Finding {
-    replay(record, |purpose| purpose.snapshot().is_some())
+    replay(record, |call| call.purpose.snapshot().is_some())
 }
 
 pub fn writes_survive(record: &Record) -> Finding {
-    let mut finding = replay(record, |purpose| purpose == Purpose::ReadBack);
+    let mut finding = replay(record, |call| call.purpose == Purpose::ReadBack);
     let read_backs = committed(record).filter(|call| call.purpose == Purpose::ReadBack);
     let read: BTreeSet<_> = read_backs.flat_map(Call::reads).map(|(key, _)| key).collect();
     let written: BTreeSet<_> =
@@ -30,15 +30,56 @@ pub fn writes_survive(record: &Record) -> Finding {
     finding
 }
 
-/// Covers every attempt, even those that went on to conflict.
+/// Only the calls that shared a proof count as evidence. One that failed may have been in the
+/// batch too, to have its reads checked, but is given no proof by which to tell.
+pub fn batches_run_in_turn(record: &Record) -> Finding {
+    let mut finding = Finding { evidence: 0, ..replay(record, |call| call.batch.is_some()) };
+    let mut sharing = BTreeMap::<_, usize>::new();
+    for call in committed(record) {
+        *sharing.entry(call.stamp).or_default() += 1;
+    }
+    for call in committed(record) {
+        let Some(said) = call.batch.and_then(|batch| batch.calls) else { continue };
+        let found = sharing[&call.stamp];
+        if said.max(found) > 1 {
+            let is_beside = |it: &&Call| {
+                it.member == call.member
+                    && it.batch.is_some()
+                    && !it.committed()
+                    && it.span.start <= call.span.end
+                    && call.span.start <= it.span.end
+            };
+            let failed = record.calls.iter().filter(is_beside).count();
+            finding.expect((found..=found + failed).contains(&said), || {
+                format!(
+                    "{} is 1 of {found} saved and {failed} failed, not of {said}",
+                    describe(call)
+                )
+            });
+        }
+    }
+    finding
+}
+
+/// Covers every attempt, even those that went on to conflict. A batched one may also see what
+/// its own member's batched calls have written, and the replay judges that if it commits.
 pub fn reads_are_committed(record: &Record) -> Finding {
     let writers = writers(record);
+    let mut queued = HashSet::new();
+    for call in record.calls.iter().filter(|call| call.batch.is_some()) {
+        for (key, write) in call.attempts.iter().flat_map(|attempt| &attempt.writes) {
+            if let Write::Put(text) = write {
+                queued.insert((call.member, key, text));
+            }
+        }
+    }
     let mut finding = Finding::default();
     for call in &record.calls {
         for (key, held) in call.attempts.iter().flat_map(|attempt| &attempt.reads) {
             if let Held::Text(text) = held {
                 let violation = || format!("{} read {text:?} from {key}", describe(call));
-                finding.expect(writers.contains_key(&(key, text)), violation);
+                let is_own = call.batch.is_some() && queued.contains(&(call.member, key, text));
+                finding.expect(is_own || writers.contains_key(&(key, text)), violation);
             }
         }
     }
@@ -52,7 +93,8 @@ pub fn respects_real_time(record: &Record) -> Finding {
             || call.checked_at.is_some()
             || (call.purpose == Purpose::LoneRead && call.answer == Answer::Read)
     };
-    let calls: Vec<&Call> = record.calls.iter().filter(is_ordered).collect();
+    let mut calls: Vec<&Call> = record.calls.iter().filter(is_ordered).collect();
+    calls.sort_by_key(|call| call.turn());
     let mut graph = Graph::new();
     for _ in &calls {
         graph.add_node(());
@@ -72,23 +114,25 @@ pub fn committed(record: &Record) -> impl Iterator<Item = &Call> {
     record.calls.iter().filter(|call| call.committed())
 }
 
-/// The stamp that committed each text under each key.
+/// The stamp that committed each text under each key. A batch commits only its last.
 pub type Writers<'a> = HashMap<(&'a String, &'a String), Stamp>;
 
 pub fn writers(record: &Record) -> Writers<'_> {
-    let mut writers = Writers::new();
-    for call in committed(record) {
+    let mut calls: Vec<&Call> = committed(record).collect();
+    calls.sort_by_key(|call| call.turn());
+    let mut last = BTreeMap::new();
+    for call in calls {
         for (key, write) in call.writes() {
             if let (Write::Put(text) | Write::Create(text), Some(stamp)) = (write, call.stamp) {
-                writers.insert((key, text), stamp);
+                last.insert((key, stamp), text);
             }
         }
     }
-    writers
+    last.into_iter().map(|((key, stamp), text)| ((key, text), stamp)).collect()
 }
 
 /// Runs all that committed on a map, in stamp order, and compares the reads of the `judged` calls.
-fn replay(record: &Record, judged: impl Fn(Purpose) -> bool) -> Finding {
+fn replay(record: &Record, judged: impl Fn(&Call) -> bool) -> Finding {
     let place = |call: &Call| match call.purpose {
         Purpose::Snapshot(ts) | Purpose::Revisit(ts) if call.answer == Answer::Read => {
             Some(Stamp { ts, id: [0; 32] })
@@ -98,11 +142,11 @@ fn replay(record: &Record, judged: impl Fn(Purpose) -> bool) -> Finding {
         _ => call.place(),
     };
     let mut calls: Vec<&Call> = record.calls.iter().filter(|call| place(call).is_some()).collect();
-    calls.sort_by_key(|call| place(call));
+    calls.sort_by_key(|call| (place(call), call.turn()));
     let mut state = HashMap::<&String, Held>::new();
     let mut finding = Finding::default();
     for call in calls {
-        for (key, read) in call.reads().filter(|_| judged(call.purpose)) {
+        for (key, read) in call.reads().filter(|_| judged(call)) {
             let held = state.get(key).unwrap_or(&Held::Nothing);
             let violation = || format!("{} read {read:?} from {key}, not {held:?}", describe(call));
             finding.expect(read == held, violation);

@@ -5,6 +5,7 @@ mod charter;
 mod doors;
 mod feeds;
 mod history;
+mod money;
 mod progress;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ type Check = fn(&Record) -> Finding;
 /// A promise, what is counted as evidence for it, and its check.
 type Promise = (&'static str, &'static str, Check);
 
-const CORE: [Promise; 15] = [
+const CORE: [Promise; 16] = [
     ("A proof has a quorum of every shard", "proofs", answers::proofs_have_quorums),
     ("A proof verifies offline, unless altered", "proofs", answers::proofs_verify_offline),
     ("Outcomes can be learned, and never change", "outcomes", answers::outcomes_are_final),
@@ -36,15 +37,23 @@ const CORE: [Promise; 15] = [
     ("A minority answers nothing", "calls", answers::minorities_answer_nothing),
     ("With a quorum, transactions end in seconds", "calls", progress::transactions_end),
     ("With a quorum, unopposed ones are saved", "calls", progress::unopposed_are_saved),
+    ("Four replicas go on beside a silent liar", "calls", progress::four_go_on),
     ("Replicas stay up, and come back", "recoveries", progress::replicas_come_back),
     ("Records stay in their region", "disks", answers::records_stay_in_region),
 ];
 
-const DOORS: [Promise; 4] = [
+const RACES: [Promise; 3] = [
+    ("A batch is its calls, run in turn", "batched calls", history::batches_run_in_turn),
+    ("No account passes its credit limit", "denials", money::credit_limits_hold),
+    ("A payment's record matches its transfer", "denials", money::receipts_match_transfers),
+];
+
+const DOORS: [Promise; 5] = [
     ("Every door answers, and as documented", "calls", doors::answers_are_documented),
     ("A gateway does nothing without its token", "denials", doors::tokens_are_needed),
     ("A payment outlives its caller, exactly once", "killed callers", doors::errands_pay_once),
     ("A repeat gets the first one's proof", "proofs", doors::repeats_get_the_first_proof),
+    ("A reused key is told apart from a repeat", "reused keys", doors::keys_stand_for_one_request),
 ];
 
 const FEEDS: [Promise; 5] = [
@@ -92,7 +101,8 @@ impl Finding {
 }
 
 pub fn all(record: &Record, timed: bool) -> Vec<(&'static str, &'static str, Finding)> {
-    let promises = [&CORE[..], &DOORS, &FEEDS, &CHARTER, if timed { &TIMED } else { &[] }].concat();
+    let promises =
+        [&CORE[..], &RACES, &DOORS, &FEEDS, &CHARTER, if timed { &TIMED } else { &[] }].concat();
     promises.into_iter().map(|(promise, unit, check)| (promise, unit, check(record))).collect()
 }
 

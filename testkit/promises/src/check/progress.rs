@@ -12,7 +12,7 @@ const LAG_LIMIT: Duration = Duration::from_secs(10);
 
 /// A contended transaction may end in a conflict, but must end, and must know how.
 pub fn transactions_end(record: &Record) -> Finding {
-    let mut finding = judge(record, &[Purpose::Contended], is_main);
+    let mut finding = judge(record, &[Purpose::Contended, Purpose::Debit], is_main);
     let hung = record.calls.iter().filter(|call| call.answer == Answer::Never);
     finding.violations.extend(hung.map(describe));
     finding
@@ -21,6 +21,14 @@ pub fn transactions_end(record: &Record) -> Finding {
 /// Without this, a cluster that aborted everything would pass.
 pub fn unopposed_are_saved(record: &Record) -> Finding {
     judge(record, &[Purpose::Private], is_main)
+}
+
+/// Only a call that has no rival is judged, for any other may meet a tie.
+pub fn four_go_on(record: &Record) -> Finding {
+    judge(record, &[Purpose::Private], |record, call| {
+        let began_in = |span: &Span| (span.start..span.end).contains(&call.span.start);
+        is_main(record, call) && record.with_four.iter().any(began_in)
+    })
 }
 
 /// The same two promises, for the calls through the doors and those while the charter changes.
@@ -128,8 +136,9 @@ fn promised(record: &Record, purpose: Purpose) -> impl Iterator<Item = &Call> {
 fn ended_well(call: &Call) -> bool {
     let decided = match call.answer {
         Answer::Saved => true,
+        Answer::Conflict | Answer::Denied if call.purpose == Purpose::Debit => true,
         Answer::Read => call.checked_at.is_some(),
-        Answer::Conflict | Answer::Taken(_) | Answer::AlreadySaved => {
+        Answer::Conflict | Answer::Taken(_) | Answer::AlreadySaved | Answer::KeyReused => {
             call.purpose == Purpose::Contended
         }
         _ => false,

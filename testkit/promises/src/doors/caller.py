@@ -74,11 +74,13 @@ def make(plan, id):
     except (ledgerline.Conflict, ledgerline.Denied) as error:
         reply = {"answer": type(error).__name__}
     except (ledgerline.Unavailable, ledgerline.Expired) as error:
+        if isinstance(error, ledgerline.Expired) and plan["purpose"] != {"Snapshot": 0}:
+            raise
         reply = {"answer": {"Refused": str(error)}}
     except ledgerline.AlreadyExists as error:
         reply = {"answer": {"Taken": error.key}}
     except (ledgerline.AlreadySaved, ledgerline.KeyReused) as error:
-        reply = {"answer": "AlreadySaved", "header": error.proof and error.proof.header.hex()}
+        reply = {"answer": type(error).__name__, "header": error.proof and error.proof.header.hex()}
     except ledgerline.Unknown as error:
         reply = {"answer": "Unknown", "header": error.header.hex()}
     say(attempts=attempts, **reply)

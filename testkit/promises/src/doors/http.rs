@@ -72,7 +72,7 @@ impl Gateway {
                 if let Some(header) = problem.body.get("header") {
                     made.call.repeats = Some(calls::stamp(&decode(header)?));
                 }
-                Answer::AlreadySaved
+                Answer::KeyReused
             }
             ("denied", 403) => Answer::Denied,
             ("unauthorized", 401) if plan.purpose == Purpose::Trespass => Answer::Denied,

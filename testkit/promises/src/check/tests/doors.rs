@@ -4,7 +4,8 @@ use crate::check::doors::*;
 
 const ORPHAN: usize = 0;
 const REPEAT: usize = 1;
-const TRESPASS: usize = 2;
+const REUSE: usize = 2;
+const TRESPASS: usize = 3;
 
 fn honest() -> Record {
     use {Answer::*, Purpose::*};
@@ -15,7 +16,8 @@ fn honest() -> Record {
     let orphan =
         Call { orphaned: true, rulings: vec![Ruling::Committed], ..errand(ORPHAN, Unknown) };
     let repeat = Call { repeats: orphan.stamp, ..errand(REPEAT, AlreadySaved) };
-    let mut calls = vec![orphan, repeat, call(TRESPASS, (Trespass, Denied), &[], &[])];
+    let reuse = Call { request: Some("other".into()), ..errand(REUSE, KeyReused) };
+    let mut calls = vec![orphan, repeat, reuse, call(TRESPASS, (Trespass, Denied), &[], &[])];
     for door in Door::ALL {
         for how in [(Private, Saved), (LoneRead, Read), (Snapshot(1), Read), (Forbidden, Denied)] {
             calls.push(Call { door: Some(door), ..call(calls.len(), how, &[], &[]) });
@@ -54,7 +56,18 @@ fn a_payment_made_twice_or_never_or_left_in_doubt() {
     let catches = |doctor: fn(&mut Record)| catches_in(honest(), errands_pay_once, doctor);
     catches(|record| record.calls[REPEAT].answer = Answer::Saved);
     catches(|record| record.calls[ORPHAN].rulings.clear());
-    catches(|record| record.calls[REPEAT].answer = Answer::Conflict);
+    catches(|record| {
+        record.calls[REPEAT].answer = Answer::Conflict;
+        record.calls[REUSE].answer = Answer::Conflict;
+    });
+}
+
+#[test]
+fn other_content_taken_for_a_repeat_or_a_repeat_for_other_content() {
+    let catches =
+        |doctor: fn(&mut Record)| catches_in(honest(), keys_stand_for_one_request, doctor);
+    catches(|record| record.calls[REUSE].answer = Answer::AlreadySaved);
+    catches(|record| record.calls[REPEAT].answer = Answer::KeyReused);
 }
 
 #[test]

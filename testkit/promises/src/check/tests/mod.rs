@@ -3,6 +3,7 @@
 mod charter;
 mod doors;
 mod feeds;
+mod races;
 mod timed;
 
 use std::time::Duration;
@@ -92,6 +93,7 @@ fn honest() -> Record {
             span: seconds(68, 75),
             dark: Some(seconds(69, 72)),
         }],
+        with_four: vec![seconds(39, 45)],
         recoveries: vec![Recovery { after: "Kill".into(), span: seconds(72, 75), missing: vec![] }],
         offline_checks: vec![OfflineCheck {
             call: 0,
@@ -166,6 +168,20 @@ fn the_honest_record_keeps_every_promise_and_an_empty_one_keeps_none() {
 fn a_proof_short_of_a_vote_or_a_shard() {
     catches(proofs_have_quorums, |record| record.calls[WRITER].proof[0].1 = Signed::Replicas(3));
     catches(proofs_have_quorums, |record| record.calls[WRITER].proof.truncate(1));
+}
+
+#[test]
+fn a_write_that_returns_as_a_reader_does() {
+    catches(proofs_have_quorums, |record| record.calls[WRITER].answer = Answer::Read);
+}
+
+#[test]
+fn four_replicas_that_refuse_or_wait_for_a_fifth() {
+    catches(four_go_on, |record| record.calls[PRIVATE].answer = Answer::Unknown);
+    catches(four_go_on, |record| {
+        record.outages.push(Outage { shards: [].into(), span: seconds(39, 47), dark: None });
+        record.calls[PRIVATE].span = seconds(40, 46);
+    });
 }
 
 #[test]
