@@ -33,7 +33,7 @@ removed it (b12d884). These counts are of the five-vote commit, on a busy machin
 | Harbor at 1,000/s on 2 shards, `--faults wipe` | 20 | 0 |
 | `--traffic zipf` at 300/s on 1 shard, `--faults wipe` | 20 | 0 |
 | Harbor at 500/s on 1 shard, 6% from members that stall and equivocate, `--faults pause-each,kill-each` | 24 | 7, each until its outage ended |
-| the simulator, whose members and liars collude on a few keys | 1,199 | a tie in 171 runs |
+| the simulator, whose members and liars collude on a few keys | 100,000 | a tie in 15,436 runs |
 
 The benchmark sees only a tie that outlasts its epoch's close. After a wipe every tie does, so the first two rows are
 exact, and the third is a lower bound.
@@ -43,7 +43,8 @@ costs every commit two more hops whenever a liar is silent or votes abort: p50 w
 10,000/s no longer held. It also came closer to the limit of 1 s in an outage. A tie harms only its keys and the seals,
 and only during a second fault. We kept five. **The price** is that a hostile member and a liar can stop a shard's seals
 for as long as another of its replicas is out, and for good if that one has lost its disk, until operators waive its
-fence.
+fence. An attack on the code then found a second price, which six would not have:
+[an outage in another shard](../docs/threat-model.md#an-outage-in-another-shard) can hold up a vote of 3 to 2.
 
 ## What the design had missed
 
@@ -57,7 +58,7 @@ The design had been searched by a model that left out fetching, spilling, clocks
 | Anyone could use a liar's abort vote to appeal, and so abort all that waited | reading | Only the author may, within the grace |
 | Two aborts no longer justify an abort, so a part withheld from 2 replicas holds its keys for a whole grace | attack 44 | Two that still lack it after the grace have it charged |
 | Two replicas in a run of empty epochs waited for a third source, or for seals that the two others had pruned | the simulator, once in 100,000 | They copy from two once those have pruned (60a7a38) |
-| A wiped disk, beside a liar that voted for both of two rivals, leaves a tie even though the liar answers | the simulator | **Not mended.** It takes the waiver. Before, any five votes justified something |
+| A wiped disk, beside a liar that voted for both of two rivals, leaves a tie even though the liar answers | the simulator, 244 times in 100,000 | **Not mended.** It takes the waiver. Before, any five votes justified something |
 
 The drafts that the model had broken are now planted bugs, in `testkit/sim/planted/quorums.toml`.
 

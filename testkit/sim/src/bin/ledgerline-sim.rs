@@ -73,7 +73,8 @@ fn main() -> ExitCode {
         println!("\n{first}");
     }
     let unreached = sweep.coverage.unreached();
-    let has_gaps = sweep.passed >= THOROUGH_SEEDS && !unreached.is_empty();
+    let draws_everything = options.from < random::OUTAGES_FROM;
+    let has_gaps = draws_everything && sweep.passed >= THOROUGH_SEEDS && !unreached.is_empty();
     if has_gaps {
         println!("\nFAILED: no seed reached {}", unreached.join("; "));
     }
