@@ -176,7 +176,12 @@ impl Auditor {
                 let ack = Statement::Ack { stamp, view, decision };
                 self.support(case, signer.shard, &[ack]) >= CONFIRMING_ACKS
             }
-            Statement::ViewChange { view, past, .. } => case.is_owned_up_to(signer, view, past),
+            Statement::ViewChange { view, past, .. } => {
+                let names = |it| past.acked.of(it).is_some() || past.confirmed.of(it).is_some();
+                let mut named =
+                    [Decision::Commit, Decision::Abort].into_iter().filter(|it| names(*it));
+                named.all(|it| self.justified(case, it)) && case.is_owned_up_to(signer, view, past)
+            }
             Statement::Report(_) | Statement::Position(_) => false,
         }
     }

@@ -105,8 +105,8 @@ async fn a_transaction_that_is_dropped_after_it_was_sent_is_still_finished() {
     let mut cluster = start(1);
     let client = cluster.client(0).await;
     put(&client, "rec/r0/g/x", "first").await;
-    // With one replica gone it takes the slow path, so there is a second round left to drive.
-    cluster.kill(common::replica(0, 0)).unwrap();
+    // With two replicas gone it takes the slow path, so there is a second round left to drive.
+    cluster.kill_together(&[0, 1].map(|seat| common::replica(0, seat))).unwrap();
     let before = client.verifications();
 
     let mut saving = Box::pin(put(&client, "rec/r0/g/x", "second"));
