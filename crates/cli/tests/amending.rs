@@ -111,6 +111,7 @@ async fn members_come_and_go_keys_rotate_and_tables_change_while_transactions_go
     for retired in [&expelled, &rotated] {
         let turned_away = Err(Outage::Rejected(Rejection::UnknownKey).into());
         assert_eq!(retired.get(format!("{KEY}-not-cached")).await, turned_away);
+        assert!(retired.get(KEY).await.is_err(), "nor is it given what it has cached");
         assert!(put(retired, KEY).await.is_err());
     }
     let newcomer = Client::connect(chain.clone(), &new_key(1)).await.unwrap();
