@@ -48,11 +48,11 @@ pub(crate) struct ConcurrencyLimit(Arc<Mutex<State>>);
 pub(crate) struct Slots {
     limit: ConcurrencyLimit,
     /// Locked while the attempt waits, so that its concurrent reads take one place in one line.
-    standing: tokio::sync::Mutex<Standing>,
+    priority: tokio::sync::Mutex<Priority>,
 }
 
 #[derive(Clone, Copy)]
-struct Standing {
+struct Priority {
     rank: Rank,
     ticket: Option<Ticket>,
 }
@@ -123,7 +123,7 @@ impl ConcurrencyLimit {
 
     /// For a new attempt, which holds none yet.
     pub fn slots(&self, rank: Rank) -> Arc<Slots> {
-        Arc::new(Slots { limit: self.clone(), standing: Standing { rank, ticket: None }.into() })
+        Arc::new(Slots { limit: self.clone(), priority: Priority { rank, ticket: None }.into() })
     }
 
     /// Notes a round trip that no other transaction held up.
@@ -148,9 +148,9 @@ impl Slots {
     /// Adds a slot in each of `shards` where it has none, waiting for no longer than `patience`.
     pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
         let give_up = tokio::time::Instant::now() + patience;
-        let mut standing = self.standing.lock().await;
+        let mut priority = self.priority.lock().await;
         let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
-        let joined = self.limit.lock().join(*standing, &scopes, Instant::now());
+        let joined = self.limit.lock().join(*priority, &scopes, Instant::now());
         let ticket = match joined {
             Ok(ticket) => ticket,
             Err(mut turn) => loop {
@@ -163,14 +163,14 @@ impl Slots {
                 }
             },
         };
-        *standing = Standing { rank: Rank::Begun, ticket: Some(ticket) };
+        *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
         Ok(())
     }
 }
 
 impl Drop for Slots {
     fn drop(&mut self) {
-        if let Some(ticket) = self.standing.get_mut().ticket {
+        if let Some(ticket) = self.priority.get_mut().ticket {
             self.limit.lock().release(ticket, Instant::now());
         }
     }
@@ -193,7 +193,7 @@ impl State {
     /// it to all of its scopes, full or not.
     fn join(
         &mut self,
-        Standing { rank, ticket }: Standing,
+        Priority { rank, ticket }: Priority,
         wanted: &[Scope],
         now: Instant,
     ) -> Result<Ticket, oneshot::Receiver<Ticket>> {
@@ -322,14 +322,14 @@ mod tests {
 
     const A: Scope = Scope::Shard(ShardId(0));
     const B: Scope = Scope::Shard(ShardId(1));
-    const NEW: Standing = Standing { rank: Rank::New, ticket: None };
+    const NEW: Priority = Priority { rank: Rank::New, ticket: None };
 
     fn ms(milliseconds: u64) -> Duration {
         Duration::from_millis(milliseconds)
     }
 
-    fn begun(ticket: Ticket) -> Standing {
-        Standing { rank: Rank::Begun, ticket: Some(ticket) }
+    fn begun(ticket: Ticket) -> Priority {
+        Priority { rank: Rank::Begun, ticket: Some(ticket) }
     }
 
     /// Both shards have a limit of 1, and the ticket fills `A`.

@@ -5,7 +5,7 @@ use ledgerline_protocol::{Key, KeyRange, Value};
 
 use crate::{Client, Error, Snapshot, Transaction};
 
-/// A stretch of one index, across all shards.
+/// A range of one index, across all shards.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
     /// Such as `status.by_provider`.

@@ -92,7 +92,7 @@ impl From<&Contents> for Value {
     }
 }
 
-/// A stretch of keys, and the version of all that it held. A commit can name it, as it is.
+/// A key range, and the version of all that it held. A commit can name it, as it is.
 #[derive(PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Scanned {

@@ -123,7 +123,7 @@ pub struct Scan {
 pub struct Page {
     /// In the order of their keys.
     items: Vec<Item>,
-    /// The stretch of which these are all the records.
+    /// The key range of which these are all the records.
     scanned: Scanned,
     /// If so, scan again with `after` set to `scanned.through`.
     more: bool,

@@ -71,7 +71,7 @@ impl Coordinator {
     }
 
     /// That is when a replica without the part can be made to vote. One whose clock is behind ours
-    /// ignores that request, so an author repeats it soon, or it would seem to have deserted.
+    /// ignores that request, so an author repeats it soon, or it would seem to have stalled.
     pub(super) fn retry_when_grace_ends(&mut self, now: Timestamp) {
         let by_our_clock = self.grace_ends + GRACE_MARGIN;
         if now < by_our_clock {

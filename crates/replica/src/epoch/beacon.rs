@@ -9,7 +9,7 @@ use crate::txn::Transactions;
 
 /// What peers' reports and votes depend on, and so hear of without waiting for a heartbeat.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct Standing {
+pub(super) struct Announced {
     pub settled: Epoch,
     /// Our fence, while we serve and our key is not about to lose its seat.
     votes_after: Option<Timestamp>,
@@ -24,8 +24,8 @@ impl Epochs {
         let stays = cx.clock + cx.charter.timing().epoch() < cx.gate.tenure.retired_at();
         let votes_after =
             (cx.phase() == Phase::Serving && stays).then_some(cx.gate.hard_state().fence);
-        let standing = Standing { settled, votes_after };
-        if std::mem::replace(&mut self.standing, standing) != standing {
+        let announced = Announced { settled, votes_after };
+        if std::mem::replace(&mut self.announced, announced) != announced {
             self.send_beacons(cx);
         }
     }
@@ -42,8 +42,8 @@ impl Epochs {
             sealed: self.newest_seal(cx).map(|seal| seal.report.epoch).unwrap_or_default(),
             applied,
             oldest: cx.ledger.metadata().oldest,
-            settled: self.standing.settled,
-            votes_after: self.standing.votes_after.unwrap_or(Timestamp::NEVER),
+            settled: self.announced.settled,
+            votes_after: self.announced.votes_after.unwrap_or(Timestamp::NEVER),
         };
         for peer in cx.me.peers() {
             cx.effects.tell_after_sync(peer, Peer::Beacon(beacon));

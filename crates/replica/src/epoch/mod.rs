@@ -18,7 +18,7 @@ pub(crate) struct Epochs {
     /// Seals of epochs that are not applied yet.
     seals: BTreeMap<Epoch, Seal>,
     reports: seal::Reports,
-    standing: beacon::Standing,
+    announced: beacon::Announced,
     applying: Option<apply::Applying>,
     archive: archive::Archive,
 }

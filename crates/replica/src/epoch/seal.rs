@@ -193,7 +193,7 @@ impl Epochs {
 
     fn needs_no_late_vote(&self, cx: &Context) -> Epoch {
         let mut settled = cx.peers.settled();
-        settled.insert(cx.me.seat, self.standing.settled);
+        settled.insert(cx.me.seat, self.announced.settled);
         seal_rules::needs_no_late_vote(&settled)
     }
 

@@ -89,7 +89,7 @@ events! {
     FullCopy "full_copy",
     /// Copied a page that was not the last of its kind.
     FullPageCopied "full_page_copied",
-    /// A copy of the data began on a further stretch of keys, beside the others.
+    /// A copy of the data began on a further key range, beside the others.
     CopySplit "copy_split",
     /// A copy went on from a newer snapshot than it began with.
     SnapshotChanged "snapshot_changed",

@@ -1,4 +1,4 @@
-//! The front door: the guards that every message passes, and the handler that each goes to.
+//! The guards that every message passes, and the handler that each goes to.
 
 use ledgerline_protocol::{
     Address, Header, Message, Party, Peer, Refusal, ReplicaId, Reply, Request, Subject, Tag,

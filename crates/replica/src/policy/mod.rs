@@ -1,7 +1,7 @@
 //! What holds a hostile party back. It can refuse a request, delay a vote or have us vote abort, and
 //! nothing else, so only promise 4 rests on it. Section 5 of the protocol.
 //!
-//! [`Policy`] is the one door, and `limits` has every number. Behind the door:
+//! [`Policy`] is the only way in, and `limits` has every number. It is made of:
 //!
 //! | | limits, for each party |
 //! |---|---|

@@ -18,7 +18,7 @@ const BEHIND_BYTES: usize = 16 << 20;
 const FULL_TIMES: usize = 4;
 
 /// Something to do once RocksDB has all the batches before it, and none after.
-pub type Errand = Box<dyn FnOnce() + Send>;
+pub type Callback = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 struct Queue {
@@ -27,7 +27,7 @@ struct Queue {
     /// How many batches have left.
     written: u64,
     /// Each with the value of `written` at which it is due.
-    errands: VecDeque<(u64, Errand)>,
+    callbacks: VecDeque<(u64, Callback)>,
     is_closed: bool,
 }
 
@@ -65,15 +65,15 @@ impl Backlog {
         self.grown.notify_one();
     }
 
-    /// Runs `errand` as soon as the batches that are here now have left.
-    pub fn when_written(&self, errand: Errand) {
+    /// Runs `callback` as soon as the batches that are here now have left.
+    pub fn when_written(&self, callback: Callback) {
         let mut queue = self.lock();
         if queue.batches.is_empty() {
             drop(queue);
-            return errand();
+            return callback();
         }
         let due = queue.queued();
-        queue.errands.push_back((due, errand));
+        queue.callbacks.push_back((due, callback));
     }
 
     pub fn is_behind(&self) -> bool {
@@ -105,11 +105,11 @@ impl Backlog {
             let mut queue = self.lock();
             queue.batches.pop_front();
             (queue.bytes, queue.written) = (queue.bytes - batch.bytes(), queue.written + 1);
-            let due = queue.errands.partition_point(|(due, _)| *due <= queue.written);
-            let errands: Vec<_> = queue.errands.drain(..due).collect();
+            let due = queue.callbacks.partition_point(|(due, _)| *due <= queue.written);
+            let callbacks: Vec<_> = queue.callbacks.drain(..due).collect();
             drop(queue);
             self.shrunk.notify_all();
-            errands.into_iter().for_each(|(_, errand)| errand());
+            callbacks.into_iter().for_each(|(_, callback)| callback());
         }
     }
 

@@ -75,7 +75,7 @@ impl Batch {
         }
     }
 
-    /// The stretches of `range` that it does not clear, in order.
+    /// The pieces of `range` that it does not clear, in order.
     fn spared<'a>(&'a self, range: Range<&'a [u8]>) -> Vec<Range<&'a [u8]>> {
         let (mut spared, mut from) = (Vec::new(), range.start);
         for cleared in &self.cleared {

@@ -20,7 +20,7 @@ const READER: MemberId = MemberId(0);
 /// A hash of each shard's store at each epoch, and who was the first to hold it.
 pub(super) type States = BTreeMap<(ShardId, Epoch), (u64, ReplicaId)>;
 
-// The next two know the layout of the replica's store, which is in its `rows.rs`.
+// The next two know the layout of the replica's store, which is in its `state/schema.rs`.
 
 pub(super) fn is_record_row(key: &[u8]) -> bool {
     key.starts_with(b"drec/")
