@@ -83,6 +83,22 @@ latency, witnesses and excuses, a cap on queueing behind oneself, finishers and 
 stuck transactions, lock time, room, finishers and token buckets. The lines are those of `policy/`, the finishers and the waiting, and of what they replaced.
 **There are more of them**, where we had hoped for fewer. The transport also gained about 50 lines and 4 constants.
 
+## An independent attack
+
+Someone who wrote none of this redid the sum, and attacked it in the simulator. Three scripts kept a seal over 6 s old.
+
+| attack | why it worked | the limit that ends it |
+|---|---|---|
+| 46: 50 members of 150 keep over 256 decoys urgent at 3 replicas, and deliver each just inside the grace. One deserted read then holds the seal | The sum says that nothing joins a closed epoch. But urgent work went first, and there is no end to that. The decoys commit, so no window shrinks | Closed epochs go first |
+| 46: the same, after a second's trouble has made one transaction stuck | What is stuck was last in line, for good | Up to 32 finishers are kept for it |
+| 47: replicas are paused for a minute while leases are being renewed, and a crowd deserts as they resume | The pause was measured as a round trip. The estimate recovers, but timers that were set meanwhile do not | No answer counts for more than a lease |
+
+The lesson of 46 is that a bound on how much is in line says nothing about one entry's wait, unless nothing can pass it.
+
+What did not work: appealing readers against an add, which gets no reservation (the slowest of 66 took 0.9 s). On paper, a liar cannot stretch the round trip, which is that of the
+third fastest of five peers. Two attacks work and are [left as limits](../docs/threat-model.md#what-is-not-promised). With the shared room full of junk, a member's fifth write of 1 MiB in a row
+was refused. And a replica's word that it lacks a part is never taken back, so a liar and two replicas that got the part 20 ms late got an honest member charged, for a commit that took 145 ms.
+
 ## What is left open
 
 - Lock time is learned one member at a time, and only when someone waits. So every hostile member gets at least one stall of a grace in each shard.

@@ -32,7 +32,7 @@ pub(super) const WAIT_GRACES: u32 = 2;
 /// a part may wait for a slot, which outlasts a holder that waits for a key.
 pub(super) const IDLE_GRACES: f64 = 2.5;
 
-/// The same if it is in someone's way, in round trips to our peers, which no member can stretch. But
+/// The same if it is in someone's way, in round trips to our peers, which only load can stretch. But
 /// it is at least this share of the grace.
 pub(super) const URGENT_ROUND_TRIPS: u32 = 2;
 pub(super) const URGENT_GRACES: f64 = 0.025;

@@ -25,6 +25,7 @@ use ledgerline_protocol::{
     Decision, Header, MemberId, Part, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
 };
 
+use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
@@ -240,8 +241,14 @@ impl Policy {
         if is_needed { FINISHERS } else { (FINISHERS as f64 / 2.0 / load).ceil() as usize }
     }
 
+    /// How many more may run for what is stuck, which is last in line and may hold up a seal.
+    pub fn finishers_kept_for_stuck(&self) -> usize {
+        self.finishers(false).div_ceil(4)
+    }
+
+    /// An answer that outlasted the lease measures a pause, and would stretch timers by as much.
     pub fn note_round_trip(&mut self, took: Duration) {
-        self.round_trip = (self.round_trip + took) / 2;
+        self.round_trip = (self.round_trip + took.min(LEASE)) / 2;
     }
 
     /// A `wait` for other replicas, stretched if they are slow to answer.

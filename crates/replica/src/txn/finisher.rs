@@ -23,10 +23,12 @@ use crate::safety::vote_rules::Lock;
 /// The order in which transactions are finished.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Need {
-    /// Someone is waiting for its keys.
-    Urgent,
-    /// The seal of this epoch will wait for it.
+    /// It holds up the seal of this closed epoch. Nothing can join those, so nothing can pass it.
     Seal(Epoch),
+    /// Someone is waiting for its keys. Members can make any number of those, one after another.
+    Urgent,
+    /// It is of this epoch, and in no one's way yet.
+    Idle(Epoch),
     /// It has failed before, and any number of those may be waiting for a shard that is down.
     Stuck,
 }
@@ -41,17 +43,27 @@ pub(super) struct Finishers {
     fresh: VecDeque<(Timestamp, Stamp)>,
     /// Those that are due, by need and then by our turn, so that each replica begins with its own.
     line: BTreeSet<(Need, u32, Stamp)>,
+    /// The stuck ones that have the finishers which are kept for them.
+    retried: BTreeSet<Stamp>,
 }
 
 impl Finishers {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Finishers {
-        let (tags, headers, proving, fresh, line) = Default::default();
-        Finishers { session: Session::new(charter, seed), tags, headers, proving, fresh, line }
+        let (tags, headers, proving, fresh, line, retried) = Default::default();
+        let session = Session::new(charter, seed);
+        Finishers { session, tags, headers, proving, fresh, line, retried }
     }
 
     fn next_in_line(&mut self, cx: &Context) -> Option<Stamp> {
-        let room = cx.policy.finishers(self.line.first()?.0 <= Need::Seal(cx.closed()));
-        (self.tags.len() < room).then(|| self.line.pop_first())?.map(|(.., stamp)| stamp)
+        if self.tags.len() < cx.policy.finishers(self.line.first()?.0 <= Need::Urgent) {
+            return self.line.pop_first().map(|(.., stamp)| stamp);
+        }
+        self.retried.retain(|stamp| self.tags.contains_key(stamp));
+        let has_room = self.retried.len() < cx.policy.finishers_kept_for_stuck();
+        let mut stuck = self.line.extract_if((Need::Stuck, 0, Stamp::default()).., |_| true);
+        let (.., stamp) = has_room.then(|| stuck.next())??;
+        self.retried.insert(stamp);
+        Some(stamp)
     }
 }
 
@@ -153,10 +165,12 @@ impl Transactions {
         if !known.header.shards().all(|shard| session.reachable(shard, now)) {
             self.give_up(cx, stamp);
         }
+        let epoch = cx.epoch_of(stamp);
         let need = match &self.table[&stamp] {
             known if known.is_stuck() => Need::Stuck,
+            known if known.lock == Lock::Prepared && epoch <= cx.closed() => Need::Seal(epoch),
             known if known.pending.tab.is_in_the_way() => Need::Urgent,
-            _ => Need::Seal(cx.epoch_of(stamp)),
+            _ => Need::Idle(epoch),
         };
         self.finishers.line.insert((need, cx.turn(stamp), stamp));
     }

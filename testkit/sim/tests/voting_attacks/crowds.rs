@@ -1,5 +1,6 @@
 //! Crowds of members that have read the rules, and keep within them. Each test asserts promise 4.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,8 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Item, MemberId, Part, Relayed, ReplicaId, Request, ShardId, Statement,
-    Submission, Timestamp, Write, limits,
+    Decision, Draft, Header, Item, MemberId, Part, Peer, Relayed, ReplicaId, Request, ShardId,
+    Statement, Submission, Timestamp, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
@@ -357,5 +358,85 @@ fn attack_45_a_stuck_key_spreads_to_the_keys_of_those_who_wait_for_it() {
         assert!(world.now().since(began) < ms(50), "{:?}", world.now().since(began));
     }
     world.lift(unheard);
+    world.settle();
+}
+
+/// Keeps all the finishers of three replicas busy. Each decoy is shown to those three, with an earlier
+/// rival that makes it urgent, and to the rest just inside the grace. It commits, so no window shrinks.
+fn decoys() -> impl FnMut(&mut World, u32) {
+    let (mut members, mut withheld) = ((100..150).map(MemberId).cycle(), VecDeque::new());
+    move |world, tick| {
+        for (number, member) in members.by_ref().take(18).enumerate() {
+            let write = draft([], [(&format!("rec/r0/g/{tick}-{number}"), Write::Delete)]);
+            let decoy = world.build_at(member, &write, world.now() - ms(2));
+            let rival = world.build_at(member, &write, world.now() - ms(3));
+            withheld.push_back((tick + 1, prepare(&rival), member, 0..3));
+            withheld.push_back((tick + 18, prepare(&decoy), member, 3..6));
+            withheld.push_back((tick, prepare(&decoy), member, 0..3));
+        }
+        withheld.retain(|(due, request, member, to)| {
+            for replica in seats(0)[to.clone()].iter().filter(|_| *due == tick) {
+                world.send(raw(*member), *replica, request.clone());
+            }
+            *due > tick
+        });
+    }
+}
+
+fn with_decoys() -> World {
+    let mut world = World::new(Setup { members: 150, ..Setup::default() });
+    world.run_for(ms(4_000));
+    world
+}
+
+#[test]
+fn attack_46_urgent_decoys_take_the_finishers_that_a_seal_needs() {
+    let (mut world, mut decoys) = (with_decoys(), decoys());
+    assert_promise_4(&mut world, 6, |world, tick| {
+        decoys(world, tick);
+        if tick == 50 {
+            for to in &seats(0)[..3] {
+                desert_at(world, *to, CROWD.start, &draft([(Y, Absent)], []), oldest_open(world));
+            }
+        }
+    });
+    world.settle();
+}
+
+#[test]
+fn attack_46_urgent_decoys_keep_what_was_once_stuck_from_being_tried_again() {
+    let (mut world, mut decoys) = (with_decoys(), decoys());
+    let stranded = world.put(ATTACKER, Y, "stranded");
+    let header = stranded.header.clone();
+    world.prepare(&stranded, seats(0)[..3].to_vec());
+    let mut unheard = Some(
+        world.drop_if(move |packet| packet.request().and_then(Request::header) == Some(&header)),
+    );
+    world.run_for(ms(1_000));
+    assert_promise_4(&mut world, 6, |world, tick| {
+        decoys(world, tick);
+        let is_stuck = seats(0)[..3].iter().all(|it| world.count(*it, Event::Stuck) > 0);
+        unheard.take_if(|_| is_stuck).into_iter().for_each(|rule| world.lift(rule));
+    });
+    world.settle();
+}
+
+/// The answers that renew the leases are on their way when the replicas are paused.
+#[test]
+fn attack_47_a_pause_passes_for_a_round_trip_and_a_crowd_deserts_as_it_ends() {
+    let mut world = with_a_crowd(1);
+    let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Witnessed(_))));
+    world.run_for(ms(300));
+    seats(0).into_iter().for_each(|replica| world.pause(replica));
+    world.run_for(ms(60_000));
+    world.lift(answers);
+    seats(0).into_iter().for_each(|replica| world.resume(replica));
+    for _ in 0..10 {
+        world.run_for(ms(50));
+        let ts = oldest_open(&world);
+        flood(&mut world, &seats(0), &draft([(Y, Absent)], []), 1, ts);
+    }
+    world.run_for(ms(4_000));
+    assert_promise_4(&mut world, 4, |_, _| {});
     world.settle();
 }

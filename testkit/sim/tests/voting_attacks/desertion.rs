@@ -50,6 +50,22 @@ fn a_member_that_keeps_abandoning_is_refused_without_state_and_comes_back() {
 }
 
 #[test]
+fn a_member_that_keeps_withholding_its_part_is_charged_although_it_announces() {
+    let (mut world, all) = one_shard();
+    for number in 0..20 {
+        let held = fresh(&mut world, ATTACKER, number);
+        world.prepare(&held, all[..3].to_vec());
+        let victim = fresh(&mut world, HONEST, number);
+        let ticket = world.start_commit(&victim);
+        world.run_for(ms(150));
+        world.commit(&held);
+        world.wait(ticket);
+    }
+    assert!(all[..3].iter().any(|replica| world.count(*replica, Event::Stalled) > 0));
+    world.settle();
+}
+
+#[test]
 fn a_burst_from_a_member_with_no_past_is_held_back_and_saved() {
     let (mut world, _) = one_shard();
     let burst = Vec::from_iter((0..500).map(|number| fresh(&mut world, HONEST, number)));
@@ -92,6 +108,10 @@ fn a_crash_with_much_in_flight_is_forgiven() {
         world.run_for(ms(400));
         world.run(HONEST, draft([], [(X, put("restarted"))]));
     }
+    // Its window let in only some, and each of those was left to a finisher.
+    let admitted = world.count(seats(0)[0], Event::VotedCommit) - 10;
+    assert!(admitted >= 8 && total(&world, Event::FinisherStarted) >= admitted);
+    assert_eq!(total(&world, Event::Stalled), 0);
     world.settle();
 }
 
