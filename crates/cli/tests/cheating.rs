@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::sync::Arc;
+
 use common::direct::Direct;
 use common::exchange::{Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write};
 use common::{TestCluster, patiently};
@@ -13,7 +15,7 @@ use ledgerline_harbor::{
     Record, Refund, Refunded, Response, Ruling, Stage, Status, account_key, claims_at,
     keep_contracts_everywhere,
 };
-use ledgerline_protocol::{Header, KeyRange, Part, Refusal, Target};
+use ledgerline_protocol::{Draft, Entry, Header, KeyRange, Part, Refusal, Stamp, Target, Write};
 
 /// What the insurer owes of the 10,000 that the contract allows.
 const OWED: Cents = 8_000;
@@ -182,24 +184,24 @@ async fn that_holds_when_contracts_are_kept_everywhere_and_a_bill_needs_one_shar
 
 /// Replaces some text in every quote and every record of a transaction, and names the result anew.
 fn falsified(client: &Client, honest: Submission, edit: impl Fn(&str) -> String) -> Submission {
-    let falsify = |(shard, part): (_, std::sync::Arc<Part>)| {
+    let falsify = |(shard, part): (_, Arc<Part>)| {
         let mut part = Part::clone(&part);
+        let shared = part.shared.quotes.iter_mut().map(|(_, quote)| quote);
+        for quote in part.items.iter_mut().map(|item| &mut item.quote).chain(shared).flatten() {
+            *quote = edit(quote).into();
+        }
         for item in &mut part.items {
-            item.quote = item.quote.as_deref().map(|quote| edit(quote).into());
-            if let Some(ledgerline_protocol::Write::Put(value)) = &mut item.write {
+            if let Some(Write::Put(value)) = &mut item.write {
                 *value = edit(str::from_utf8(value).unwrap()).into();
             }
         }
         (shard, part.into())
     };
-    let (parts, header): (Vec<(_, std::sync::Arc<Part>)>, _) =
+    let (parts, header): (Vec<(_, Arc<Part>)>, _) =
         (honest.parts.into_iter().map(falsify).collect(), honest.header);
     let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();
-    let name = client.charter().name_at(header.ts());
-    Submission {
-        header: Header::new(name, header.author(), header.ts(), digests, header.shared()),
-        parts,
-    }
+    let (name, shared) = (client.charter().name_at(header.ts()), parts[0].1.shared.digest());
+    Submission { header: Header::new(name, header.author(), header.ts(), digests, shared), parts }
 }
 
 #[tokio::test]
@@ -220,6 +222,37 @@ async fn a_false_quote_passes_the_rules_and_is_caught_with_its_version() {
     };
     assert!(patiently(as_if_billed_less).await.unwrap().is_some());
     assert_eq!(patiently(|| insurer.get(claim.response_key())).await, Ok(None));
+}
+
+/// Rulings on claims that do not exist, under an offer that is quoted as if it had `codes` more fees.
+fn rulings_under_a_long_offer(exchange: &Exchange, codes: usize) -> Submission {
+    let (insurer, mut draft) = (&exchange.insurer, Draft::default());
+    let made_up = |value| Entry::Record { stamp: Stamp::default(), value };
+    let bill = Claim { lines: vec![Line::new("free", 1); 9], offer: 1, ..Claim::default() };
+    let ruling = Response { lines: vec![LineRuling::default(); 9], document: Vec::new() };
+    for claim in (1..=300).map(|id| exchange.claim("r0", "bob", id)) {
+        draft.read(claim.contract().offer_key(1), &made_up(fees(1).to_value()));
+        draft.read(claim.claim_key(), &made_up(bill.to_value()));
+        draft.read(claim.status_key(), &made_up("stage=approved".into()));
+        draft.read(claim.response_key(), &Entry::Absent);
+        draft.writes.insert(claim.response_key(), Write::Put(ruling.to_value()));
+    }
+    let short = draft.build(insurer.charter(), insurer.member(), insurer.now(), [0; 32]).unwrap();
+    let long: String = (0..codes).map(|code| format!("x{code}:1,")).collect();
+    falsified(insurer, short, |text| text.replace("fees=", &format!("fees={long}")))
+}
+
+/// Rules run before quotes are compared with the records, so a made-up one must cost no more than a true one.
+#[tokio::test]
+async fn a_quote_is_no_longer_than_a_line_of_fields() {
+    let (cluster, exchange, _) = start(&plan()).await;
+    assert_eq!(rulings_under_a_long_offer(&exchange, 1_000).check(cluster.charter()), Ok(()));
+    let cheat = rulings_under_a_long_offer(&exchange, 300_000);
+    for (shard, part) in &cheat.parts {
+        assert_eq!(part.check(cluster.charter(), &cheat.header, *shard), Err(Violation::TooLarge));
+    }
+    let denial = exchange.insurer.submit(cheat).await.err();
+    assert_eq!(denial, Some(Error::Denied(Violation::TooLarge)));
 }
 
 #[tokio::test]

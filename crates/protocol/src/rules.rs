@@ -97,10 +97,14 @@ impl Part {
             (count * line.len() > limits::FIELD_BYTES && charter.locate(key).ok()?.has_fields())
                 .then_some(line)
         });
-        let quoted = self.items.iter().filter_map(|item| item.quote.as_deref());
-        let shared = self.shared.quotes.iter().filter_map(|(_, quote)| quote.as_deref());
-        let longest = quoted.chain(shared).chain(written).map(str::len).max().unwrap_or(0);
+        let longest = self.quotes().chain(written).map(str::len).max().unwrap_or(0);
         (count * longest).saturating_sub(limits::FIELD_BYTES)
+    }
+
+    /// Rules run on these before anyone knows that they are true.
+    fn quotes(&self) -> impl Iterator<Item = &str> {
+        let shared = self.shared.quotes.iter().map(|(_, quote)| quote);
+        self.items.iter().map(|item| &item.quote).chain(shared).filter_map(Option::as_deref)
     }
 
     /// Checks this as `shard`'s part under `header`, which has passed [`Header::check`].
@@ -113,6 +117,7 @@ impl Part {
         let small = self.items.len() <= limits::PART_ITEMS
             && self.scans.len() <= limits::PART_SCANS
             && self.shared.is_small()
+            && self.quotes().all(|quote| quote.len() <= limits::FIELD_BYTES)
             && self.bytes() <= limits::PART_BYTES;
         require(small, Violation::TooLarge)?;
         require(!self.items.is_empty() || !self.scans.is_empty(), Violation::Malformed)?;
