@@ -189,7 +189,7 @@ fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
     listed.or_else(standard).ok_or(Flaw::UnlistedCode(item.sequence.get()))
 }
 
-fn value_in<'a>(system: &str, token: &'a str) -> Option<&'a str> {
+pub(super) fn value_in<'a>(system: &str, token: &'a str) -> Option<&'a str> {
     token.strip_prefix(system)?.strip_prefix('|')
 }
 

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
-use super::bill::{MEMBERS, PATIENTS};
+use super::bill::{MEMBERS, PATIENTS, value_in};
 use super::resource::Resource;
 use super::response::{KEYS, concept, money};
 use crate::{ClaimId, Line, Version};
@@ -62,7 +62,20 @@ pub fn number_in(text: &str) -> Option<u64> {
 /// The resource that the hospital sent, if it did and that shows what the claim bills.
 pub(super) fn sent(version: &Version) -> Option<Resource> {
     let claim = &version.claim.record;
-    Resource::parse(&claim.document).ok().filter(|resource| resource.bills(&claim.lines))
+    let resource = Resource::parse(&claim.document).ok()?;
+    (resource.bills(&claim.lines) && !names_others(&resource, &version.id)).then_some(resource)
+}
+
+/// Whether it calls a party by the ledger's name for someone else.
+fn names_others(resource: &Resource, id: &ClaimId) -> bool {
+    let parties = [
+        (&resource.patient, PATIENTS, &format!("{}/{}", id.region, id.patient)),
+        (&resource.provider, MEMBERS, &id.provider),
+        (&resource.insurer, MEMBERS, &id.payer),
+    ];
+    parties.into_iter().any(|(party, system, real)| {
+        party.names().any(|name| value_in(system, &name).is_some_and(|name| name != real))
+    })
 }
 
 /// It is the resource that was sent, or else one that is made from the claim's record. Its id, its
@@ -75,7 +88,8 @@ pub fn claim_resource(version: &Version) -> Value {
     claim["status"] = status(version).into();
     let own = claim["identifier"].as_array().cloned().unwrap_or_default();
     let key = json!({ "system": KEYS, "value": version.id.claim_key().as_str() });
-    claim["identifier"] = own.into_iter().chain([key]).collect();
+    // The hospital could have put in the key of another claim, which would then seem to be paid.
+    claim["identifier"] = own.into_iter().filter(|it| it["system"] != KEYS).chain([key]).collect();
     claim
 }
 

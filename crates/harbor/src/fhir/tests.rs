@@ -254,3 +254,25 @@ fn a_resource_that_shows_other_amounts_than_its_claim_bills_is_not_served() {
     version.claim.record.lines[0].billed = 99_900;
     assert_eq!(claim_resource(&version)["item"][0]["net"]["value"], 999.0);
 }
+
+#[test]
+fn a_resource_cannot_pass_its_payment_off_as_that_of_another_claim_or_party() {
+    let named =
+        |system, value| json!({ "system": format!("urn:ledgerline:{system}"), "value": value });
+    let answered = |field: &str, value: Value| {
+        let (mut version, mut document) = (submitted(bill(&claim()).unwrap()), claim());
+        document[field] = value;
+        version.claim.record.document = document.to_string().into();
+        ClaimResponse::new(&version).0
+    };
+    let response = answered("identifier", json!([named("key", "claim/r0/p9/m5/m0/1")]));
+    assert_eq!(response["request"]["identifier"]["value"], "claim/r0/p9/m5/m0/5888584075995039");
+    for (field, shown, system, [claimed, real]) in [
+        ("provider", "requestor", "member", ["m6", "m5"]),
+        ("insurer", "insurer", "member", ["m1", "m0"]),
+        ("patient", "patient", "patient", ["r0/ada", "r0/p9"]),
+    ] {
+        let response = answered(field, json!({ "identifier": named(system, claimed) }));
+        assert_eq!(response[shown]["identifier"], named(system, real));
+    }
+}
