@@ -63,3 +63,21 @@ A first design let the hospital accept any offer, and so an old generous one for
 shard and the same count of reads, and it no longer conflicts with a change of contract.
 
 An insurer may still deny a claim, or shift all of it to the patient. The rules make that visible, and cannot make it fair.
+
+## An independent attempt to cheat
+
+Someone who had written none of this read the rules, their enforcement and the interfaces, looking for raw transactions that break a promise. It was mostly reading, and no
+search. It found no way to take money, pay twice, pass a limit or falsify an index. It found two other things, and each now has a test that failed first.
+
+- **A made-up quote could stall a shard.** Rule 1 runs the rules on quotes before rule 3 compares them with the records, and only real records were held to 16 KiB of fields. 300 rulings on claims that do not
+  exist, under an offer quoted with 300,000 fees, made a part of 3 MB that passed rule 1 in 7.2 s on a busy machine. Its author was charged for that, but the work was done all the same. A quote now has the limit of the line
+  that it stands for. With 1,000 fees, the same part took 49 ms.
+- **A hospital's FHIR resource could name another claim as the one paid.** It had only to carry that claim's key as its first identifier, or another member's name as its provider. The ClaimResponse repeated
+  them beside the payment. Keys in a resource are now dropped, and a resource that misuses the ledger's name for a party is not served.
+
+These remain, and all but the last were seen on a cluster:
+
+- A correction keeps its first version's contract and may change every line. One claim of one line became 400 lines at a fee that had since been cut a hundredfold.
+- A claim can be linked after it is voided, and its correction as well. The secondary insurer sees both balances and no void. A rule against the first would add a read to every link, and would not help a link made before the void.
+- Until a first offer is accepted, either party can write any `fees` into the contract. They price nothing, but fees too large to decode make the other's `Offer` fail, between those two only.
+- An 835 or a ClaimResponse repeats the codes, the parties' outside names and the currency that the hospital's document gave. Only amounts and units are compared with the claim.
