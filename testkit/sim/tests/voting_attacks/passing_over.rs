@@ -3,7 +3,7 @@
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Message, Refusal, ReplicaId, Reply, Request, Statement, Subject};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Packet, World, client, ms};
+use ledgerline_sim::{Fate, World, client, ms};
 
 use crate::script::*;
 
@@ -43,30 +43,31 @@ fn a_liar_that_votes_and_never_acks_holds_up_no_one_who_passes_another_over() {
 
 #[test]
 fn a_liar_and_a_replica_that_was_passed_over_do_not_prove_that_a_part_was_withheld() {
-    let (mut world, liar) = misled();
-    let asks_for_acks = |packet: &Packet| {
-        matches!(packet.request(), Some(Request::Log { .. } | Request::LogRelayed { .. }))
-    };
-    // Each of the author's transactions stalls through no fault of its own.
-    world.rule(move |packet| if asks_for_acks(packet) { Fate::Delay(ms(120)) } else { Fate::Pass });
+    let (mut world, [passed_over, _, holders @ .., liar]) = one_shard();
+    world.corrupt(liar);
     world.rule(move |packet| {
         if let Some(Statement::Vote { stamp, .. }) = packet.statement()
             && packet.is_from(liar)
-            && !packet.is_to(client(HONEST))
         {
             let subject = Subject::Transaction(stamp.id);
             packet.message = Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
         }
-        Fate::Pass
+        match packet.request() {
+            // The author's transaction stalls through no fault of its own.
+            Some(Request::Log { .. } | Request::LogRelayed { .. }) => Fate::Delay(ms(120)),
+            _ if packet.is_from(client(HONEST)) && packet.is_to(passed_over) => Fate::Delay(ms(20)),
+            _ => Fate::Pass,
+        }
     });
-    let stalls = |world: &World| seats(0).map(|replica| world.count(replica, Event::Stalled));
-    let of_the_rivals = stalls(&world);
-    for _ in 0..6 {
-        commit_ahead_of_a_waiter(&mut world, "waiting");
-        world.run_for(ms(150));
-    }
-    assert_eq!(stalls(&world), of_the_rivals);
-    let next = world.put(HONEST, X, "genuine");
-    world.save(&next);
+    let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
+    let ticket = world.start_commit(&genuine);
+    world.run_for(ms(2));
+    // A rival finds it in the way, and costs it the fifth vote.
+    let rival = world.put(ATTACKER, X, "rival");
+    world.prepare(&rival, holders.into_iter().chain([passed_over]));
+    assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+    assert!(world.now().since(began) > ms(100), "it was slow enough to be charged");
+    world.run_for(ms(10));
+    assert_eq!(seats(0).map(|replica| world.count(replica, Event::Stalled)), [0; 6]);
     world.settle();
 }
