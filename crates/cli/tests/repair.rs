@@ -31,10 +31,10 @@ fn advance_without(cluster: &TestCluster, load: &Load, victim: ReplicaId) {
     advance(cluster, load, &victim.peers().collect::<Vec<_>>());
 }
 
-/// With another replica dead, nothing commits without the victim's vote.
+/// With two other replicas dead, nothing commits without the victim's vote.
 async fn assert_repaired(mut cluster: TestCluster, load: Load, victim: ReplicaId) {
     cluster.wait_until_sealed();
-    cluster.kill(replica(0, 4)).unwrap();
+    cluster.kill_together(&[replica(0, 4), replica(0, 5)]).unwrap();
     load.wait_for_more(100);
     load.audit(&cluster).await.assert_held_by(&cluster, victim);
     assert_eq!(cluster.dead(), []);
