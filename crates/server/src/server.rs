@@ -24,9 +24,6 @@ const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How far apart ticks get when the machine is short of processors.
 const LONGEST_TICK: Duration = Duration::from_millis(20);
 
-/// Rounds that are further apart than this show that the machine is short of processors.
-const SHORTEST_REST: Duration = Duration::from_millis(2);
-
 /// A shorter one would cost a wake-up, and gather nothing.
 const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
@@ -60,8 +57,15 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     });
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let mut server =
-        Server { config, mac_keys, disk, metrics, read_log, cadence: Cadence::new(LONGEST_TICK) };
+    let mut server = Server {
+        config,
+        mac_keys,
+        disk,
+        metrics,
+        read_log,
+        cadence: Cadence::new(LONGEST_TICK),
+        step_takes: Duration::ZERO,
+    };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -82,6 +86,8 @@ struct Server {
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
     cadence: Cadence,
+    /// How long steps have lately taken.
+    step_takes: Duration,
 }
 
 /// What lasts from one start of the replica to the next.
@@ -152,10 +158,13 @@ impl Server {
         network.deliver(now, |from, message| replica.receive(from, message));
 
         let next_round = self.cadence.next_round(began, arrived);
-        let has_processors = next_round <= began + SHORTEST_REST;
+        // Side by side, a batch takes three beats. That pays only if one thread cannot keep up,
+        // and the step is about half of its work.
+        let is_behind = arrived >= BUSY_FROM && 2 * self.step_takes > next_round - began;
+        let side_by_side = is_behind && self.cadence.has_processors();
         let screen = replica.screen();
         let step = || self.step(replica, now);
-        let ticked = match has_processors && arrived >= BUSY_FROM {
+        let ticked = match side_by_side {
             true => {
                 pipeline.beat(network, screen, now, step).map(|it| replica.receive_screened(it))
             }
@@ -169,7 +178,7 @@ impl Server {
             metrics.tick_ended(began, pipeline.take_sync_time(), || replica.health());
         }
         let rest = next_round.saturating_duration_since(Instant::now());
-        if rest > NEGLIGIBLE_REST && !pipeline.is_running() {
+        if rest > NEGLIGIBLE_REST {
             std::thread::sleep(rest);
         }
         Ok(None)
@@ -180,7 +189,9 @@ impl Server {
         replica: &mut Replica<RocksStore>,
         now: Timestamp,
     ) -> Result<Effects, ServerError> {
+        let began = Instant::now();
         let effects = replica.step(now).map_err(ServerError::Store)?;
+        self.step_takes = (7 * self.step_takes + began.elapsed()) / 8;
         self.keep_charter(replica.charter())?;
         self.log_reads(now, replica);
         Ok(effects)
