@@ -4,9 +4,6 @@
 //! and for a replica a sync and a signature. While a processor is free that price buys latency, and
 //! rounds follow each other at once. When threads queue for the processors, it is taken from useful
 //! work, so rounds grow further apart until the queue is short again.
-//!
-//! The network pays too, for each packet, and its queues cannot be seen from here. So a party that is
-//! very busy lets messages gather for a few milliseconds in any case.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -28,12 +25,6 @@ const SPARE_BELOW: Duration = Duration::from_millis(2);
 /// With few messages there is nothing to gather, so the period is at most this for each message
 /// that arrives in a second.
 const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
-
-/// Beyond this many messages a second, each adds this much to the period, up to a limit, whether or
-/// not processors are short.
-const BUSY_PER_S: f64 = 10_000.0;
-const PERIOD_PER_BUSY_RATE: Duration = Duration::from_nanos(500);
-const LONGEST_WHEN_BUSY: Duration = Duration::from_millis(6);
 
 /// Moves an estimate a quarter of the way to a sample.
 fn smoothed(estimate: Duration, sample: Duration) -> Duration {
@@ -85,16 +76,15 @@ pub struct Cadence {
     longest: Duration,
     sampled: Instant,
     messages: u32,
-    /// The periods that the rate of messages allows and calls for, and that the wait for a processor does.
+    /// The periods that the rate of messages allows, and that the wait for a processor calls for.
     by_rate: Duration,
-    by_load: Duration,
     by_wait: Duration,
 }
 
 impl Cadence {
     pub fn new(longest: Duration) -> Cadence {
-        let (messages, by_rate, by_load, by_wait) = Default::default();
-        Cadence { longest, sampled: Instant::now(), messages, by_rate, by_load, by_wait }
+        let (messages, by_rate, by_wait) = Default::default();
+        Cadence { longest, sampled: Instant::now(), messages, by_rate, by_wait }
     }
 
     /// Notes a round that `began` with so many `messages`, and says when the next may begin.
@@ -108,17 +98,15 @@ impl Cadence {
         if elapsed >= SAMPLE_EVERY {
             let per_s = f64::from(std::mem::take(&mut self.messages)) / elapsed.as_secs_f64();
             self.by_rate = smoothed(self.by_rate, PERIOD_PER_RATE.mul_f64(per_s));
-            let excess = PERIOD_PER_BUSY_RATE.mul_f64((per_s - BUSY_PER_S).max(0.0));
-            self.by_load = smoothed(self.by_load, excess.min(LONGEST_WHEN_BUSY));
             let pressure = wait().saturating_sub(FREE_WAIT).div_duration_f64(SATURATED_WAIT);
             (self.sampled, self.by_wait) = (began, self.longest.mul_f64(pressure.min(1.0)));
         }
-        began + self.by_wait.min(self.by_rate).max(self.by_load)
+        began + self.by_wait.min(self.by_rate)
     }
 
     /// How long it is worth delaying a message to save a write, however few there are.
     pub fn patience(&self) -> Duration {
-        self.by_wait.max(self.by_load)
+        self.by_wait
     }
 
     /// Whether a further thread would find a processor.
@@ -145,16 +133,8 @@ mod tests {
     fn rounds_are_spaced_out_only_while_processors_are_short() {
         let mut cadence = Cadence::new(LONGEST);
         let waits = [FREE_WAIT, FREE_WAIT + SATURATED_WAIT / 2, 100 * SATURATED_WAIT, FREE_WAIT];
-        let periods = waits.map(|wait| settled(&mut cadence, 8_000, wait));
+        let periods = waits.map(|wait| settled(&mut cadence, 50_000, wait));
         assert_eq!(periods, [Duration::ZERO, LONGEST / 2, LONGEST, Duration::ZERO]);
-    }
-
-    #[test]
-    fn a_very_busy_party_lets_messages_gather_although_it_has_processors() {
-        let mut cadence = Cadence::new(LONGEST);
-        let periods = [10_000, 14_000, 90_000].map(|per_s| settled(&mut cadence, per_s, FREE_WAIT));
-        assert_eq!(periods.map(|period| period.as_micros().div_ceil(100)), [0, 20, 60]);
-        assert!(cadence.has_processors());
     }
 
     #[test]
