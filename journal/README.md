@@ -33,6 +33,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Shaving the replica's processor time, and how little it gave](replica-cpu.md)
 - [What a transaction costs its client](client-cpu.md)
 - [Where each microsecond goes](where-the-time-goes.md)
+- [Three stages side by side](pipeline.md)
 - [Taking pure work off the thread that votes](screening.md)
 - [The benchmark across hosts](fleet.md)
 - [Verifying from tables, with arithmetic of our own](curve.md)
