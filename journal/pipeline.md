@@ -41,7 +41,7 @@ to 6 ms for more, even with processors free. 22be2b0 removed it. Four shards on 
 | a long wait | 82.3% | 118 unknown |
 | a long wait, and TCP's acknowledgements delayed | 98.2% | |
 
-There were only 5 to 15% fewer packets, for about twice the median. A replica talks to 340 members, so in a few milliseconds hardly two messages gather
+Single runs so near a collapse rank nothing. But there were only 5 to 15% fewer packets, for about twice the median. A replica talks to 340 members, so in a few milliseconds hardly two messages gather
 for the same one. The collapses had another cause: fixed timers sent finishers after transactions whose authors were alive, which made ticks longer still. Those timers now
 scale with the measured round trip (c80180c, 85d571b).
 
