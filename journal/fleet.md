@@ -73,6 +73,18 @@ Afterwards, under the audit's reads, replicas kept losing their leases, two appl
 feeds on itself. The suspect is that clients go by how long commits take, and so do not slow down when it is sealing that falls behind, until memory fills and spilling makes everything
 slow. That is not proven. [Three other causes were found](long-overload.md).
 
+## A machine for each replica
+
+[The runs on 144 VMs](../docs/fleet.md#one-replica-to-a-machine-on-144-vms) held 30,000 a second. We had expected the voting thread to be the limit, and had spent our
+effort on it: [three stages](pipeline.md), [screening](screening.md) and [fetching ahead](off-the-voting-thread.md). At 60,000 a second it was 71% busy, and the
+other two stages were hardly used. The delay was in the generators' network, which we had not made any lighter. The next design should send fewer packets, by having
+a client talk to fewer replicas, since [waiting for more to gather](pipeline.md#fewer-packets-by-waiting-built-and-removed) does not work.
+
+**Four of eight runs never began**, because their loading did not end. An insurer writes its offers 250 to a transaction, and hospitals on other hosts ask for those
+offers once a second until they are there. The insurers' transactions then conflicted for a minute on end. We infer that the readers overtook each attempt, but did not trace it.
+Hosts now wait before they first ask (d0d6970). That mends the benchmark and not the cause: **a large write can be starved by many readers of its keys.**
+It still failed once with a short wait, and once on a ledger that earlier runs had used.
+
 ## Mistakes in measuring
 
 The growth run's audit read 7.7 million records back for over five minutes. We took it that accounts were read first, and started another run beside it; they are read member by member,
