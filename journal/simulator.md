@@ -13,8 +13,8 @@ attackers to finish such an attack before it complains would need very many seed
   signed everything, and counts an outcome or a seal from the instant that it *could* be assembled. An honest replica that
   signs an outcome, or applies an epoch, before that instant fails the run on the spot. Its quorum sizes are its own, so a
   wrong one in `quorum.rs` does not blind it. That is why most of the planted quorum bugs fall to seed 0.
-- **A schemer who knows everything.** The liars and hostile clients also run as real processes, so they know only what
-  reaches them. The schemer takes every signature ever made and offers whatever evidence they add up to, enough or not.
+- **An attacker who knows everything.** The liars and hostile clients also run as real processes, so they know only what
+  reaches them. The attacker takes every signature ever made and offers whatever evidence they add up to, enough or not.
 - **Each seed draws a few kinds of fault**, and a fault is usually timed to just after a burst of transactions.
 - **Signatures are real, and verified once for the whole world.** A root that an honest signer has just made is recorded
   as good, and anything else goes through Ed25519. In a profile, signing is then about a fifth of the time, and verifying
@@ -68,7 +68,7 @@ of a hand-over, a change of snapshot in the middle of a copy. Each got an event,
 seeds now carry 600 KB values or 900 keys a transaction.
 
 Of 31 planted bugs, 30 fell within 750 seeds. The one that survived 1,500 threw the hand-over away. To matter, that needs a commit
-that only three honest replicas know of, one of them wiped, seals held up, and a rival after the rejoin. The schemer now plots exactly
+that only three honest replicas know of, one of them wiped, seals held up, and a rival after the rejoin. The attacker now plans exactly
 that.
 
 **Tests go blunt as the code moves.** A full run of the 176 planted bugs at bec7771 caught 174. One test's transaction was by then refused for the charter that its header named, before it reached the rule under test. The other

@@ -65,7 +65,7 @@ pub use ledgerline_protocol::{
 };
 pub use ledgerline_transport::{FileError, read_charter, read_key};
 pub use listing::{Listed, Listing};
-pub use reading::Stretch;
+pub use reading::RangeRead;
 pub use snapshot::Snapshot;
 pub use status::{ClusterStatus, ReplicaStatus, ShardStatus};
 pub use transact::{Commit, Options, Saved};

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
 };
 
 use crate::reading::total_of;
-use crate::{Error, Stretch};
+use crate::{Error, RangeRead};
 
 #[derive(Clone, Default)]
 pub(crate) struct ReadWriteSet {
@@ -136,9 +136,9 @@ impl ReadWriteSet {
     }
 
     /// Lays the writes of the calls before it over at most `limit` rows that were scanned.
-    pub fn inherit(&self, mut stretch: Stretch, limit: usize) -> Stretch {
-        let Some(earlier) = &self.earlier else { return stretch };
-        let Stretch { range, rows, more } = &mut stretch;
+    pub fn inherit(&self, mut found: RangeRead, limit: usize) -> RangeRead {
+        let Some(earlier) = &self.earlier else { return found };
+        let RangeRead { range, rows, more } = &mut found;
         rows.retain(|row| !earlier.writes.contains_key(&row.key));
         rows.extend(earlier.writes.iter().filter_map(|(key, write)| match write {
             Write::Put(value) if range.contains(key.as_str()) => {
@@ -151,11 +151,11 @@ impl ReadWriteSet {
             rows.truncate(limit);
             (range.through, *more) = (rows.last().map(|last| last.key.clone()), true);
         }
-        stretch
+        found
     }
 
     /// Lays this transaction's writes over what was scanned.
-    pub fn overlay(&self, Stretch { range, rows, .. }: Stretch) -> BTreeMap<Key, Value> {
+    pub fn overlay(&self, RangeRead { range, rows, .. }: RangeRead) -> BTreeMap<Key, Value> {
         let mut records: BTreeMap<_, _> =
             rows.into_iter().map(|row| (row.key, row.value)).collect();
         for (key, write) in self.writes.iter().filter(|(key, _)| range.contains(key.as_str())) {

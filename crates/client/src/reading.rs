@@ -46,7 +46,7 @@ impl Reading {
 
 /// The start of a scanned range.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stretch {
+pub struct RangeRead {
     /// The range of which `rows` are all the records.
     pub range: KeyRange,
     pub rows: Vec<Row>,
@@ -54,7 +54,7 @@ pub struct Stretch {
     pub more: bool,
 }
 
-impl Stretch {
+impl RangeRead {
     /// What is still to be read of the range that was `asked` for.
     pub(crate) fn rest_of(&self, asked: KeyRange) -> Option<KeyRange> {
         self.more.then(|| KeyRange { after: self.range.through.clone(), ..asked })
@@ -105,12 +105,12 @@ impl Client {
         }
     }
 
-    pub(crate) async fn read_stretch(
+    pub(crate) async fn fetch_range(
         &self,
         mut range: KeyRange,
         limit: usize,
         reading: Reading,
-    ) -> Result<Stretch, Error> {
+    ) -> Result<RangeRead, Error> {
         let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
         let target = Target::Range { range: range.clone(), limit };
         let Answer::Rows { rows, more } = self.read(target, reading).await? else {
@@ -119,6 +119,6 @@ impl Client {
         let stopped_at = rows.last().filter(|_| more).map(|last| last.key.clone());
         let more = stopped_at.is_some();
         range.through = stopped_at.or(range.through);
-        Ok(Stretch { range, rows, more })
+        Ok(RangeRead { range, rows, more })
     }
 }

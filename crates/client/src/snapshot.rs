@@ -6,7 +6,7 @@ use ledgerline_protocol::{Entry, Epoch, Key, KeyRange, Timestamp, Value};
 
 use crate::client::TIMEOUT;
 use crate::reading::{Reading, record_of, total_of};
-use crate::{Client, Error, Stretch};
+use crate::{Client, Error, RangeRead};
 
 /// Exactly the transactions with a timestamp before [`as_of`](Self::as_of), on every shard.
 ///
@@ -64,16 +64,16 @@ impl Snapshot {
         let (mut records, mut rest, reading) = (Vec::new(), Some(range), self.reading());
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
             let wanted = limit - records.len();
-            let stretch = self.client.read_stretch(range.clone(), wanted, reading).await?;
-            rest = stretch.rest_of(range);
-            records.extend(stretch.rows.into_iter().map(|row| (row.key, row.value)));
+            let found = self.client.fetch_range(range.clone(), wanted, reading).await?;
+            rest = found.rest_of(range);
+            records.extend(found.rows.into_iter().map(|row| (row.key, row.value)));
         }
         Ok(records)
     }
 
-    /// See [`Transaction::stretch`](crate::Transaction::stretch).
-    pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
-        self.client.read_stretch(range, limit, self.reading()).await
+    /// See [`Transaction::read_range`](crate::Transaction::read_range).
+    pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
+        self.client.fetch_range(range, limit, self.reading()).await
     }
 
     fn reading(&self) -> Reading {

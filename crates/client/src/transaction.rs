@@ -11,7 +11,7 @@ use crate::concurrency::Slots;
 use crate::driver::now;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall, record_of, total_of};
-use crate::{Client, Error, Stretch};
+use crate::{Client, Error, RangeRead};
 
 /// A cheap handle on one attempt at a transaction.
 ///
@@ -90,16 +90,16 @@ impl Transaction {
 
     /// The first `limit` records in `range`, in the order of their keys.
     ///
-    /// If anyone adds, changes or removes a record in the stretch that was read, the transaction
+    /// If anyone adds, changes or removes a record in the range that was read, the transaction
     /// conflicts. The range must lie within one placement group.
     pub async fn scan(&self, range: KeyRange, limit: usize) -> Result<Vec<(Key, Value)>, Error> {
         let mut records = Vec::new();
         let mut rest = Some(range);
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
             let wanted = (limit - records.len()).saturating_add(self.deletes_in(&range));
-            let stretch = self.stretch(range.clone(), wanted).await?;
-            rest = stretch.rest_of(range);
-            records.extend(self.rw_set().overlay(stretch));
+            let found = self.read_range(range.clone(), wanted).await?;
+            rest = found.rest_of(range);
+            records.extend(self.rw_set().overlay(found));
         }
         records.truncate(limit);
         Ok(records)
@@ -107,16 +107,16 @@ impl Transaction {
 
     /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
     /// they were before this transaction.
-    pub async fn stretch(&self, range: KeyRange, limit: usize) -> Result<Stretch, Error> {
+    pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         let target = Target::Range { range: range.clone(), limit: 1 };
-        let read = self.0.client.read_stretch(range, limit, self.0.reading);
-        let stretch = self.limited(target, read).await?;
-        let scan = Scan { range: stretch.range.clone(), version: scan_version(&stretch.rows) };
+        let read = self.0.client.fetch_range(range, limit, self.0.reading);
+        let found = self.limited(target, read).await?;
+        let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };
         let mut rw_set = self.rw_set();
         if !rw_set.scans.contains(&scan) {
             rw_set.scans.push(scan);
         }
-        Ok(rw_set.inherit(stretch, limit.max(1)))
+        Ok(rw_set.inherit(found, limit.max(1)))
     }
 
     /// Writes a record, whatever the key holds.

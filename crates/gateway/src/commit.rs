@@ -202,6 +202,6 @@ async fn check_read(transaction: &Transaction, read: &Read) -> Result<(), Failur
 
 async fn check_scan(transaction: &Transaction, scan: &Scanned) -> Result<(), Failure> {
     let range = forms::range(&scan.prefix, &scan.after, &scan.through);
-    let stretch = transaction.stretch(range, limits::SCAN_ROWS).await?;
-    (scanned(&stretch) == *scan).then_some(()).ok_or(Failure::Changed(stretch.range.prefix))
+    let found = transaction.read_range(range, limits::SCAN_ROWS).await?;
+    (scanned(&found) == *scan).then_some(()).ok_or(Failure::Changed(found.range.prefix))
 }

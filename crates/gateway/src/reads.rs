@@ -3,7 +3,7 @@
 use axum::Json;
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Client, Entry, Epoch, Error, Key, Listed, Listing, Snapshot, Stretch, Transaction, limits,
+    Client, Entry, Epoch, Error, Key, Listed, Listing, RangeRead, Snapshot, Transaction, limits,
 };
 use ledgerline_protocol::scan_version;
 use serde::{Deserialize, Serialize};
@@ -135,14 +135,15 @@ pub struct Page {
 pub async fn scan(shared: State, Body(scan): Body<Scan>) -> Result<Json<Page>, Problem> {
     let limit = page_limit(scan.limit)?;
     let (client, range) = (&shared.client, &forms::range(&scan.prefix, &scan.after, &scan.through));
-    let read =
-        |transaction: Transaction| async move { transaction.stretch(range.clone(), limit).await };
-    let stretch = match snapshot_at(client, scan.epoch)? {
-        Some(snapshot) => snapshot.stretch(range.clone(), limit).await?,
+    let read = |transaction: Transaction| async move {
+        transaction.read_range(range.clone(), limit).await
+    };
+    let found = match snapshot_at(client, scan.epoch)? {
+        Some(snapshot) => snapshot.read_range(range.clone(), limit).await?,
         None => client.transact::<_, Error, _>(read).await?.value,
     };
-    let (scanned, more) = (scanned(&stretch), stretch.more);
-    let items = stretch.rows.into_iter().map(|row| {
+    let (scanned, more) = (scanned(&found), found.more);
+    let items = found.rows.into_iter().map(|row| {
         Item::new(client, &row.key, &Entry::Record { stamp: row.stamp, value: row.value })
     });
     Ok(Json(Page { items: items.collect(), scanned, more }))
@@ -207,7 +208,7 @@ fn page_limit(limit: Option<Whole<usize>>) -> Result<usize, Problem> {
     Ok(limit)
 }
 
-pub(crate) fn scanned(Stretch { range, rows, .. }: &Stretch) -> Scanned {
+pub(crate) fn scanned(RangeRead { range, rows, .. }: &RangeRead) -> Scanned {
     Scanned {
         prefix: range.prefix.to_string(),
         after: range.after.as_ref().map(Key::to_string),

@@ -1,15 +1,15 @@
 //! One run of a world, drawn from one seed: a storm of work and faults, and then a calm in which
 //! everything must come right.
 
+mod attack_scripts;
+mod attacker;
 mod charters;
-mod errands;
 mod faults;
 mod mutate;
+mod operations;
 mod outage;
 mod paths;
 mod plan;
-mod plots;
-mod schemer;
 mod sweep;
 mod trade;
 
@@ -21,13 +21,13 @@ use ledgerline_replica::Event;
 
 use crate::dice::Dice;
 use crate::{DiskImage, Rule, Ticket, Weather, World, ms};
-use errands::Errand;
+use attack_scripts::Move;
 use faults::DiskTrouble;
+use operations::Operation;
 pub use paths::Coverage;
 use paths::Path;
 pub use plan::OUTAGES_FROM;
 use plan::{Plan, Traitor};
-use plots::Move;
 pub use sweep::{Failure, Sweep, sweep};
 pub use trade::FIRST_TRADING_SEED;
 
@@ -49,13 +49,13 @@ pub struct Summary {
 
 /// Something that is to happen at a set time.
 enum Action {
-    /// Several errands at once, on the same few keys.
+    /// Several operations at once, on the same few keys.
     Burst,
     ReadFeed,
-    Begin(Box<Errand>),
-    /// A move of the schemer's, against this replica or any.
+    Begin(Box<Operation>),
+    /// A move of the attacker's, against this replica or any.
     Scheme(Option<ReplicaId>),
-    Plot(Move),
+    Attack(Move),
     Fault,
     PutOut(ReplicaId),
     Amend,
@@ -76,8 +76,8 @@ struct Run {
     dice: Dice,
     agenda: BTreeMap<(Timestamp, u64), Action>,
     scheduled: u64,
-    errands: Vec<Errand>,
-    /// Which errand each task of a client belongs to.
+    operations: Vec<Operation>,
+    /// Which operation each task of a client belongs to.
     tickets: BTreeMap<Ticket, usize>,
     /// For each shard, the one replica whose disk is not to be relied on at present.
     disks: Vec<Option<DiskTrouble>>,
@@ -94,9 +94,19 @@ pub fn run(seed: u64, trace: bool) -> Summary {
     (world.tracing, world.hints, world.keeps_inboxes) = (trace, plan.hints, false);
     world.note(|| format!("{plan:#?}"));
     let disks = plan.traitors.iter().map(|_| None).collect();
-    let (agenda, scheduled, errands, tickets, replacing, coverage) = Default::default();
-    let mut run =
-        Run { world, plan, dice, agenda, scheduled, errands, tickets, disks, replacing, coverage };
+    let (agenda, scheduled, operations, tickets, replacing, coverage) = Default::default();
+    let mut run = Run {
+        world,
+        plan,
+        dice,
+        agenda,
+        scheduled,
+        operations,
+        tickets,
+        disks,
+        replacing,
+        coverage,
+    };
     run.boot();
     run.storm();
     run.calm();
@@ -167,7 +177,7 @@ impl Run {
         }
         self.schedule_changes();
         if self.plan.setup.seed % HOGGED_ONE_IN == 1 {
-            self.schedule(storm / 4, Action::Plot(plots::Move::Hog(0)));
+            self.schedule(storm / 4, Action::Attack(attack_scripts::Move::Hog(0)));
         }
         self.run_agenda(storm);
     }
@@ -178,7 +188,7 @@ impl Run {
             let next = self.agenda.first_key_value().map_or(end, |((at, _), _)| end.min(*at));
             self.world.run_within(next.since(self.world.now()), World::has_finished_tasks);
             for ticket in self.world.take_finished() {
-                self.continue_errand(ticket);
+                self.continue_operation(ticket);
             }
             let now = self.world.now();
             if let Some(due) = self.agenda.first_entry().filter(|first| first.key().0 <= now) {
@@ -192,9 +202,9 @@ impl Run {
         match action {
             Action::Burst => self.burst(),
             Action::ReadFeed => self.read_feed(),
-            Action::Begin(errand) => self.begin_errand(*errand),
+            Action::Begin(operation) => self.begin_operation(*operation),
             Action::Scheme(victim) => self.scheme(victim),
-            Action::Plot(next) => self.make_move(next),
+            Action::Attack(next) => self.make_move(next),
             Action::Fault => self.strike(),
             Action::PutOut(victim) => self.put_out(victim),
             Action::Amend => self.amend(),
@@ -230,7 +240,7 @@ impl Run {
                 self.world.set_clock(replica, 0);
             }
         }
-        self.finish_errands();
+        self.finish_operations();
         if reformed.iter().any(|traitor| self.cannot_reform(*traitor)) {
             self.coverage.add(Path::TwoFaultsForGood);
         } else if reformed.iter().any(|traitor| self.has_tied_for_good(*traitor)) {
@@ -247,7 +257,7 @@ impl Run {
         self.world.auditor.replay();
     }
 
-    fn finish_errands(&mut self) {
+    fn finish_operations(&mut self) {
         while !self.tickets.is_empty() {
             self.run_agenda(ms(50));
         }

@@ -8,7 +8,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, ShardId, Stretch, limits};
+use ledgerline_client::{Epoch, Error, Expiry, Key, KeyRange, RangeRead, ShardId, limits};
 use ledgerline_gateway::json::Contents;
 use ledgerline_protocol::Hasher;
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ impl Export<'_> {
         Ok(())
     }
 
-    fn write_page(&mut self, page: Stretch, out: &mut impl Write) -> io::Result<()> {
+    fn write_page(&mut self, page: RangeRead, out: &mut impl Write) -> io::Result<()> {
         for row in page.rows {
             let record = Record { key: row.key.to_string(), value: (&row.value).into() };
             writeln!(out, "{}", ascii_json(&record))?;
@@ -132,13 +132,13 @@ impl Export<'_> {
         prefix: &str,
         shards: &[ShardId],
         epoch: &mut Epoch,
-    ) -> Result<Stretch, Error> {
+    ) -> Result<RangeRead, Error> {
         let member = self.member;
         let range = KeyRange { after: self.last.clone(), ..range_under(prefix) };
         let read = async |epoch| {
             let snapshot = member.client.snapshot_at(epoch);
             member
-                .patiently(async || snapshot.stretch(range.clone(), limits::SCAN_ROWS).await)
+                .patiently(async || snapshot.read_range(range.clone(), limits::SCAN_ROWS).await)
                 .await
         };
         match read(*epoch).await {

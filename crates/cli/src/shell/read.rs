@@ -126,10 +126,10 @@ pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<(
     while left > 0 {
         let asked = &range;
         let read = |transaction: Transaction| async move {
-            transaction.stretch(asked.clone(), left).await
+            transaction.read_range(asked.clone(), left).await
         };
         let page = member.patiently(async || match &snapshot {
-            Some(snapshot) => snapshot.stretch(asked.clone(), left).await,
+            Some(snapshot) => snapshot.read_range(asked.clone(), left).await,
             None => Ok(member.client.transact(read).await?.value),
         });
         let page = page.await.map_err(|error| explain(error.into()))?;

@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::plot::{Next, Plot, Ploy};
+use super::script::{Next, Ploy, Script};
 
 /// How often it asks the starved replicas once the grace is over, since their clocks may lag.
 const ASK_EVERY: Duration = Duration::from_millis(20);
@@ -27,37 +27,37 @@ pub struct Equivocate {
 }
 
 impl Equivocate {
-    pub fn open(plot: &mut Plot, dice: &mut ChaCha8Rng) -> Equivocate {
-        let mut starved: Vec<ReplicaId> = plot.header().log_shard().replicas().collect();
+    pub fn open(script: &mut Script, dice: &mut ChaCha8Rng) -> Equivocate {
+        let mut starved: Vec<ReplicaId> = script.header().log_shard().replicas().collect();
         starved.shuffle(dice);
         starved.truncate(dice.random_range(0..=NOT_FAST));
         let mut committers: Vec<Seat> = Seat::all().collect();
         committers.shuffle(dice);
         committers.truncate(REPLICAS / 2);
 
-        plot.prepare(|replica| !starved.contains(&replica));
-        Equivocate { starved, committers, asked_twice: false, next_inquiry: plot.grace_ends() }
+        script.prepare(|replica| !starved.contains(&replica));
+        Equivocate { starved, committers, asked_twice: false, next_inquiry: script.grace_ends() }
     }
 }
 
 impl Ploy for Equivocate {
-    fn go_on(&mut self, plot: &mut Plot, now: Timestamp) -> Next {
+    fn go_on(&mut self, script: &mut Script, now: Timestamp) -> Next {
         let [commit, abort] =
-            [Decision::Commit, Decision::Abort].map(|one| plot.justification(one));
-        let out_of_time = now >= plot.grace_ends() + plot.timing.grace();
+            [Decision::Commit, Decision::Abort].map(|one| script.justification(one));
+        let out_of_time = now >= script.grace_ends() + script.timing.grace();
         if (commit.is_some() && abort.is_some()) || out_of_time {
-            commit.inspect(|commit| plot.log(commit, |seat| self.committers.contains(&seat)));
-            abort.inspect(|abort| plot.log(abort, |seat| !self.committers.contains(&seat)));
+            commit.inspect(|commit| script.log(commit, |seat| self.committers.contains(&seat)));
+            abort.inspect(|abort| script.log(abort, |seat| !self.committers.contains(&seat)));
             return Next::Vanish;
         }
         if !self.asked_twice && (commit.is_some() || abort.is_some()) {
             self.asked_twice = true;
-            plot.prepare(|replica| !self.starved.contains(&replica));
+            script.prepare(|replica| !self.starved.contains(&replica));
         }
         if now >= self.next_inquiry {
             self.next_inquiry = now + ASK_EVERY;
-            plot.inquire(self.starved.iter().copied());
-            plot.appeal();
+            script.inquire(self.starved.iter().copied());
+            script.appeal();
         }
         Next::WakeAt(self.next_inquiry)
     }

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::plot::{Next, Plot, Ploy};
+use super::script::{Next, Ploy, Script};
 
 /// It leaves itself the grace divided by this to finish in.
 const MARGIN_DIVISOR: u32 = 8;
@@ -29,34 +29,34 @@ enum Stage {
 }
 
 impl InsideGrace {
-    pub fn open(plot: &mut Plot, dice: &mut ChaCha8Rng) -> InsideGrace {
+    pub fn open(script: &mut Script, dice: &mut ChaCha8Rng) -> InsideGrace {
         let mut holders: Vec<Seat> = Seat::all().collect();
         holders.shuffle(dice);
         holders.truncate(OVERLAP - 1);
-        plot.prepare(|replica| holders.contains(&replica.seat));
+        script.prepare(|replica| holders.contains(&replica.seat));
         let preferred = if dice.random() { Decision::Commit } else { Decision::Abort };
         InsideGrace { holders, preferred, stage: Stage::Holding }
     }
 }
 
 impl Ploy for InsideGrace {
-    fn go_on(&mut self, plot: &mut Plot, now: Timestamp) -> Next {
+    fn go_on(&mut self, script: &mut Script, now: Timestamp) -> Next {
         if let Stage::Holding = self.stage {
-            let release = plot.grace_ends() - plot.timing.grace() / MARGIN_DIVISOR;
+            let release = script.grace_ends() - script.timing.grace() / MARGIN_DIVISOR;
             if now < release {
                 return Next::WakeAt(release);
             }
-            plot.prepare(|replica| !self.holders.contains(&replica.seat));
+            script.prepare(|replica| !self.holders.contains(&replica.seat));
             self.stage = Stage::Voting;
         }
-        if let Some(evidence) = plot.evidence() {
-            plot.decide(&evidence);
+        if let Some(evidence) = script.evidence() {
+            script.decide(&evidence);
             return Next::Vanish;
         }
         if let Stage::Voting = self.stage
-            && let Some(justification) = plot.any_justification(self.preferred)
+            && let Some(justification) = script.any_justification(self.preferred)
         {
-            plot.log(&justification, |_| true);
+            script.log(&justification, |_| true);
             self.stage = Stage::Logging;
         }
         Next::AwaitReplies

@@ -3,7 +3,7 @@
 mod equivocate;
 mod inside_grace;
 mod partial;
-mod plot;
+mod script;
 mod stall;
 
 use std::collections::BTreeMap;
@@ -19,10 +19,10 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::UnknownName;
-use plot::{Next, Plot, Ploy};
+use script::{Next, Ploy, Script};
 
 /// The most transactions that it follows, and the most replies or requests that it queues.
-const PLOTS: usize = 4_096;
+const SCRIPTS: usize = 4_096;
 const QUEUED: usize = 65_536;
 
 #[derive(
@@ -51,16 +51,16 @@ impl Misbehaviour {
     ];
 
     /// Makes the opening move, and says how to go on if there is more to do.
-    fn open(self, plot: &mut Plot, dice: &mut ChaCha8Rng) -> Option<Box<dyn Ploy>> {
+    fn open(self, script: &mut Script, dice: &mut ChaCha8Rng) -> Option<Box<dyn Ploy>> {
         match self {
-            Misbehaviour::StallEarly => stall::early(plot),
-            Misbehaviour::Partial => partial::deliver(plot, dice),
-            Misbehaviour::StallLate => return Some(Box::new(stall::Late::open(plot))),
+            Misbehaviour::StallEarly => stall::early(script),
+            Misbehaviour::Partial => partial::deliver(script, dice),
+            Misbehaviour::StallLate => return Some(Box::new(stall::Late::open(script))),
             Misbehaviour::Equivocate => {
-                return Some(Box::new(equivocate::Equivocate::open(plot, dice)));
+                return Some(Box::new(equivocate::Equivocate::open(script, dice)));
             }
             Misbehaviour::InsideGrace => {
-                return Some(Box::new(inside_grace::InsideGrace::open(plot, dice)));
+                return Some(Box::new(inside_grace::InsideGrace::open(script, dice)));
             }
         }
         None
@@ -92,7 +92,7 @@ impl FromStr for Misbehaviour {
 pub struct Hostile {
     charter: Arc<Charter>,
     dice: ChaCha8Rng,
-    plots: BTreeMap<TransactionId, (Plot, Box<dyn Ploy>)>,
+    scripts: BTreeMap<TransactionId, (Script, Box<dyn Ploy>)>,
     replies: Vec<(ReplicaId, TransactionId, Signed, Vec<Mac>)>,
     requests: Vec<(ReplicaId, Request)>,
     now: Timestamp,
@@ -100,8 +100,8 @@ pub struct Hostile {
 
 impl Hostile {
     pub fn new(charter: Arc<Charter>, seed: u64) -> Hostile {
-        let (plots, replies, requests, now) = Default::default();
-        Hostile { charter, dice: ChaCha8Rng::seed_from_u64(seed), plots, replies, requests, now }
+        let (scripts, replies, requests, now) = Default::default();
+        Hostile { charter, dice: ChaCha8Rng::seed_from_u64(seed), scripts, replies, requests, now }
     }
 
     /// Starts a transaction. Its first requests come out of the next [`step`](Self::step).
@@ -110,11 +110,11 @@ impl Hostile {
         if submission.header.check(&self.charter).is_err() || self.requests.len() >= QUEUED {
             return;
         }
-        let mut plot = Plot::new(submission, *self.charter.timing(), now, self.dice.random());
-        let ploy = misbehaviour.open(&mut plot, &mut self.dice);
-        self.requests.append(&mut plot.requests);
-        if let Some(ploy) = ploy.filter(|_| self.plots.len() < PLOTS) {
-            self.plots.insert(plot.header().id(), (plot, ploy));
+        let mut script = Script::new(submission, *self.charter.timing(), now, self.dice.random());
+        let ploy = misbehaviour.open(&mut script, &mut self.dice);
+        self.requests.append(&mut script.requests);
+        if let Some(ploy) = ploy.filter(|_| self.scripts.len() < SCRIPTS) {
+            self.scripts.insert(script.header().id(), (script, ploy));
         }
     }
 
@@ -122,7 +122,7 @@ impl Hostile {
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
         if let Reply::Signed { signed, macs, .. } = reply
             && let Some(stamp) = signed.statement.stamp()
-            && self.plots.contains_key(&stamp.id)
+            && self.scripts.contains_key(&stamp.id)
             && self.replies.len() < QUEUED
         {
             self.replies.push((from, stamp.id, signed, macs));
@@ -138,27 +138,27 @@ impl Hostile {
         }
         verifier.verify_expected();
         for (from, id, signed, macs) in self.replies.drain(..) {
-            if let Some((plot, _)) = self.plots.get_mut(&id)
+            if let Some((script, _)) = self.scripts.get_mut(&id)
                 && let Ok(signed) = verifier.verify(from, signed)
             {
-                plot.record(from, signed, macs);
-                plot.wake = now;
+                script.record(from, signed, macs);
+                script.wake = now;
             }
         }
 
         let mut requests = std::mem::take(&mut self.requests);
-        self.plots.retain(|_, (plot, ploy)| {
-            if plot.wake > now {
+        self.scripts.retain(|_, (script, ploy)| {
+            if script.wake > now {
                 return true;
             }
-            let next = ploy.go_on(plot, now);
-            requests.append(&mut plot.requests);
-            plot.wake = match next {
+            let next = ploy.go_on(script, now);
+            requests.append(&mut script.requests);
+            script.wake = match next {
                 Next::Vanish => return false,
-                Next::AwaitReplies => plot.expires,
-                Next::WakeAt(time) => time.min(plot.expires),
+                Next::AwaitReplies => script.expires,
+                Next::WakeAt(time) => time.min(script.expires),
             };
-            now < plot.expires
+            now < script.expires
         });
         requests
     }
@@ -168,6 +168,6 @@ impl Hostile {
         if !self.requests.is_empty() || !self.replies.is_empty() {
             return self.now;
         }
-        self.plots.values().map(|(plot, _)| plot.wake).min().unwrap_or(Timestamp::NEVER)
+        self.scripts.values().map(|(script, _)| script.wake).min().unwrap_or(Timestamp::NEVER)
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Decision, Draft, Header, Key, Phase, ReplicaId, Request, Stranded};
 
-use super::errands::NEWCOMER;
 use super::faults::Fault;
+use super::operations::NEWCOMER;
 use super::paths::Path;
 use super::{HOSTILE_MEMBERS, Run};
 use crate::auditor::Excuse;
@@ -55,7 +55,7 @@ impl Run {
                 self.world.isolate(liar);
             }
         }
-        self.finish_errands();
+        self.finish_operations();
         let charter = self.world.charter().clone();
         let epoch = charter.epoch_of(self.world.now() + 2 * charter.timing().horizon());
         let end = self.world.now() + CLEARED_WITHIN;

@@ -33,7 +33,7 @@ paths! {
     CharterProposed "client: change to the charter",
     HostileTransaction "attack: hostile transaction",
     Cheat "attack: transaction that breaks the rules",
-    Scheme "attack: schemer's move",
+    Scheme "attack: attacker's move",
     SecretCommit "attack: commit kept secret",
     Mutation "attack: run with mutated messages",
     ReplacedBesideTraitor "attack: silence as a healthy peer is replaced",

@@ -22,7 +22,7 @@ pub enum Traitor {
     Liar(LiarKind),
     /// Two honest instances with one key.
     Twins,
-    /// Behaves, but lends its key to the schemer.
+    /// Behaves, but lends its key to the attacker.
     Sleeper,
     /// Honest, but its clock may be set to anything.
     WildClock,
@@ -66,7 +66,7 @@ pub struct Plan {
     pub faults: u64,
     pub kinds_of_fault: Vec<Fault>,
     pub schemes: u64,
-    /// The share of errands that are hostile, and of faulty parties' messages that are mutated.
+    /// The share of operations that are hostile, and of faulty parties' messages that are mutated.
     pub hostility: f64,
     pub mutation: f64,
     /// Records in each group. The fewer, the more conflicts.

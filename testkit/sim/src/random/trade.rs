@@ -7,7 +7,7 @@ use ledgerline_protocol::{Draft, Entry, Fields, Key, MemberId, Round, Write};
 use crate::CREDIT_LIMIT;
 use crate::dice::Dice;
 
-/// The seeds in every second stretch of this length have bills among their errands.
+/// The seeds in every second stretch of this length have bills among their operations.
 pub const FIRST_TRADING_SEED: u64 = 500_000_000_000;
 
 pub fn trades(seed: u64) -> bool {

@@ -273,12 +273,12 @@ impl World {
     }
 
     pub(super) fn tick_client(&mut self, place: usize) {
-        let Client { member, session, hostile: schemer, verifier, clock, wake, .. } =
+        let Client { member, session, hostile: attacker, verifier, clock, wake, .. } =
             &mut self.clients[place];
         let (member, now) = (*member, clock.read(self.now));
         let step = session.step(now, verifier);
-        let schemes = schemer.step(now, verifier);
-        *wake = clock.when(session.next_wake().min(schemer.next_wake())).max(self.now + TICK);
+        let schemes = attacker.step(now, verifier);
+        *wake = clock.when(session.next_wake().min(attacker.next_wake())).max(self.now + TICK);
         let chain = session.charter().clone();
         self.see_chain(&chain);
         for (from, requests) in [(client(member), step.requests), (hostile(member), schemes)] {

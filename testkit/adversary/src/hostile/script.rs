@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 
 /// How a misbehaviour goes on after its opening move.
 pub trait Ploy: Send {
-    fn go_on(&mut self, plot: &mut Plot, now: Timestamp) -> Next;
+    fn go_on(&mut self, script: &mut Script, now: Timestamp) -> Next;
 }
 
 pub enum Next {
@@ -25,7 +25,7 @@ pub enum Next {
 
 type Signers = BTreeMap<Seat, (Signature, Vec<Mac>)>;
 
-pub struct Plot {
+pub struct Script {
     submission: Submission,
     pub timing: Timing,
     pub requests: Vec<(ReplicaId, Request)>,
@@ -38,11 +38,11 @@ pub struct Plot {
     said: BTreeMap<(ShardId, Digest), Signers>,
 }
 
-impl Plot {
-    pub fn new(submission: Submission, timing: Timing, now: Timestamp, relays: bool) -> Plot {
+impl Script {
+    pub fn new(submission: Submission, timing: Timing, now: Timestamp, relays: bool) -> Script {
         let expires = now + timing.horizon() + timing.close_after();
         let (requests, said) = Default::default();
-        Plot { submission, timing, requests, wake: now, expires, relays, said }
+        Script { submission, timing, requests, wake: now, expires, relays, said }
     }
 
     pub fn header(&self) -> &Header {
@@ -129,7 +129,7 @@ impl Plot {
         }
     }
 
-    /// Every MAC for `recipient` on a vote or a confirmation, if this plot relays.
+    /// Every MAC for `recipient` on a vote or a confirmation, if this script relays.
     fn relayed(&self, statement: Statement, recipient: ReplicaId) -> Option<Relayed> {
         let place = self.header().replicas().position(|replica| replica == recipient)?;
         let macs_on = |statement: Statement| {

@@ -42,7 +42,7 @@ enum Kind {
 }
 
 /// What one member sets out to do.
-pub struct Errand {
+pub struct Operation {
     member: MemberId,
     kind: Kind,
     to_read: Vec<Target>,
@@ -60,11 +60,11 @@ pub struct Errand {
     bill: Option<Bill>,
 }
 
-impl Errand {
-    fn new(member: MemberId, kind: Kind) -> Errand {
+impl Operation {
+    fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
         let (at, checked_at, pins, bill) = Default::default();
-        Errand {
+        Operation {
             member,
             kind,
             to_read,
@@ -113,8 +113,8 @@ impl Run {
     pub(super) fn burst(&mut self) {
         let spread = ms(self.dice.pick(&[0, 3, 20, 100]));
         for _ in 0..self.dice.within(1..=5) {
-            let (delay, errand) = (self.dice.up_to(spread), self.draw_errand());
-            self.schedule(delay, Action::Begin(Box::new(errand)));
+            let (delay, operation) = (self.dice.up_to(spread), self.draw_operation());
+            self.schedule(delay, Action::Begin(Box::new(operation)));
         }
         if trades(self.plan.setup.seed) {
             self.pay_bills(spread);
@@ -128,22 +128,22 @@ impl Run {
         let payer = if is_hostile { HOSTILE_MEMBERS[0] } else { HONEST_MEMBERS[0] };
         for _ in 0..self.dice.within(2..=4) {
             let misbehaviour = self.dice.pick(&Misbehaviour::ALL);
-            let mut errand = Errand::new(
+            let mut operation = Operation::new(
                 payer,
                 if is_hostile { Kind::Hostile(misbehaviour) } else { Kind::Honest },
             );
             let key = format!("bill/r{}/g/k{}", self.any_shard().0, self.dice.within(1..=6)).into();
             let bill = Bill::draw(&mut self.dice, key, payer, is_hostile);
-            bill.keys().iter().for_each(|key| errand.read(key));
-            errand.bill = Some(bill);
+            bill.keys().iter().for_each(|key| operation.read(key));
+            operation.bill = Some(bill);
             let delay = self.dice.up_to(spread);
-            self.schedule(delay, Action::Begin(Box::new(errand)));
+            self.schedule(delay, Action::Begin(Box::new(operation)));
         }
     }
 
-    /// Feeds are read on top of the other errands, so that they take the place of none.
+    /// Feeds are read on top of the other operations, so that they take the place of none.
     pub(super) fn read_feed(&mut self) {
-        let mut errand = Errand::new(self.dice.pick(&HONEST_MEMBERS), Kind::FeedRead);
+        let mut operation = Operation::new(self.dice.pick(&HONEST_MEMBERS), Kind::FeedRead);
         let (shard, key) = (self.any_shard(), self.any_key("rec"));
         let through = self.world.auditor.sealed(shard);
         if through > Epoch(0) {
@@ -151,8 +151,8 @@ impl Run {
             let from = Place { epoch, after: self.dice.chance(0.3).then_some(key) };
             let prefix = self.dice.pick(&["rec", "rec", "once", "acct", "acct/m0/"]).into();
             let query = FeedQuery { shard, prefix, from, through };
-            errand.to_read.push(Target::Changes(Box::new(query)));
-            self.begin_errand(errand);
+            operation.to_read.push(Target::Changes(Box::new(query)));
+            self.begin_operation(operation);
         }
     }
 
@@ -181,42 +181,44 @@ impl Run {
         Write::Put(Value::from(self.dice.seed().to_be_bytes()))
     }
 
-    fn draw_errand(&mut self) -> Errand {
-        let mut errand = if self.dice.chance(self.plan.hostility) {
+    fn draw_operation(&mut self) -> Operation {
+        let mut operation = if self.dice.chance(self.plan.hostility) {
             let misbehaviour = self.dice.pick(&Misbehaviour::ALL);
-            Errand::new(self.dice.pick(&HOSTILE_MEMBERS), Kind::Hostile(misbehaviour))
+            Operation::new(self.dice.pick(&HOSTILE_MEMBERS), Kind::Hostile(misbehaviour))
         } else {
             let kinds = [(8, Kind::Honest), (4, Kind::Reader), (1, Kind::SnapshotRead)];
-            Errand::new(self.dice.pick(&HONEST_MEMBERS), self.dice.weighted(&kinds))
+            Operation::new(self.dice.pick(&HONEST_MEMBERS), self.dice.weighted(&kinds))
         };
         let account = self.any_account(HONEST_MEMBERS[0]);
-        match errand.kind {
-            Kind::Reader => (0..self.dice.within(1..=3)).for_each(|_| self.add_read(&mut errand)),
-            Kind::SnapshotRead => errand.to_read = vec![Target::Key(account), self.any_range()],
-            _ => (0..self.dice.within(1..=3)).for_each(|_| self.add_operation(&mut errand)),
+        match operation.kind {
+            Kind::Reader => {
+                (0..self.dice.within(1..=3)).for_each(|_| self.add_read(&mut operation))
+            }
+            Kind::SnapshotRead => operation.to_read = vec![Target::Key(account), self.any_range()],
+            _ => (0..self.dice.within(1..=3)).for_each(|_| self.add_operation(&mut operation)),
         }
-        if !errand.draft.writes.is_empty() && self.dice.chance(0.4) {
-            self.load(&mut errand);
+        if !operation.draft.writes.is_empty() && self.dice.chance(0.4) {
+            self.load(&mut operation);
         }
-        if matches!(errand.kind, Kind::Hostile(_)) && self.dice.chance(0.3) {
-            self.cheat(&mut errand);
+        if matches!(operation.kind, Kind::Hostile(_)) && self.dice.chance(0.3) {
+            self.cheat(&mut operation);
         }
-        errand
+        operation
     }
 
-    fn add_read(&mut self, errand: &mut Errand) {
+    fn add_read(&mut self, operation: &mut Operation) {
         let popular = self.dice.pick(&HONEST_MEMBERS[..2]);
         let target = match self.dice.within(1..=8) {
             1..=4 => Target::Key(self.any_key("rec")),
             5..=7 => Target::Counter { key: self.any_account(popular), at: Timestamp::default() },
             _ => self.any_range(),
         };
-        if !errand.to_read.contains(&target) {
-            errand.to_read.push(target);
+        if !operation.to_read.contains(&target) {
+            operation.to_read.push(target);
         }
     }
 
-    fn add_operation(&mut self, errand: &mut Errand) {
+    fn add_operation(&mut self, operation: &mut Operation) {
         let (record, put) = (self.any_key("rec"), self.any_put());
         let popular = self.dice.pick(&HONEST_MEMBERS[..2]);
         let (reads, write) = match self.dice.within(1..=16) {
@@ -226,25 +228,25 @@ impl Run {
             9 => (self.dice.chance(0.5), Some(Write::Delete)),
             10 => {
                 let key = self.any_key("once");
-                errand.read(&key);
-                return drop(errand.draft.writes.insert(key, put));
+                operation.read(&key);
+                return drop(operation.draft.writes.insert(key, put));
             }
             11..=13 => {
                 let amount = self.dice.pick(&[5, 5, 70]);
-                errand.add(self.any_account(errand.member), -amount);
-                return errand.add(self.any_account(popular), amount);
+                operation.add(self.any_account(operation.member), -amount);
+                return operation.add(self.any_account(popular), amount);
             }
-            14 => return errand.read(&self.any_account(popular)),
-            _ => return errand.to_read.push(self.any_range()),
+            14 => return operation.read(&self.any_account(popular)),
+            _ => return operation.to_read.push(self.any_range()),
         };
         if reads {
-            errand.read(&record);
+            operation.read(&record);
         }
-        errand.draft.writes.extend(write.map(|write| (record, write)));
+        operation.draft.writes.extend(write.map(|write| (record, write)));
     }
 
     /// Adds the plan's cargo, in a group of its own.
-    fn load(&mut self, errand: &mut Errand) {
+    fn load(&mut self, operation: &mut Operation) {
         let (keys, value) = match self.plan.cargo {
             Cargo::Light => return,
             Cargo::LargeValues => (1, self.dice.bytes().repeat(LARGE_VALUE_BYTES / 32)),
@@ -253,91 +255,92 @@ impl Run {
         let write = self.dice.weighted(&[(5, Write::Put(value.into())), (1, Write::Delete)]);
         let first = self.dice.within(0..=4 * keys);
         let key = |number| Key::from(format!("rec/r0/cargo/k{number:04}"));
-        errand
+        operation
             .draft
             .writes
             .extend((first..first + keys).map(|number| (key(number), write.clone())));
         if self.dice.chance(0.2) {
             let range =
                 KeyRange { after: Some(key(first / 2)), ..KeyRange::prefix("rec/r0/cargo/") };
-            errand.to_read.push(Target::Range { range, limit: 300 });
+            operation.to_read.push(Target::Range { range, limit: 300 });
         }
     }
 
     /// Adds something that the replicas must not let commit.
-    fn cheat(&mut self, errand: &mut Errand) {
+    fn cheat(&mut self, operation: &mut Operation) {
         self.coverage.add(Path::Cheat);
         let (own, once, put) =
-            (self.any_account(errand.member), self.any_key("once"), self.any_put());
+            (self.any_account(operation.member), self.any_key("once"), self.any_put());
         match self.dice.within(1..=4) {
-            1 => errand.add(own, 100),
+            1 => operation.add(own, 100),
             2 => {
-                errand.add(self.any_account(HONEST_MEMBERS[0]), -1_000);
-                errand.add(own, 1_000);
+                operation.add(self.any_account(HONEST_MEMBERS[0]), -1_000);
+                operation.add(own, 1_000);
             }
-            3 => drop(errand.draft.writes.insert(once, self.dice.pick(&[put, Write::Delete]))),
+            3 => drop(operation.draft.writes.insert(once, self.dice.pick(&[put, Write::Delete]))),
             _ => {
-                errand.to_read.retain(|target| *target != Target::Key(once.clone()));
-                errand.draft.reads.insert(once.clone(), Version::Absent);
-                errand.draft.writes.insert(once, put);
+                operation.to_read.retain(|target| *target != Target::Key(once.clone()));
+                operation.draft.reads.insert(once.clone(), Version::Absent);
+                operation.draft.writes.insert(once, put);
             }
         }
     }
 
-    pub(super) fn begin_errand(&mut self, errand: Errand) {
-        self.errands.push(errand);
-        self.attempt(self.errands.len() - 1);
+    pub(super) fn begin_operation(&mut self, operation: Operation) {
+        self.operations.push(operation);
+        self.attempt(self.operations.len() - 1);
     }
 
     fn attempt(&mut self, index: usize) {
-        let errand = &mut self.errands[index];
+        let operation = &mut self.operations[index];
         let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
-        self.world.set_deadline(errand.member, if self.plan.is_fair { PROMISED } else { hasty });
-        errand.draft.scans.clear();
-        if !errand.pins {
-            errand.at = errand.at.max(self.world.clock_of(errand.member));
+        self.world.set_deadline(operation.member, if self.plan.is_fair { PROMISED } else { hasty });
+        operation.draft.scans.clear();
+        if !operation.pins {
+            operation.at = operation.at.max(self.world.clock_of(operation.member));
         }
-        for mut target in errand.to_read.clone() {
+        for mut target in operation.to_read.clone() {
             if let Target::Counter { at, .. } = &mut target {
-                *at = errand.at;
+                *at = operation.at;
             }
             let shard = target.shard(self.world.charter()).expect("it is valid");
             let sealed = self.world.auditor.sealed(shard) - self.dice.within(0..=1);
-            let (at, breadth) = match errand.kind {
+            let (at, breadth) = match operation.kind {
                 Kind::SnapshotRead => (Some(sealed), Breadth::Narrow),
-                _ => (None, if errand.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
+                _ => (None, if operation.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
             };
             let query = Query { target: target.clone(), at };
-            let ticket = self.world.start_read(errand.member, query, breadth);
-            errand.reading.push((ticket, target));
+            let ticket = self.world.start_read(operation.member, query, breadth);
+            operation.reading.push((ticket, target));
             self.tickets.insert(ticket, index);
         }
-        if errand.reading.is_empty() {
+        if operation.reading.is_empty() {
             self.submit(index);
         }
     }
 
     fn submit(&mut self, index: usize) {
-        let errand = &mut self.errands[index];
-        if let Some(bill) = &errand.bill {
-            errand.draft = bill.draft(errand.attempt);
+        let operation = &mut self.operations[index];
+        if let Some(bill) = &operation.bill {
+            operation.draft = bill.draft(operation.attempt);
         }
-        let mut ts = self.world.aim(errand.member, errand.attempt);
-        match errand.kind {
+        let mut ts = self.world.aim(operation.member, operation.attempt);
+        match operation.kind {
             Kind::Reader => {
-                let Draft { reads, scans, .. } = errand.draft.clone();
-                let is_pinned = |key: &&Key| errand.pins && key.as_str().starts_with("acct/");
+                let Draft { reads, scans, .. } = operation.draft.clone();
+                let is_pinned = |key: &&Key| operation.pins && key.as_str().starts_with("acct/");
                 let pinned = reads.keys().filter(is_pinned).cloned().collect();
-                let check = Check::new(errand.at, reads, scans, &pinned);
-                let earlier = std::mem::replace(&mut errand.checked_at, self.world.now());
-                let named = errand.pins.then_some(earlier);
-                self.tickets.insert(self.world.start_check(errand.member, check, named), index);
+                let check = Check::new(operation.at, reads, scans, &pinned);
+                let earlier = std::mem::replace(&mut operation.checked_at, self.world.now());
+                let named = operation.pins.then_some(earlier);
+                self.tickets.insert(self.world.start_check(operation.member, check, named), index);
             }
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
             Kind::Honest => {
-                let chain = self.world.chain_of(errand.member);
-                let submission = errand.draft.build(&chain, errand.member, ts, self.dice.bytes());
+                let chain = self.world.chain_of(operation.member);
+                let submission =
+                    operation.draft.build(&chain, operation.member, ts, self.dice.bytes());
                 let submission = submission.expect("every key has a shard");
                 self.tickets.insert(self.world.start_commit(&submission), index);
             }
@@ -349,44 +352,45 @@ impl Run {
                     3 => Timestamp(ts.0.next_multiple_of(50_000)),
                     _ => ts,
                 };
-                let submission = self.world.build_at(errand.member, &errand.draft, ts);
+                let submission = self.world.build_at(operation.member, &operation.draft, ts);
                 self.world.misbehave(&submission, misbehaviour);
                 self.coverage.add(Path::HostileTransaction);
             }
         }
     }
 
-    pub(super) fn continue_errand(&mut self, ticket: Ticket) {
+    pub(super) fn continue_operation(&mut self, ticket: Ticket) {
         let Some(index) = self.tickets.remove(&ticket) else { return };
-        let errand = &mut self.errands[index];
+        let operation = &mut self.operations[index];
         match self.world.done(ticket).expect("it has finished").clone() {
             Done::Read(answer) => {
-                let Some(place) = errand.reading.iter().position(|(own, _)| *own == ticket) else {
+                let Some(place) = operation.reading.iter().position(|(own, _)| *own == ticket)
+                else {
                     return;
                 };
-                let (_, target) = errand.reading.swap_remove(place);
-                let Ok(answer) = answer else { return errand.reading.clear() };
-                errand.learn(target, answer);
-                if errand.reading.is_empty() {
+                let (_, target) = operation.reading.swap_remove(place);
+                let Ok(answer) = answer else { return operation.reading.clear() };
+                operation.learn(target, answer);
+                if operation.reading.is_empty() {
                     self.submit(index);
                 }
             }
-            Done::Checked(Ok(())) if errand.pins => self.coverage.add(Path::PinnedCheckPassed),
+            Done::Checked(Ok(())) if operation.pins => self.coverage.add(Path::PinnedCheckPassed),
             Done::Checked(Ok(())) => self.coverage.add(Path::CheckPassed),
             Done::Checked(Err(Doubt::Stale { newest })) => {
                 self.coverage.add(Path::CheckStale);
                 let has_counter =
-                    errand.to_read.iter().any(|it| matches!(it, Target::Counter { .. }));
-                errand.at = errand.at.max(newest.unwrap_or_default());
-                errand.pins = has_counter && newest.is_some();
-                errand.attempt += 1;
-                if errand.attempt < ATTEMPTS {
+                    operation.to_read.iter().any(|it| matches!(it, Target::Counter { .. }));
+                operation.at = operation.at.max(newest.unwrap_or_default());
+                operation.pins = has_counter && newest.is_some();
+                operation.attempt += 1;
+                if operation.attempt < ATTEMPTS {
                     self.attempt(index);
                 }
             }
             Done::Checked(Err(Doubt::TooFew)) => {
                 self.coverage.add(Path::CheckGaveWay);
-                errand.kind = Kind::Honest;
+                operation.kind = Kind::Honest;
                 self.submit(index);
             }
             Done::Committed { fast: true, .. } => self.coverage.add(Path::FastCommit),
@@ -394,19 +398,19 @@ impl Run {
             Done::Aborted { reason, refusal, .. } => {
                 let framed = self.plan.is_fair
                     && (reason == Some(Reason::Throttled) || refusal == Some(Refusal::Throttled));
-                assert!(!framed, "attackers have got honest {:?} throttled", errand.member);
+                assert!(!framed, "attackers have got honest {:?} throttled", operation.member);
                 self.coverage.add(Path::Abort);
-                errand.attempt += 1;
-                if errand.attempt < ATTEMPTS {
+                operation.attempt += 1;
+                if operation.attempt < ATTEMPTS {
                     self.attempt(index);
                 }
             }
             Done::Unknown { header } => {
                 let late = self.plan.is_fair && !self.waits_for_a_fifth(&header);
                 assert!(!late, "{:?} took over {PROMISED:?} with a quorum up", header.stamp());
-                self.errands[index].unknown = Some(header);
+                self.operations[index].unknown = Some(header);
             }
-            other => unreachable!("no errand ends in {other:?}"),
+            other => unreachable!("no operation ends in {other:?}"),
         }
     }
 
@@ -416,7 +420,7 @@ impl Run {
         if self.plan.setup.timing.retention_epochs < 1_000 {
             return;
         }
-        for header in self.errands.iter().filter_map(|errand| errand.unknown.as_ref()) {
+        for header in self.operations.iter().filter_map(|operation| operation.unknown.as_ref()) {
             let goal = self.dice.pick(&[Goal::Proof, Goal::Receipts]);
             let done = self.world.finish(header.author(), header, goal);
             let resolved =

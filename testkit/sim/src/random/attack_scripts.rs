@@ -1,4 +1,4 @@
-//! The schemer's own transactions: attacks in several moves, which chance alone would seldom make.
+//! The attacker's own transactions: attacks in several moves, which chance alone would seldom make.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use super::paths::Path;
 use super::{Action, HOSTILE_MEMBERS, Run};
 use crate::{ms, raw};
 
-/// A later move of a plot.
+/// A later move of a script.
 pub enum Move {
     /// Draws abort votes from the replicas that never got the part.
     Inquire(Header),
@@ -51,10 +51,10 @@ impl Run {
         self.offer(&submission, &voters);
         let header = submission.header;
         let mut delay = self.plan.setup.timing.grace() + self.dice.up_to(ms(self.plan.skew_ms + 3));
-        self.schedule(delay, Action::Plot(Move::Inquire(header.clone())));
+        self.schedule(delay, Action::Attack(Move::Inquire(header.clone())));
         for _ in 0..6 {
             delay += self.round_trip();
-            self.schedule(delay, Action::Plot(Move::Split(header.clone())));
+            self.schedule(delay, Action::Attack(Move::Split(header.clone())));
             delay += self.dice.up_to(ms(50));
         }
     }
@@ -71,11 +71,11 @@ impl Run {
         self.create(&key, voters.clone());
         for _ in 0..4 {
             let delay = self.dice.up_to(self.plan.storm);
-            self.schedule(delay, Action::Plot(Move::Usurp(key.clone())));
+            self.schedule(delay, Action::Attack(Move::Usurp(key.clone())));
         }
         if self.plan.kinds_of_fault.contains(&Fault::Wipe) && !self.plan.is_fair {
             let delay = 4 * self.round_trip() + ms(self.plan.skew_ms);
-            self.schedule(delay, Action::Plot(Move::Wipe(voters[0])));
+            self.schedule(delay, Action::Attack(Move::Wipe(voters[0])));
         }
     }
 
@@ -87,10 +87,10 @@ impl Run {
         let submission = self.world.put(author, &key, "held");
         let voters = Vec::from_iter(ShardId(0).replicas().take(OVERLAP - 1));
         self.offer(&submission, &voters);
-        self.schedule(self.round_trip(), Action::Plot(Move::Await(reader, key.into(), voters)));
+        self.schedule(self.round_trip(), Action::Attack(Move::Await(reader, key.into(), voters)));
         if stall + 1 < STALLS_IN_A_ROW {
             let delay = self.plan.setup.timing.grace() + ms(100);
-            self.schedule(delay, Action::Plot(Move::Hog(stall + 1)));
+            self.schedule(delay, Action::Attack(Move::Hog(stall + 1)));
         }
     }
 
@@ -156,12 +156,12 @@ impl Run {
         let (header, mut delay) = (submission.header, ms(0));
         if voters.len() < OVERLAP && self.dice.chance(0.5) {
             delay = self.plan.setup.timing.grace() + ms(self.plan.skew_ms);
-            self.schedule(delay, Action::Plot(Move::Inquire(header.clone())));
+            self.schedule(delay, Action::Attack(Move::Inquire(header.clone())));
             delay += self.dice.up_to(self.plan.storm / 4);
         }
         for round in 1..=5 {
             let next = Move::Conclude(header.clone(), voters.clone());
-            self.schedule(delay + round * self.round_trip(), Action::Plot(next));
+            self.schedule(delay + round * self.round_trip(), Action::Attack(next));
         }
     }
 
