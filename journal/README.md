@@ -4,7 +4,7 @@ One file for each key decision: the problem and how we knew, the options with th
 
 **The baseline** is 5b92dd3: the first commit that settled claims on 16 shards and audited the result.
 On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5,000. Under attack it held 2,000, and 3,000 in one run of two, at
-7,900 µs of CPU and 107 verifications each. [The results](../docs/results.md) set it beside the present version.
+7,900 µs of CPU and 107 verifications each. [The results](../docs/results.md) are those of the present version.
 
 ## The job and the protocol
 

@@ -37,8 +37,16 @@ the longest call from 6.8 to 4.6 s, and the unknown from 3 to 0. But by the time
 | `skewed`, 30,000/s, at f915653 | 142,792 | 90,002 | 7.8 s | 2,430 |
 | `even`, 30,000/s, at f915653 | 216,210 | 161,173 | 14.6 s | 3,545 |
 
-In the last, what was saved fell from 12,000 a second to 2,000. Our guess is that finishers take up transactions whose authors are alive, time out, and try again, and that this work
-feeds on itself: they no longer slow down when a replica is busy. We have not confirmed it.
+In the last, what was saved fell from 12,000 a second to 2,000. Our guess was that finishers took up transactions whose authors were alive, timed out, and tried again, so that the work
+fed on itself. [Their timers now grow with the measured round trip](windows.md#lock-time) (c80180c, 85d571b), and the collapse is gone from the two workloads that we ran again.
+
+| `--rate 30000 --seconds 12`, one run each | saved a second | oldest seal | unknown | longest to end |
+|---|---|---|---|---|
+| Harbor, at 86114cf | 14,455 | 4.2 s | 3 | 4.7 s |
+| `skewed`, at 86114cf | 16,199 | 4.2 s | 118 | 5.1 s |
+| Harbor, at 0c970f7, on a busy host | 11,564 | 4.2 s | 1 | 4.5 s |
+
+That load is two and a half times the rate that holds. **The aim was none unknown, and we still miss it.** We have not found what those few waited for, and `even`, which was the worst, was not run again.
 
 ## The other choices
 
