@@ -60,8 +60,11 @@ The design had been searched by a model that left out fetching, spilling, clocks
 | Two replicas in a run of empty epochs waited for a third source, or for seals that the two others had pruned | the simulator, once in 100,000 | They copy from two once those have pruned (60a7a38) |
 | A wiped disk, beside a liar that voted for both of two rivals, leaves a tie even though the liar answers | the simulator, 244 times in 100,000 | **Not mended.** It takes the waiver. Before, any five votes justified something |
 
-**One seed in 100,000 still fails**, at bbbaf15: `ledgerline-sim --from 1000000050248 --trace`. Nothing unsafe happens. After the faults have ended, a new member's attempts
-at one update all abort, the last as `Overtaken` at four replicas. We suspect a place that is still kept for a write whose author has gone, and have not confirmed it.
+**One seed in 100,000 failed** at bbbaf15: `ledgerline-sim --from 1000000050248 --trace`. Nothing unsafe happened, but after the
+faults had ended a new member could not read an account. A write had reserved it and never come back. A reservation was to last 5 graces, or 8 round
+trips if that is longer, and its end was fixed when it was made. One answer that a partition had delayed had raised the round trip to 250 ms, so it
+lasted 2 s in place of 0.2 s. By default it could have lasted 8 s. Now its age is judged by the round trip of the moment. A fixed second would be simpler,
+but under load a writer needs longer than that to learn of its abort and try again.
 
 The drafts that the model had broken are now planted bugs, in `testkit/sim/planted/quorums.toml`.
 

@@ -193,11 +193,14 @@ impl Policy {
 
     /// A part whose reads are current may not wait for its keys, or no longer.
     pub fn reserve(&mut self, part: &Part, now: Timestamp) {
-        self.reservations.reserve(part, now + self.finisher_life());
+        self.reservations.reserve(part, now);
     }
 
+    /// A reservation's age is judged by the present round trip. By that of its own time, one that was
+    /// made just after an outage would keep readers out for seconds after its author had gone.
     pub fn is_kept_for_a_write(&mut self, part: &Part, now: Timestamp) -> bool {
-        self.reservations.bar(part, now)
+        self.reservations.end_through(now - self.finisher_life());
+        self.reservations.bar(part)
     }
 
     pub fn committed(&mut self, part: &Part) {

@@ -10,9 +10,9 @@ use ledgerline_protocol::{Access, Key, Part, Timestamp};
 
 #[derive(Default)]
 pub(super) struct Reservations {
-    until: BTreeMap<Key, Timestamp>,
-    /// The same, in the order in which they end.
-    ends: VecDeque<(Timestamp, Key)>,
+    since: BTreeMap<Key, Timestamp>,
+    /// The same, oldest first.
+    made: VecDeque<(Timestamp, Key)>,
 }
 
 fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
@@ -20,29 +20,33 @@ fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
 }
 
 impl Reservations {
-    pub fn reserve(&mut self, part: &Part, until: Timestamp) {
+    pub fn reserve(&mut self, part: &Part, now: Timestamp) {
         for key in with(part, Access::Write) {
-            self.until.insert(key.clone(), until);
-            self.ends.push_back((until, key.clone()));
+            self.since.insert(key.clone(), now);
+            self.made.push_back((now, key.clone()));
         }
     }
 
     /// A write has got through.
     pub fn release(&mut self, part: &Part) {
-        with(part, Access::Write).for_each(|key| _ = self.until.remove(key));
+        with(part, Access::Write).for_each(|key| _ = self.since.remove(key));
+    }
+
+    /// Ends those that were made at this time or before.
+    pub fn end_through(&mut self, time: Timestamp) {
+        while let Some((made_at, key)) = self.made.pop_front_if(|(made_at, _)| *made_at <= time) {
+            if self.since.get(&key) == Some(&made_at) {
+                self.since.remove(&key);
+            }
+        }
     }
 
     /// Whether a part only reads a key that is reserved. Writes are never kept out.
-    pub fn bar(&mut self, part: &Part, now: Timestamp) -> bool {
-        while let Some((end, key)) = self.ends.pop_front_if(|(end, _)| *end <= now) {
-            if self.until.get(&key) == Some(&end) {
-                self.until.remove(&key);
-            }
-        }
+    pub fn bar(&self, part: &Part) -> bool {
         let mut ranges = part.scans.iter().map(|scan| &scan.range);
-        with(part, Access::Read).any(|key| self.until.contains_key(key))
+        with(part, Access::Read).any(|key| self.since.contains_key(key))
             || ranges.any(|range| {
-                let mut from = self.until.range::<str, _>((range.start(), Bound::Unbounded));
+                let mut from = self.since.range::<str, _>((range.start(), Bound::Unbounded));
                 from.next().is_some_and(|(key, _)| range.contains(key.as_str()))
             })
     }

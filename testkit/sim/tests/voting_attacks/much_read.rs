@@ -5,9 +5,9 @@ use std::time::Duration;
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
-use ledgerline_protocol::{MemberId, Write};
+use ledgerline_protocol::{MemberId, Peer, Reason, Write};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, Weather, World, ms};
+use ledgerline_sim::{Fate, Setup, Weather, World, ms};
 
 use crate::script::*;
 
@@ -78,4 +78,28 @@ fn a_write_outwaits_the_appeals_of_the_readers_whose_votes_it_splits() {
         // If every appeal turns it away, it takes five or six.
         assert!(attempts.iter().sum::<u32>() < 4 * WRITES, "{attempts:?}");
     }
+}
+
+#[test]
+fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended() {
+    let (mut world, all) = one_shard();
+    let slow_witnesses = world.rule(|packet| match packet.peer() {
+        Some(Peer::Witnessed(_)) => Fate::Delay(ms(600)),
+        _ => Fate::Pass,
+    });
+    world.run_for(ms(1_500));
+    let held_finishers = hold_finishers(&mut world);
+    let reads = draft([(X, Absent)], []);
+    let stalled = world.build(ATTACKER, &reads);
+    world.prepare(&stalled, all);
+    let never_retried = world.put(RIVAL, X, "its author gives up");
+    assert_eq!(world.abort_reason(&never_retried), Reason::Overtaken);
+    let kept_out = world.build(HONEST, &reads);
+    assert_eq!(world.abort_reason(&kept_out), Reason::Overtaken);
+
+    world.lift(slow_witnesses);
+    world.lift(held_finishers);
+    world.run_for(ms(1_200));
+    world.run(HONEST, reads);
+    world.settle();
 }
