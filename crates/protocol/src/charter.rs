@@ -5,15 +5,17 @@ mod checking;
 mod placing;
 mod terms;
 
-use std::collections::HashMap;
 use std::sync::Arc;
+
+use foldhash::HashMap;
 
 pub use self::checking::CharterError;
 pub(crate) use self::checking::is_name;
 pub use self::terms::{MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing};
 use crate::table::Table;
 use crate::{
-    Amendment, ConsortiumId, Epoch, MemberId, Party, PublicKey, ReplicaId, ShardId, Timestamp,
+    Amendment, ConsortiumId, Epoch, MemberId, Party, PublicKey, ReplicaId, ShardId, TableId,
+    Timestamp,
 };
 
 /// [`Terms`] that have been checked and indexed, with the verified chain of those before them.
@@ -26,6 +28,7 @@ pub struct Charter {
     begins: Timestamp,
     origin: Option<Box<(Arc<Charter>, Amendment)>>,
     tables: Vec<Table>,
+    table_ids: HashMap<String, TableId>,
     shards: Vec<ShardId>,
     regions: Vec<(String, Vec<ShardId>)>,
     members: HashMap<String, MemberId>,

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::table::Table;
-use crate::{Digest, Epoch, Hasher, Key, Kind, MemberTerms, ShardId, Stamp, Value, limits};
+use crate::table::{Segments, Table};
+use crate::{Digest, Epoch, Hasher, Key, Kind, MemberTerms, ShardId, Stamp, Value};
 
 /// Says that a key was put, deleted or added to in an epoch, once or more.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -88,8 +88,6 @@ impl Scope<'_> {
         if !rest.is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
             return false;
         }
-        let mut segments = [""; limits::KEY_SEGMENTS];
-        segments.iter_mut().zip(key.split('/')).for_each(|(place, segment)| *place = segment);
-        self.table.may_read(&segments, member)
+        Segments::of(key).is_ok_and(|segments| self.table.may_read(&segments, member))
     }
 }

@@ -51,14 +51,17 @@ impl Seat {
     pub fn index(self) -> usize {
         self.0.into()
     }
+
+    #[inline]
+    pub(crate) fn decoded(seat: u8) -> io::Result<Seat> {
+        let unknown = || io::Error::new(io::ErrorKind::InvalidData, "no such seat");
+        (usize::from(seat) < REPLICAS).then_some(Seat(seat)).ok_or_else(unknown)
+    }
 }
 
 impl BorshDeserialize for Seat {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        match u8::deserialize_reader(reader)? {
-            seat if usize::from(seat) < REPLICAS => Ok(Seat(seat)),
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "no such seat")),
-        }
+        Seat::decoded(u8::deserialize_reader(reader)?)
     }
 }
 

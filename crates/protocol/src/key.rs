@@ -1,39 +1,108 @@
 //! Keys and ranges of keys.
 
 use std::borrow::Borrow;
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::io::{self, Read};
 use std::ops::Bound;
-use std::sync::Arc;
 
+use arrayvec::ArrayString;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits;
+/// The longest key that needs no memory of its own. Most rows of an index fit.
+const SHORT_BYTES: usize = 88;
 
 /// A table's name and the segments that its pattern asks for, joined by `/`. Any text can be a
 /// `Key`; [`Charter::locate`](crate::Charter::locate) says whether it is a valid one.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize)]
-pub struct Key(Arc<str>);
+#[derive(Clone)]
+pub struct Key(Text);
+
+#[derive(Clone)]
+enum Text {
+    Short(ArrayString<SHORT_BYTES>),
+    Long(String),
+}
 
 impl Key {
+    #[inline]
     pub fn as_str(&self) -> &str {
-        &self.0
+        match &self.0 {
+            Text::Short(text) => text,
+            Text::Long(text) => text,
+        }
     }
 
     /// Every prefix that a range holding this key could have.
     pub fn prefixes(&self) -> impl Iterator<Item = &str> {
-        self.0.match_indices('/').map(|(slash, _)| &self.0[..=slash])
+        self.as_str().match_indices('/').map(|(slash, _)| &self.as_str()[..=slash])
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, more: &str) {
+        match &mut self.0 {
+            Text::Short(text) if more.len() <= text.remaining_capacity() => text.push_str(more),
+            Text::Short(text) => self.0 = Text::Long([text.as_str(), more].concat()),
+            Text::Long(text) => text.push_str(more),
+        }
+    }
+
+    pub(crate) fn push_display(&mut self, more: impl fmt::Display) {
+        struct Appending<'a>(&'a mut Key);
+        impl fmt::Write for Appending<'_> {
+            fn write_str(&mut self, more: &str) -> fmt::Result {
+                self.0.push(more);
+                Ok(())
+            }
+        }
+        fmt::write(&mut Appending(self), format_args!("{more}")).expect("a key takes any text");
+    }
+}
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        self.as_str() == other.as_str()
+    }
+}
+
+impl Eq for Key {}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        self.as_str().cmp(other.as_str())
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Key {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_str().hash(state);
+    }
+}
+
+impl BorshSerialize for Key {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.as_str().serialize(writer)
     }
 }
 
 impl BorshDeserialize for Key {
+    #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let length = u32::deserialize_reader(reader)?;
-        let mut room = [0; limits::KEY_BYTES];
+        let mut room = [0; SHORT_BYTES];
         let Some(bytes) = room.get_mut(..length as usize) else {
-            // Too long to be valid, but it is for the rules to say so.
             let whole = &mut io::Cursor::new(length.to_le_bytes()).chain(reader);
-            return String::deserialize_reader(whole).map(Key::from);
+            return String::deserialize_reader(whole).map(|text| Key(Text::Long(text)));
         };
         reader.read_exact(bytes)?;
         let text = str::from_utf8(bytes);
@@ -42,14 +111,17 @@ impl BorshDeserialize for Key {
 }
 
 impl From<&str> for Key {
+    #[inline]
     fn from(text: &str) -> Self {
-        Key(text.into())
+        let mut key = Key(Text::Short(ArrayString::new()));
+        key.push(text);
+        key
     }
 }
 
 impl From<String> for Key {
     fn from(text: String) -> Self {
-        Key(text.into())
+        text.as_str().into()
     }
 }
 
@@ -61,19 +133,19 @@ impl From<&Key> for Key {
 
 impl Borrow<str> for Key {
     fn borrow(&self) -> &str {
-        &self.0
+        self.as_str()
     }
 }
 
 impl fmt::Display for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0)
+        formatter.write_str(self.as_str())
     }
 }
 
 impl fmt::Debug for Key {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(formatter)
+        self.as_str().fmt(formatter)
     }
 }
 

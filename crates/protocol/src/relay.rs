@@ -1,6 +1,7 @@
 //! Votes and confirmations as a client relays them: under MACs, which cost a thousandth of
 //! what signatures do, and convince only the replica that they were made for.
 
+use std::io::{self, Read};
 use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::hkdf::KeyType;
@@ -124,9 +125,22 @@ impl MacKeys {
 pub struct Relayed {
     pub statement: Statement,
     /// Strictly sorted by signer.
+    #[borsh(deserialize_with = "decode_macs")]
     pub macs: Vec<(ReplicaId, Mac)>,
     /// Likewise for slow votes, where the statement is a vote.
     pub slow: Vec<(ReplicaId, Mac)>,
+}
+
+/// Reads each entry in one piece, which is several times faster than field by field.
+fn decode_macs(reader: &mut impl Read) -> io::Result<Vec<(ReplicaId, Mac)>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    let mut macs = Vec::with_capacity(count.min(4 * REPLICAS));
+    for _ in 0..count {
+        let [low, high, seat, mac @ ..] = <[u8; 19]>::deserialize_reader(reader)?;
+        let shard = ShardId(u16::from_le_bytes([low, high]));
+        macs.push((shard.replica(Seat::decoded(seat)?), Mac(mac)));
+    }
+    Ok(macs)
 }
 
 /// Too few of the relayed MACs were good. These signers' were not.

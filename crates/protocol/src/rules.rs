@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::amendment::check_change;
 use crate::shared::View;
@@ -92,7 +93,8 @@ impl Part {
             _ => None,
         });
         let count = records.clone().count();
-        let written = records.filter_map(|(key, value)| {
+        let long = records.filter(|(_, value)| count * value.len() > limits::FIELD_BYTES);
+        let written = long.filter_map(|(key, value)| {
             let line = Fields::of(value)?.as_str();
             (count * line.len() > limits::FIELD_BYTES && charter.locate(key).ok()?.has_fields())
                 .then_some(line)
@@ -136,25 +138,23 @@ impl Part {
             require(location.shard == shard, Violation::WrongShard)?;
             require(location.may_read(author), Violation::MayNotRead)?;
         }
-        let (writer, locations) =
-            (Writer { charter, author, ts: header.ts() }, self.locate(charter)?);
-        View { writer, header, shard, part: self, locations }.check()
-    }
-
-    fn locate<'a>(&'a self, charter: &'a Charter) -> Result<Vec<Location<'a>>, Violation> {
-        let mut locations = Vec::with_capacity(self.items.len());
+        let (mut locations, mut neighbour) = (SmallVec::<[_; 8]>::new(), None);
         for item in &self.items {
-            locations.push(charter.locate_near(item.key.as_str(), locations.last())?);
+            let location = charter.locate_near(item.key.as_str(), neighbour.as_ref())?;
+            neighbour = if location.is_derived() { neighbour } else { Some(location) };
+            locations.push(location);
         }
-        Ok(locations)
+        let writer = Writer { charter, author, ts: header.ts() };
+        View { writer, header, shard, part: self, locations: &locations }.check()
     }
 }
 
 impl View<'_> {
     fn check(&self) -> Result<(), Violation> {
         let Writer { charter, author, .. } = self.writer;
-        let (mut listed, mut derived) = (Vec::with_capacity(self.part.items.len()), Vec::new());
-        for (item, location) in self.part.items.iter().zip(&self.locations) {
+        let mut consequences = Consequences::default();
+        let (mut listed, mut derived) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
+        for (item, location) in self.part.items.iter().zip(self.locations) {
             require(location.is_in(self.shard), Violation::WrongShard)?;
             let may_quote = location.has_fields() && matches!(item.read, Some(Version::Written(_)));
             require(item.quote.is_none() || may_quote, Violation::Malformed)?;
@@ -172,7 +172,6 @@ impl View<'_> {
         require(listed.len() <= limits::PART_KEYS, Violation::TooLarge)?;
 
         let (mut sums, mut copies) = (BTreeMap::<TableId, i128>::new(), Vec::new());
-        let mut consequences = Consequences::default();
         for (Item { key, write, .. }, location) in &listed {
             let Some(write) = write else { continue };
             if location.has_rules() {
@@ -185,9 +184,11 @@ impl View<'_> {
                 copies.push((key.clone(), write.as_copy()));
             }
         }
-        require(consequences.writes.iter().eq(derived), Violation::Derived)?;
+        consequences.writes.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let due = consequences.writes.iter().map(|(key, write)| (key, write));
+        require(due.eq(derived), Violation::Derived)?;
         require(self.part.shared.balances(self.header, self.shard, sums), Violation::Unbalanced)?;
-        self.check_transfers(consequences.transfers)?;
+        self.check_transfers(&consequences.transfers)?;
         self.check_quotes()?;
         self.check_copies(&copies)
     }

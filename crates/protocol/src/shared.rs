@@ -95,16 +95,17 @@ pub(crate) struct View<'a> {
     pub shard: ShardId,
     pub part: &'a Part,
     /// Of each of the part's items.
-    pub locations: Vec<Location<'a>>,
+    pub locations: &'a [Location<'a>],
 }
 
 impl View<'_> {
     /// The transfers listed for this shard must be exactly those that its records `need`, so none
     /// backs two records. Each account here that any of them names must move by exactly their sum.
-    pub fn check_transfers(&self, need: BTreeMap<(Key, Key), i128>) -> Result<(), Violation> {
+    pub fn check_transfers(&self, need: &BTreeMap<(Key, Key), i128>) -> Result<(), Violation> {
         let transfers = &self.part.shared.transfers;
         let ours = transfers.iter().filter(|transfer| transfer.shard == self.shard);
-        let ours = ours.map(|it| ((it.from.clone(), it.to.clone()), i128::from(it.amount)));
+        let ours = ours.map(|it| (&it.from, &it.to, i128::from(it.amount)));
+        let need = need.iter().map(|((from, to), amount)| (from, to, *amount));
         require(ours.eq(need), Violation::Transfer)?;
 
         let mut moves = BTreeMap::<&Key, i128>::new();

@@ -7,6 +7,7 @@ mod fields;
 mod index;
 mod mistake;
 mod parse;
+mod segments;
 mod terms;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,7 @@ pub(crate) use self::expression::Records;
 pub use self::fields::Fields;
 pub use self::index::Index;
 pub use self::mistake::Mistake;
+pub(crate) use self::segments::Segments;
 pub use self::terms::{TableTerms, TransferTerms};
 use self::{declared::Declared, fields::FieldType, mistake::at};
 use crate::{CharterError, MemberTerms, ShardId, limits};
@@ -86,13 +88,10 @@ struct Grant {
     segment: Option<usize>,
 }
 
-/// A key's segments, the table's name first. Beyond the end of a prefix they are empty.
-pub(crate) type Segments<'a> = [&'a str; limits::KEY_SEGMENTS];
-
 fn is_granted(grants: &[Grant], segments: &Segments, member: &MemberTerms) -> bool {
     grants.iter().any(|grant| {
         grant.role.as_ref().is_none_or(|role| *role == member.role)
-            && grant.segment.is_none_or(|place| segments[place] == member.name)
+            && grant.segment.is_none_or(|place| segments.get(place) == member.name)
     })
 }
 
@@ -236,7 +235,7 @@ fn segment_names(terms: &TableTerms) -> Result<Vec<String>, &'static str> {
 }
 
 /// Where a key, or a range's prefix, lives, and what its table allows there.
-#[derive(Debug)]
+#[derive(Clone, Copy, Debug)]
 pub struct Location<'a> {
     /// If its table is kept everywhere, the shard that is asked for it.
     pub shard: ShardId,
@@ -257,7 +256,7 @@ impl Location<'_> {
 
     /// Whether it is placed by the same region and the same group as a key of `table` is.
     pub(crate) fn is_in_group(&self, table: &Table, segments: &Segments) -> bool {
-        let (ours, theirs) = (|it: &usize| self.segments[*it], |it: &usize| segments[*it]);
+        let (ours, theirs) = (|it: &usize| self.segments.get(*it), |it: &usize| segments.get(*it));
         self.table.origin != Origin::Index
             && self.table.region.as_ref().map(ours) == table.region.as_ref().map(theirs)
             && self.table.group.iter().map(ours).eq(table.group.iter().map(theirs))

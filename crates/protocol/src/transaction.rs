@@ -230,27 +230,29 @@ impl BorshDeserialize for Header {
 }
 
 /// A record's bytes, hashed once. Cheap to clone.
+///
+/// An empty one, as every row of an index holds, is `None`.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Value(Arc<(Digest, Vec<u8>)>);
+pub struct Value(Option<Arc<(Digest, Vec<u8>)>>);
 
 impl Value {
-    /// What every row of an index holds. It is neither hashed nor allocated again.
-    pub fn empty() -> Value {
-        static EMPTY: LazyLock<Value> = LazyLock::new(|| Value::from([]));
-        EMPTY.clone()
+    pub const fn empty() -> Value {
+        Value(None)
     }
 
     /// For bytes that were stored together with their digest. Nothing checks that the two belong together.
     pub fn with_digest(digest: Digest, bytes: Vec<u8>) -> Value {
-        Value(Arc::new((digest, bytes)))
+        Value((!bytes.is_empty()).then(|| Arc::new((digest, bytes))))
     }
 
     pub fn digest_of(bytes: &[u8]) -> Digest {
         Hasher::new("value").with(bytes).finish()
     }
 
+    #[inline]
     pub fn digest(&self) -> Digest {
-        self.0.0
+        static OF_EMPTY: LazyLock<Digest> = LazyLock::new(|| Value::digest_of(&[]));
+        self.0.as_ref().map_or_else(|| *OF_EMPTY, |hashed| hashed.0)
     }
 }
 
@@ -264,8 +266,9 @@ impl<T: Into<Vec<u8>>> From<T> for Value {
 impl Deref for Value {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0.1
+        self.0.as_ref().map_or(&[], |hashed| &hashed.1)
     }
 }
 
@@ -278,7 +281,7 @@ impl fmt::Debug for Value {
 
 impl BorshSerialize for Value {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0.1.serialize(writer)
+        self.deref().serialize(writer)
     }
 }
 

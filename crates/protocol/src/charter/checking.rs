@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use super::{Charter, MemberTerms, ReplicaTerms, ShardTerms, Terms, Timing};
-use crate::{MemberId, Mistake, Party, PublicKey, ReplicaId, ShardId, limits, table};
+use crate::{MemberId, Mistake, Party, PublicKey, ReplicaId, ShardId, TableId, limits, table};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CharterError {
@@ -78,13 +78,14 @@ impl Charter {
         {
             return Err(CharterError::Timing);
         }
-        let (tables, shards, regions, members, parties) = Default::default();
+        let (tables, table_ids, shards, regions, members, parties) = Default::default();
         let mut charter = Charter {
             terms: terms.clone(),
             begins: terms.begins(),
             origin: None,
             expelled: vec![false; terms.members.len()],
             tables,
+            table_ids,
             shards,
             regions,
             members,
@@ -102,6 +103,8 @@ impl Charter {
         }
         charter.check_exchange_keys()?;
         charter.tables = table::compile(&terms.tables, &terms.members)?;
+        let names = charter.tables.iter().map(|table| table.name.clone());
+        charter.table_ids = names.zip((0..=u16::MAX).map(TableId)).collect();
         Ok(charter)
     }
 

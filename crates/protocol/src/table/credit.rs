@@ -124,13 +124,17 @@ impl Location<'_> {
         let limit = |charter: &Charter| {
             let credit =
                 charter.tables().get(usize::from(self.table_id.0))?.declared.credit.as_ref();
-            credit.map(|credit| credit.limit(charter, self.segments[credit.owner]))
+            credit.map(|credit| credit.limit(charter, self.segments.get(credit.owner)))
         };
-        let (name, rest) = (&self.table.name, self.segments[1..self.table.segments()].join("/"));
+        let servant = |suffix| {
+            let mut key = Key::from(self.table.name.as_str());
+            [suffix, self.segments.rest()].into_iter().for_each(|piece| key.push(piece));
+            key
+        };
         Some(CreditLine {
             limit: limit(charter)?,
-            round: format!("{name}.round/{rest}").into(),
-            debits: format!("{name}.debits/{rest}").into(),
+            round: servant(".round"),
+            debits: servant(".debits"),
             highest: charter.chain().filter_map(limit).max()?,
         })
     }

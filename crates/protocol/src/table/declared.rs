@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use super::credit::Credit;
 use super::expression::{Expression, Operator, Records, Subject, Template, Term};
-use super::fields::FieldType;
+use super::fields::{FieldType, Texts};
 use super::mistake::at;
 use super::parse::Names;
 use super::{Fields, Index, Kind, Location, Mistake, Origin, Table, TableTerms, TransferTerms};
@@ -234,7 +235,7 @@ pub(crate) struct Consequences {
     /// The amounts to be moved, from one account to another.
     pub transfers: BTreeMap<(Key, Key), i128>,
     /// The writes to indexes and the like, in that same shard.
-    pub writes: BTreeMap<Key, Write>,
+    pub writes: SmallVec<[(Key, Write); 4]>,
 }
 
 impl Writer<'_> {
@@ -252,15 +253,15 @@ impl Writer<'_> {
             Write::Put(value) => Some(location.fields_of(value).ok_or(Violation::Fields)?),
             Write::Delete | Write::Add(_) => None,
         };
-        if new.is_some_and(|new| !fields.is_empty() && !new.conform_to(fields)) {
-            return Err(Violation::Fields);
-        }
         let subject = Subject {
             charter: self.charter,
             author: self.author,
             key,
             segments: &location.segments,
-            new,
+            new: match new.filter(|_| !fields.is_empty()) {
+                Some(new) => new.as_declared(fields).ok_or(Violation::Fields)?,
+                None => Texts::new(),
+            },
             records,
             consults: &declared.consults,
             old: Default::default(),
@@ -279,18 +280,19 @@ impl Writer<'_> {
         }
         let old = if declared.indexes.is_empty() { None } else { records.before(key.as_str())? };
         for index in &declared.indexes {
-            if let Some((written, old)) = old {
-                consequences.writes.insert(index.row(location, written, old), Write::Delete);
+            let removed = old.map(|(written, old)| index.row(location, written, old));
+            let added = new.map(|new| index.row(location, self.ts, new));
+            if let Some(row) = removed.filter(|row| Some(row) != added.as_ref()) {
+                consequences.writes.push((row, Write::Delete));
             }
-            if let Some(new) = new {
-                let row = index.row(location, self.ts, new);
-                consequences.writes.insert(row, Write::Put(Value::empty()));
+            if let Some(row) = added {
+                consequences.writes.push((row, Write::Put(Value::empty())));
             }
         }
         if let Write::Add(debit @ ..0) = write
             && let Some(line) = location.credit_line(self.charter)
         {
-            consequences.writes.insert(line.debits.clone(), Write::Add(debit.saturating_neg()));
+            consequences.writes.push((line.debits.clone(), Write::Add(debit.saturating_neg())));
             line.require_open_round(records)?;
         }
         Ok(())
@@ -309,7 +311,7 @@ impl Transfer {
             (Term::Number(amount), Some(from), Some(to))
                 if (1..=limits::AMOUNT.into()).contains(&amount) && from != to =>
             {
-                *consequences.transfers.entry((from.into(), to.into())).or_default() += amount;
+                *consequences.transfers.entry((from, to)).or_default() += amount;
             }
             _ => return Err(Violation::Transfer),
         }

@@ -6,10 +6,11 @@
 use std::cell::OnceCell;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::fmt::Write;
+
+use smallvec::SmallVec;
 
 use super::Segments;
-use super::fields::{self, Fields};
+use super::fields::{self, Fields, Texts};
 use crate::{Charter, Key, MemberTerms, Timestamp, Violation, limits};
 
 /// For so few codes it is cheaper to search a list of prices for each than to sort it.
@@ -22,6 +23,8 @@ pub(crate) enum Expression {
     /// Of the key that is being written.
     Segment(usize),
     Author,
+    /// A field of the record that is being written, by its place among those that its table declares.
+    Own(usize),
     Field(Source, String),
     Exists(Source),
     /// Whether a word is the name of a member in good standing, and if a role is given, has it.
@@ -38,9 +41,7 @@ pub(crate) enum Expression {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
-    /// The record as it is being written.
-    New,
-    /// The record that it replaces.
+    /// The record that the write replaces.
     Old,
     /// One of the records that its table consults, as the transaction leaves it.
     Consulted(usize),
@@ -68,48 +69,49 @@ pub(crate) enum Term<'a> {
     Text(&'a str),
 }
 
-/// What part of an expression comes to inside `sum` or `each`.
-enum Column<'a> {
-    Same(Term<'a>),
-    /// A term for each place in the lists.
-    Varying(Vec<Term<'a>>),
+/// What the parts of an expression come to inside `sum` or `each`: a stack of columns, end to end.
+#[derive(Default)]
+struct Columns<'a>(SmallVec<[Term<'a>; 32]>);
+
+/// Where a column begins among the [`Columns`]. It ends where the next begins.
+#[derive(Clone, Copy)]
+struct Column {
+    start: usize,
+    /// Whether it has a term for each place in the lists, or one for them all.
+    varies: bool,
 }
 
-impl<'a> Column<'a> {
-    fn map(self, change: impl Fn(Term<'a>) -> Term<'a>) -> Column<'a> {
-        match self {
-            Column::Same(term) => Column::Same(change(term)),
-            Column::Varying(terms) => Column::Varying(terms.into_iter().map(change).collect()),
-        }
+impl<'a> Columns<'a> {
+    fn push(&mut self, varies: bool, terms: impl IntoIterator<Item = Term<'a>>) -> Column {
+        let start = self.0.len();
+        terms.into_iter().for_each(|term| self.0.push(term));
+        Column { start, varies }
     }
 
-    /// Lists of different lengths have no places in common, which leaves no terms at all.
-    fn combine(self, operator: Operator, right: Column<'a>) -> Column<'a> {
-        use Column::*;
-        match (operator, self, right) {
-            (Operator::Price, Same(Term::Text(list)), Varying(codes))
-                if codes.len() > FEW_CODES =>
-            {
-                let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
-                Varying(codes).map(|code| match code {
-                    Term::Text(code) => {
-                        prices.get(code).copied().map_or(Term::Unknown, Term::Number)
-                    }
-                    _ => Term::Unknown,
-                })
-            }
-            (_, Same(left), right) => right.map(|right| operator.apply(left, right)),
-            (_, left, Same(right)) => left.map(|left| operator.apply(left, right)),
-            (_, Varying(left), Varying(right)) if left.len() == right.len() => {
-                Varying(left.into_iter().zip(right).map(|(a, b)| operator.apply(a, b)).collect())
-            }
-            _ => Varying(Vec::new()),
-        }
+    /// Changes the last column.
+    fn map(&mut self, column: Column, change: impl Fn(Term<'a>) -> Term<'a>) -> Column {
+        self.0[column.start..].iter_mut().for_each(|term| *term = change(*term));
+        column
     }
 
-    fn reduce(self, operator: Operator) -> Term<'a> {
-        let Column::Varying(terms) = self else { return Term::Unknown };
-        terms.into_iter().reduce(|a, b| operator.apply(a, b)).unwrap_or(Term::Unknown)
+    /// Makes one column of the last two.
+    fn combine(&mut self, operator: Operator, left: Column, right: Column) -> Column {
+        let (lefts, rights) = self.0[left.start..].split_at_mut(right.start - left.start);
+        match (left.varies, right.varies) {
+            (_, false) => lefts.iter_mut().for_each(|it| *it = operator.apply(*it, rights[0])),
+            (true, true) if lefts.len() == rights.len() => {
+                lefts.iter_mut().zip(rights).for_each(|(a, b)| *a = operator.apply(*a, *b));
+            }
+            // Lists of different lengths have no places in common, which leaves no terms at all.
+            (true, true) => self.0.truncate(left.start),
+            (false, true) => {
+                operator.apply_to_each(lefts[0], rights);
+                self.0.remove(left.start);
+                return Column { varies: true, ..left };
+            }
+        }
+        self.0.truncate(right.start);
+        left
     }
 }
 
@@ -136,7 +138,8 @@ pub(crate) struct Subject<'a> {
     pub author: &'a MemberTerms,
     pub key: &'a Key,
     pub segments: &'a Segments<'a>,
-    pub new: Option<Fields<'a>>,
+    /// Empty unless a record is being put.
+    pub new: Texts<'a>,
     pub records: &'a dyn Records,
     pub consults: &'a [Template],
     /// Each record is looked up when a rule first needs it, so that a transaction has to read only
@@ -153,7 +156,7 @@ impl<'a> Subject<'a> {
         self.unless_failed(self.term(expression))
     }
 
-    pub fn fill(&self, template: &'a Template) -> Result<Option<String>, Violation> {
+    pub fn fill(&self, template: &'a Template) -> Result<Option<Key>, Violation> {
         self.unless_failed(self.key(template))
     }
 
@@ -163,7 +166,6 @@ impl<'a> Subject<'a> {
 
     fn record(&self, source: Source) -> Option<Fields<'a>> {
         let kept = match source {
-            Source::New => return self.new,
             Source::Old => &self.old,
             Source::Consulted(number) => &self.consulted[number],
         };
@@ -174,21 +176,22 @@ impl<'a> Subject<'a> {
     fn look_up(&self, source: Source) -> Option<Fields<'a>> {
         let found = match source {
             _ if self.failure.get().is_some() => return None,
-            Source::Consulted(number) => self.records.after(&self.key(&self.consults[number])?),
-            _ => self.records.before(self.key.as_str()).map(|old| Some(old?.1)),
+            Source::Consulted(number) => {
+                self.records.after(self.key(&self.consults[number])?.as_str())
+            }
+            Source::Old => self.records.before(self.key.as_str()).map(|old| Some(old?.1)),
         };
         found.map_err(|violation| self.failure.set(violation)).ok()?
     }
 
     /// The key that `template` names, unless one of its segments is unknown.
-    fn key(&self, template: &'a Template) -> Option<String> {
-        let mut key = String::with_capacity(limits::KEY_BYTES);
-        key.push_str(&template.table);
+    fn key(&self, template: &'a Template) -> Option<Key> {
+        let mut key = Key::from(template.table.as_str());
         for segment in &template.segments {
-            key.push('/');
+            key.push("/");
             match self.term(segment) {
-                Term::Text(text) => key.push_str(text),
-                Term::Number(number) => write!(key, "{number}").expect("a string takes anything"),
+                Term::Text(text) => key.push(text),
+                Term::Number(number) => key.push_display(number),
                 Term::Unknown | Term::Truth(_) => return None,
             }
         }
@@ -199,8 +202,11 @@ impl<'a> Subject<'a> {
         match expression {
             Expression::Number(number) => Term::Number(*number),
             Expression::Word(word) => Term::Text(word),
-            Expression::Segment(place) => Term::Text(self.segments[*place]),
+            Expression::Segment(place) => Term::Text(self.segments.get(*place)),
             Expression::Author => Term::Text(&self.author.name),
+            Expression::Own(place) => {
+                self.new.get(*place).map_or(Term::Unknown, |it| Term::Text(it))
+            }
             Expression::Field(source, name) => {
                 self.record(*source).and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
             }
@@ -212,29 +218,38 @@ impl<'a> Subject<'a> {
             Expression::Entries(_) => {
                 unreachable!("the parser keeps lists inside `sum` and `each`")
             }
-            Expression::Sum(inner) => {
-                self.column(inner).reduce(Operator::Arithmetic(i128::checked_add))
-            }
-            Expression::Each(inner) => self.column(inner).reduce(Operator::And),
+            Expression::Sum(inner) => self.reduce(inner, Operator::Arithmetic(i128::checked_add)),
+            Expression::Each(inner) => self.reduce(inner, Operator::And),
         }
     }
 
+    /// Not inlined, or every [`term`](Self::term) would make room for the columns.
+    #[inline(never)]
+    fn reduce(&self, expression: &'a Expression, operator: Operator) -> Term<'a> {
+        let mut columns = Columns::default();
+        let Column { varies, .. } = self.column(expression, &mut columns);
+        let all = columns.0.iter().copied().reduce(|a, b| operator.apply(a, b));
+        all.filter(|_| varies).unwrap_or(Term::Unknown)
+    }
+
     /// Evaluates all places of the lists at once, so that each field is found and split only once.
-    fn column(&self, expression: &'a Expression) -> Column<'a> {
+    fn column(&self, expression: &'a Expression, columns: &mut Columns<'a>) -> Column {
         match expression {
-            Expression::Entries(field) => Column::Varying(match self.term(field) {
-                Term::Text(list) => fields::pieces(list, b',').map(Term::Text).collect(),
-                _ => Vec::new(),
-            }),
+            Expression::Entries(field) => match self.term(field) {
+                Term::Text(list) => columns.push(true, fields::pieces(list, b',').map(Term::Text)),
+                _ => columns.push(true, []),
+            },
             Expression::IsMember(inner, _)
             | Expression::Not(inner)
             | Expression::AsNumber(inner) => {
-                self.column(inner).map(|term| self.convert(expression, term))
+                let operand = self.column(inner, columns);
+                columns.map(operand, |term| self.convert(expression, term))
             }
             Expression::Binary(operator, operands) => {
-                self.column(&operands[0]).combine(*operator, self.column(&operands[1]))
+                let [left, right] = operands.each_ref().map(|it| self.column(it, columns));
+                columns.combine(*operator, left, right)
             }
-            _ => Column::Same(self.term(expression)),
+            _ => columns.push(false, [self.term(expression)]),
         }
     }
 
@@ -269,6 +284,18 @@ impl<'a> Subject<'a> {
 }
 
 impl Operator {
+    fn apply_to_each<'a>(self, left: Term<'a>, rights: &mut [Term<'a>]) {
+        if let (Operator::Price, Term::Text(list), true) = (self, left, rights.len() > FEW_CODES) {
+            let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
+            for right in rights {
+                let price = if let Term::Text(code) = right { prices.get(code) } else { None };
+                *right = price.copied().map_or(Term::Unknown, Term::Number);
+            }
+        } else {
+            rights.iter_mut().for_each(|right| *right = self.apply(left, *right));
+        }
+    }
+
     fn apply<'a>(self, left: Term<'a>, right: Term<'a>) -> Term<'a> {
         use {Operator::*, Term::*};
         match (self, left, right) {

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use smallvec::SmallVec;
+
 use crate::limits;
 
 /// The first line of a record, in a table that declares fields: `stage=paid amount=1200`.
@@ -36,10 +38,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn text(self, name: &str) -> Option<&'a str> {
-        // Most fields are ruled out by where their `=` is, without a comparison.
-        let is_named =
-            |it: &&str| it.as_bytes().get(name.len()) == Some(&b'=') && it.starts_with(name);
-        self.each().find(is_named).map(|field| &field[name.len() + 1..])
+        self.each().find_map(|field| named(field, name))
     }
 
     fn each(self) -> impl Iterator<Item = &'a str> {
@@ -55,11 +54,32 @@ impl<'a> Fields<'a> {
         self.text(name).map(prices)
     }
 
-    /// Whether it has each of these fields once, of its type, and no other.
-    pub(crate) fn conform_to(self, declared: &[(String, FieldType)]) -> bool {
-        let fits = |(name, of): &(String, FieldType)| self.text(name).is_some_and(|it| of.fits(it));
-        self.each().count() == declared.len() && declared.iter().all(fits)
+    /// The text of each of these fields, in their order, if it has each once, of its type, and no other.
+    pub(crate) fn as_declared(self, declared: &[(String, FieldType)]) -> Option<Texts<'a>> {
+        let (mut texts, mut seen) = (Texts::from_elem("", declared.len()), 0_u64);
+        for field in self.each() {
+            let mut places = declared.iter().zip(0..);
+            let (text, of, place) =
+                places.find_map(|((name, of), place)| Some((named(field, name)?, of, place)))?;
+            if seen & 1 << place != 0 || !of.fits(text) {
+                return None;
+            }
+            (texts[place], seen) = (text, seen | 1 << place);
+        }
+        (seen.count_ones() as usize == declared.len()).then_some(texts)
     }
+}
+
+/// The fields of one record, in the order in which its table declares them.
+pub(crate) type Texts<'a> = SmallVec<[&'a str; 12]>;
+
+const _: () = assert!(limits::TABLE_FIELDS <= u64::BITS as usize);
+
+/// What `field` holds, if it has this name.
+fn named<'a>(field: &'a str, name: &str) -> Option<&'a str> {
+    // Most are ruled out by where their `=` is, without a comparison.
+    let is_named = field.as_bytes().get(name.len()) == Some(&b'=') && field.starts_with(name);
+    is_named.then(|| &field[name.len() + 1..])
 }
 
 /// As [`str::split`], but with the processor's vector instructions.
@@ -75,8 +95,10 @@ const DIGITS: usize = 37;
 /// Each number has one spelling, so that numbers can be compared as parts of keys.
 pub(crate) fn number(text: &str) -> Option<i128> {
     let is_plain = (1..=DIGITS).contains(&text.len()) && (text == "0" || !text.starts_with('0'));
-    let append =
-        |sum: i128, digit: u8| digit.is_ascii_digit().then(|| sum * 10 + i128::from(digit - b'0'));
+    // So few digits cannot overflow, and to check a product of 128 bits is slow.
+    let append = |sum: i128, digit: u8| {
+        digit.is_ascii_digit().then(|| sum.wrapping_mul(10) + i128::from(digit - b'0'))
+    };
     is_plain.then(|| text.bytes().try_fold(0, append))?
 }
 
@@ -162,7 +184,8 @@ mod tests {
     fn a_record_has_each_field_once_and_of_its_type() {
         let declare = |(name, of): (&str, _)| (name.to_owned(), FieldType::parse(of).unwrap());
         let declared = [("n", "number"), ("p", "prices"), ("s", "on | off")].map(declare);
-        let conforms = |value: &str| Fields::of(value.as_bytes()).unwrap().conform_to(&declared);
+        let conforms =
+            |value: &str| Fields::of(value.as_bytes()).unwrap().as_declared(&declared).is_some();
         assert!(conforms("n=0 p= s=on") && conforms("s=off p=a:1,b:c:2 n=10\nn=11"));
         for value in [
             "n=0 p=",

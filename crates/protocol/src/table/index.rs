@@ -10,8 +10,6 @@
 //! The author of a write includes the rows that it adds and removes, and every replica derives them
 //! again. So rows are locked, sealed, copied and scanned like any other record.
 
-use std::fmt::Write;
-
 use super::fields::FieldType;
 use super::{Fields, Kind, Location, Table, TableTerms, braced};
 use crate::{Charter, Key, ShardId, Timestamp, Violation, limits};
@@ -62,11 +60,11 @@ impl Column {
         }
     }
 
-    fn write(&self, text: &str, row: &mut String) {
+    fn write(&self, text: &str, row: &mut Key) {
         if let Column::Number(_) = self {
-            row.push(char::from(b'A' + text.len().min(usize::from(b'z' - b'A')) as u8));
+            row.push_display(char::from(b'A' + text.len().min(usize::from(b'z' - b'A')) as u8));
         }
-        row.push_str(text);
+        row.push(text);
     }
 }
 
@@ -87,32 +85,35 @@ impl Index {
     }
 
     pub(super) fn row(&self, record: &Location, written: Timestamp, fields: Fields) -> Key {
-        let mut row = String::with_capacity(limits::KEY_BYTES);
-        write!(row, "{}/{}", self.name, record.shard.0).expect("a string takes anything");
+        let mut row = self.start(record.shard);
         for column in &self.columns {
-            row.push('/');
+            row.push("/");
             match column {
-                Column::Segment(place) => row.push_str(record.segments[*place]),
+                Column::Segment(place) => row.push(record.segments.get(*place)),
                 Column::Word(name) | Column::Number(name) => {
                     column.write(fields.text(name).unwrap_or_default(), &mut row);
                 }
-                Column::Time => {
-                    let time = humantime::format_rfc3339_seconds(written.date());
-                    write!(row, "{time}").expect("a string takes anything");
-                }
+                Column::Time => row.push_display(humantime::format_rfc3339_seconds(written.date())),
             }
         }
-        row.into()
+        row
+    }
+
+    fn start(&self, shard: ShardId) -> Key {
+        let mut start = Key::from(self.name.as_str());
+        start.push("/");
+        start.push_display(shard.0);
+        start
     }
 
     /// The prefix of the rows in `shard` whose first columns hold `leading`.
     pub fn prefix(&self, shard: ShardId, leading: &[&str]) -> String {
-        let mut prefix = format!("{}/{}/", self.name, shard.0);
+        let mut prefix = self.start(shard);
         for (column, text) in self.columns.iter().zip(leading) {
+            prefix.push("/");
             column.write(text, &mut prefix);
-            prefix.push('/');
         }
-        prefix
+        format!("{prefix}/")
     }
 
     /// The key of the record that `row` stands for.

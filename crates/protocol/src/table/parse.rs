@@ -333,12 +333,13 @@ impl<'a> Parser<'a> {
 
     fn field(&mut self, first: &'a str) -> Parsed {
         let ((source, table), name) = match self.take(".") {
-            true => (self.names.record(first)?, self.next()?),
-            false => ((Source::New, self.names.table), first),
+            true => (self.names.record(first).map(|(it, table)| (Some(it), table))?, self.next()?),
+            false => ((None, self.names.table), first),
         };
-        let declared = table.fields.iter().find(|(declared, _)| declared == name);
-        let (_, of) = declared.ok_or(format!("{} has no field `{name}`", table.name))?;
-        let field = Expression::Field(source, name.into());
+        let place = table.fields.iter().position(|(declared, _)| declared == name);
+        let place = place.ok_or(format!("{} has no field `{name}`", table.name))?;
+        let field = source.map_or(Expression::Own(place), |it| Expression::Field(it, name.into()));
+        let of = &table.fields[place].1;
         let (field, of) = match (of, &mut self.lists) {
             (FieldType::List(entry), Some(lists)) => {
                 *lists += 1;

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use ledgerline_protocol::{Epoch, Key, Part, Timestamp};
 
 use crate::safety::vote_rules::Lock;
 
 /// Debits are summed over slices of this length. A round is charged for those of the last round that
-/// share its first slice, and each debit adds up every slice that is not sealed.
+/// share its first slice.
 const SLICE_US: u64 = 4_000;
 
 /// For each account and slice of time, the sum of the debits that are prepared or committed here.
@@ -15,7 +16,14 @@ const SLICE_US: u64 = 4_000;
 /// It may count too much, which only sends debits the slow way, but never too little. So a commit
 /// stays counted until its epoch is in the store, even if it is spilled meanwhile.
 #[derive(Default)]
-pub(crate) struct Debits(BTreeMap<Key, BTreeMap<(u64, Epoch), i128>>);
+pub(crate) struct Debits(HashMap<Key, Account>);
+
+#[derive(Default)]
+struct Account {
+    slices: BTreeMap<(u64, Epoch), i128>,
+    /// Of all the slices. Most rounds are older than any of them.
+    total: i128,
+}
 
 impl Debits {
     pub fn note_lock(
@@ -31,20 +39,26 @@ impl Debits {
             _ => return,
         };
         for (debits, amount) in part.debits() {
-            let slices = self.0.entry(debits.clone()).or_default();
+            let Account { slices, total } = self.0.entry(debits.clone()).or_default();
             let sum = slices.entry((ts.0 / SLICE_US, epoch)).or_default();
-            *sum = (*sum + sign * i128::from(amount)).max(0);
+            let change = (sign * i128::from(amount)).max(-*sum);
+            (*sum, *total) = (*sum + change, *total + change);
         }
     }
 
     pub fn since(&self, debits: &Key, ts: Timestamp) -> i128 {
-        let slices = self.0.get(debits).map(|slices| slices.range((ts.0 / SLICE_US, Epoch(0))..));
-        slices.into_iter().flatten().map(|(_, sum)| sum).sum()
+        let Some(Account { slices, total }) = self.0.get(debits) else { return 0 };
+        let first = (ts.0 / SLICE_US, Epoch(0));
+        match slices.range(..first).next() {
+            None => *total,
+            Some(_) => slices.range(first..).map(|(_, sum)| sum).sum(),
+        }
     }
 
     pub fn forget_through(&mut self, applied: Epoch) {
-        self.0.retain(|_, slices| {
-            slices.retain(|(_, epoch), _| *epoch > applied);
+        self.0.retain(|_, Account { slices, total }| {
+            let applied = slices.extract_if(.., |(_, epoch), _| *epoch <= applied);
+            *total -= applied.map(|(_, sum)| sum).sum::<i128>();
             !slices.is_empty()
         });
     }
