@@ -15,7 +15,9 @@ use ledgerline_harbor::{
     Record, Refund, Refunded, Response, Ruling, Stage, Status, account_key, claims_at,
     keep_contracts_everywhere,
 };
-use ledgerline_protocol::{Draft, Entry, Header, KeyRange, Part, Refusal, Stamp, Target, Write};
+use ledgerline_protocol::{
+    Contents, Draft, Entry, Header, KeyRange, Part, Refusal, Stamp, Target, Write,
+};
 
 /// What the insurer owes of the 10,000 that the contract allows.
 const OWED: Cents = 8_000;
@@ -185,7 +187,7 @@ async fn that_holds_when_contracts_are_kept_everywhere_and_a_bill_needs_one_shar
 /// Replaces some text in every quote and every record of a transaction, and names the result anew.
 fn falsified(client: &Client, honest: Submission, edit: impl Fn(&str) -> String) -> Submission {
     let falsify = |(shard, part): (_, Arc<Part>)| {
-        let mut part = Part::clone(&part);
+        let mut part = Contents::clone(&part);
         let shared = part.shared.quotes.iter_mut().map(|(_, quote)| quote);
         for quote in part.items.iter_mut().map(|item| &mut item.quote).chain(shared).flatten() {
             *quote = edit(quote).into();
@@ -195,7 +197,7 @@ fn falsified(client: &Client, honest: Submission, edit: impl Fn(&str) -> String)
                 *value = edit(str::from_utf8(value).unwrap()).into();
             }
         }
-        (shard, part.into())
+        (shard, Part::new(part).into())
     };
     let (parts, header): (Vec<(_, Arc<Part>)>, _) =
         (honest.parts.into_iter().map(falsify).collect(), honest.header);

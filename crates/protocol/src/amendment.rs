@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, CharterError, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Part, Party,
-    Proof, PublicKey, Scheme, SecretKey, ShardId, Shared, SignedMessage, Submission, Terms,
+    Charter, CharterError, Contents, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Part,
+    Party, Proof, PublicKey, Scheme, SecretKey, ShardId, SignedMessage, Submission, Terms,
     Timestamp, Value, Version, Violation, Write, decode, encode, limits,
 };
 
@@ -103,13 +103,12 @@ impl Proposal {
         let write = Some(Write::Put(encode(&(author, self)).into()));
         let items =
             vec![Item::new(Proposal::key(self.terms.version), Some(Version::Absent), write)];
-        let part =
-            Arc::new(Part { salt: [0; 16], items, scans: Vec::new(), shared: Shared::default() });
+        let part = Arc::new(Part::new(Contents { items, ..Contents::default() }));
         let shards = (0..=u16::MAX).take(self.terms.shards.len()).map(ShardId);
         let digest = part.digest();
         let digests = shards.clone().map(|shard| (shard, digest)).collect();
         let predecessor = (self.terms.consortium, self.terms.version.saturating_sub(1));
-        let header = Header::new(predecessor, author, ts, digests, part.shared.digest());
+        let header = Header::new(predecessor, author, ts, digests, part.shared_digest());
         Submission { header, parts: shards.map(|shard| (shard, part.clone())).collect() }
     }
 

@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::table::{Consequences, Records, Writer};
 use crate::{
-    Charter, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId, Net, Part, Salt,
-    Scan, ShardId, Shared, Timestamp, Transfer, Value, Version, Violation, Write,
+    Charter, Contents, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId, Net,
+    Part, Salt, Scan, ShardId, Shared, Timestamp, Transfer, Value, Version, Violation, Write,
 };
 
 /// A transaction that is still being put together.
@@ -120,10 +120,9 @@ impl Draft {
                 |scan: &&Scan| charter.locate_range(&scan.range).is_ok_and(|it| it.shard == shard);
             let items = contents.remove(&shard).unwrap_or_default().into_values().collect();
             let scans = self.scans.iter().filter(is_here).cloned().collect();
-            (
-                shard,
-                Arc::new(Part { salt: salt(Some(shard)), items, scans, shared: shared.clone() }),
-            )
+            let contents =
+                Contents { salt: salt(Some(shard)), items, scans, shared: shared.clone() };
+            (shard, Arc::new(Part::new(contents)))
         };
         let parts: Vec<_> = self.shards(charter)?.into_iter().map(part).collect();
         let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();

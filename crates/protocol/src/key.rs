@@ -178,3 +178,21 @@ impl KeyRange {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn a_key_is_its_text_on_either_side_of_what_is_held_inline() {
+        for length in (0..4).chain(SHORT_BYTES - 3..SHORT_BYTES + 3) {
+            let (start, text) = ("k".repeat(length), "k".repeat(length) + "é");
+            let mut grown = Key::from(start.as_str());
+            grown.push("é");
+            assert_eq!((grown.as_str(), encode(&grown)), (text.as_str(), encode(&text)));
+            assert_eq!(decode::<Key>(&encode(&text)).unwrap(), grown);
+            assert!(Key::from(start) < grown);
+        }
+    }
+}

@@ -20,6 +20,7 @@ mod keypair;
 pub mod limits;
 pub mod merkle;
 mod message;
+mod part;
 mod peer;
 mod poll;
 mod proof;
@@ -59,6 +60,7 @@ pub use keypair::{ExchangeKey, PublicKey, SecretKey};
 pub use message::{
     Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
 };
+pub use part::{Contents, Part, Salt};
 pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
 pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};
@@ -76,7 +78,5 @@ pub use table::{
 };
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};
-pub use transaction::{
-    Access, Header, Item, Part, Salt, Scan, Stamp, TransactionId, Value, Version, Write,
-};
+pub use transaction::{Access, Header, Item, Scan, Stamp, TransactionId, Value, Version, Write};
 pub use verifier::{Invalid, Scheme, SignedMessage, Verified, Verifier};

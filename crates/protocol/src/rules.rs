@@ -131,7 +131,7 @@ impl Part {
             return check_change(charter, header, record);
         }
         require(header.charter() == charter.version(), Violation::Outdated)?;
-        require(self.shared.digest() == header.shared(), Violation::Unbalanced)?;
+        require(self.shared_digest() == header.shared(), Violation::Unbalanced)?;
         require(self.shared.is_sorted(), Violation::Malformed)?;
         for scan in &self.scans {
             let location = charter.locate_range(&scan.range)?;

@@ -10,8 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, ReplicaId,
-    Seat, ShardId, Shared, Timestamp, View,
+    Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, Part,
+    ReplicaId, Seat, ShardId, Shared, Timestamp, View,
 };
 
 /// The hash of a header.
@@ -359,63 +359,4 @@ impl Item {
 pub struct Scan {
     pub range: KeyRange,
     pub version: Digest,
-}
-
-/// Keeps a hash from confirming a guess at what it covers.
-pub type Salt = [u8; 16];
-
-/// What one shard sees of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Part {
-    pub salt: Salt,
-    /// Strictly sorted by key.
-    #[borsh(deserialize_with = "decode_items")]
-    pub items: Vec<Item>,
-    pub scans: Vec<Scan>,
-    pub shared: Shared,
-}
-
-/// An empty item takes a few bytes on the wire and a hundred in memory, so a part with more than any
-/// may have is not even decoded.
-fn decode_items(reader: &mut impl Read) -> io::Result<Vec<Item>> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > crate::limits::PART_ITEMS {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many items"));
-    }
-    let mut items = Vec::with_capacity(count);
-    for _ in 0..count {
-        items.push(Item::deserialize_reader(reader)?);
-    }
-    Ok(items)
-}
-
-impl Part {
-    /// Values enter by their digests, so that their bytes are hashed only once.
-    pub fn digest(&self) -> Digest {
-        let mut hasher = Hasher::new("part").with(&self.salt).with(&(self.items.len() as u64));
-        for item in &self.items {
-            hasher.add(&(&item.key, &item.read, &item.quote));
-            match &item.write {
-                None => hasher.add(&0u8),
-                Some(Write::Put(value)) => hasher.add(&(1u8, value.digest())),
-                Some(Write::Delete) => hasher.add(&2u8),
-                Some(Write::Add(amount)) => hasher.add(&(3u8, amount)),
-            }
-        }
-        hasher.with(&self.scans).with(&self.shared).finish()
-    }
-
-    /// Only for a part whose items are in order.
-    pub fn item(&self, key: &Key) -> Option<&Item> {
-        self.items.binary_search_by(|item| item.key.cmp(key)).ok().map(|place| &self.items[place])
-    }
-
-    pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> + Clone {
-        self.items.iter().filter_map(|item| Some((&item.key, item.write.as_ref()?)))
-    }
-
-    /// Its size on the wire.
-    pub fn bytes(&self) -> usize {
-        borsh::object_length(self).expect("counting cannot fail")
-    }
 }

@@ -178,7 +178,7 @@ impl Server {
             metrics.tick_ended(began, pipeline.take_sync_time(), || replica.health());
         }
         let rest = next_round.saturating_duration_since(Instant::now());
-        if rest > NEGLIGIBLE_REST {
+        if rest > NEGLIGIBLE_REST && !pipeline.is_running() {
             std::thread::sleep(rest);
         }
         Ok(None)

@@ -11,8 +11,8 @@ use std::time::Instant;
 use common::*;
 use ledgerline_protocol::limits::{FRAME_BYTES, PART_ITEMS};
 use ledgerline_protocol::{
-    Address, ConsortiumId, Item, Key, MemberId, Message, Part, Party, Peer, Query, Request,
-    SecretKey, Submission, Target,
+    Address, ConsortiumId, Contents, Item, Key, MemberId, Message, Part, Party, Peer, Query,
+    Request, SecretKey, Submission, Target,
 };
 use ledgerline_transport::bounds::{
     CONNECTION_OUTPUT_BYTES, ENDPOINT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES,
@@ -345,7 +345,7 @@ fn a_member_pays_for_long_lists_of_empty_fields() {
     introduce(&mut server, &mut member, 0);
     let Submission { header, parts } = ledgerline_samples::payment();
     let items = vec![Item::new("", None, None); PART_ITEMS];
-    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
     let junk = Message::from(Request::Prepare { header, part, slow: false });
     // All of them together have fewer bytes than a share.
     (0..20).for_each(|_| member.tell_server(&junk));

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Answer, Appeal, AuditAnswer, AuditQuery, Beacon, Change, Check, Digest, Entry, Epoch, Evidence,
-    FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification, KeyRange,
-    LastViews, Listed, Message, Page, PageQuery, Part, Past, Peer, Phase, Place, Position, Query,
-    Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed, Statement,
-    Stranded, Subject, Tallies, Target, Version, Violation, Walk, Welcome,
+    Answer, Appeal, AuditAnswer, AuditQuery, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
+    Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification,
+    KeyRange, LastViews, Listed, Message, Page, PageQuery, Part, Past, Peer, Phase, Place,
+    Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed,
+    Statement, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Welcome,
 };
 
 use crate::{
@@ -35,12 +35,12 @@ fn header() -> Header {
 
 /// The payment's first part, with every other kind of read added.
 fn part() -> Arc<Part> {
-    let mut part = Part::clone(&payment().parts[0].1);
+    let mut part = Contents::clone(&payment().parts[0].1);
     let read = |key: &str, version| Item::new(key, Some(version), None);
     part.items.push(read("note/r0/m0/1", Version::Written(header().stamp())));
     part.items.push(read("visits/r0/m0", Version::Adds(Digest([4; 32]))));
     part.scans.push(Scan { range: range(), version: Digest([5; 32]) });
-    Arc::new(part)
+    Arc::new(Part::new(part))
 }
 
 fn range() -> KeyRange {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Appeal, Certificate, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
+    Appeal, Certificate, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
     Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
     ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signed, Statement, Submission, Target,
     Timestamp, Value, Version, Write, limits,
@@ -114,7 +114,7 @@ fn with_empty_items(
 ) -> Submission {
     let Submission { header, parts } = world.put(author, "rec/r0/g/x", "");
     let items = vec![Item::new("", None, None); count];
-    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
     let (consortium, digests) = (world.charter().consortium(), vec![(ShardId(0), part.digest())]);
     let header = Header::new((consortium, 1), author, ts, digests, header.shared());
     Submission { header, parts: vec![(ShardId(0), part)] }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use ledgerline_client::Saved;
 use ledgerline_harbor::Cents;
-use ledgerline_protocol::{Charter, Proof, Submission, Verifier, Write, decode, encode};
+use ledgerline_protocol::{
+    Charter, Contents, Part, Proof, Submission, Verifier, Write, decode, encode,
+};
 use ledgerline_transport::read_charter;
 
 use crate::money::dollars;
@@ -72,10 +74,14 @@ fn show_rejected(checked: anyhow::Result<()>) -> anyhow::Result<()> {
 }
 
 fn doubled(mut parts: Submission) -> Submission {
-    for item in parts.parts.iter_mut().flat_map(|(_, part)| &mut Arc::make_mut(part).items) {
-        if let Some(Write::Add(amount)) = &mut item.write {
-            *amount *= 2;
+    for (_, part) in &mut parts.parts {
+        let mut contents = Contents::clone(part);
+        for item in &mut contents.items {
+            if let Some(Write::Add(amount)) = &mut item.write {
+                *amount *= 2;
+            }
         }
+        *part = Arc::new(Part::new(contents));
     }
     parts
 }

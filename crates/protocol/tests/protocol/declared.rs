@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use ledgerline_protocol::{
-    Charter, Cover, Draft, Entry, Header, Item, Key, KeyRange, MemberId, Part, Round, ShardId,
-    Shared, Stamp, Submission, TableTerms, Target, Terms, Transfer, Version, Violation, Write,
+    Charter, Contents, Cover, Draft, Entry, Header, Item, Key, KeyRange, MemberId, Part, Round,
+    ShardId, Shared, Stamp, Submission, TableTerms, Target, Terms, Transfer, Version, Violation,
+    Write,
 };
 use ledgerline_samples::{TS, terms};
 
@@ -153,13 +154,13 @@ fn paying(ids: &[u8], amount: i64, moved: i64) -> Submission {
 /// Edits the parts, drops those that are left empty, and makes a header that names the rest.
 fn edited(
     Submission { header, parts }: Submission,
-    edit: impl Fn(ShardId, &mut Part),
+    edit: impl Fn(ShardId, &mut Contents),
 ) -> Submission {
     let edit = |(shard, part): (ShardId, Arc<Part>)| {
-        let mut part = Part::clone(&part);
+        let mut part = Contents::clone(&part);
         edit(shard, &mut part);
         part.items.sort_by(|a, b| a.key.cmp(&b.key));
-        (!part.items.is_empty()).then(|| (shard, Arc::new(part)))
+        (!part.items.is_empty()).then(|| (shard, Arc::new(Part::new(part))))
     };
     let parts: Vec<_> = parts.into_iter().filter_map(edit).collect();
     let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();

@@ -3,8 +3,8 @@
 use ledgerline_protocol::Violation::{self, *};
 use ledgerline_protocol::Write::{Add, Delete};
 use ledgerline_protocol::{
-    Digest, Draft, Header, Invalid, Item, KeyRange, MemberId, Net, Part, Scan, ShardId, Shared,
-    Stamp, TableId, Timestamp, Version, Write, limits,
+    Contents, Digest, Draft, Header, Invalid, Item, KeyRange, MemberId, Net, Part, Scan, ShardId,
+    Shared, Stamp, TableId, Timestamp, Version, Write, limits,
 };
 use ledgerline_samples::{HOSPITAL, INSURER, TS, build, charter, payment, terms};
 use proptest::prelude::*;
@@ -49,7 +49,7 @@ fn forged(adds: &[(&str, i64)], nets: &[(u16, i64)]) -> Part {
     let table = cash();
     let entries = nets.iter().map(|&(shard, amount)| Net { table, shard: ShardId(shard), amount });
     let shared = Shared { nets: entries.collect(), ..Shared::default() };
-    Part { salt: [0; 16], items: adds.iter().map(add).collect(), scans: Vec::new(), shared }
+    Part::new(Contents { items: adds.iter().map(add).collect(), shared, ..Contents::default() })
 }
 
 fn cash() -> TableId {
@@ -157,10 +157,11 @@ fn a_part_holds_its_own_shards_keys_once_each_and_in_order() {
     assert_eq!(verdicts([(0, &forged(&[], &[]))]), [Err(Malformed)]);
     assert_eq!(verdicts([(1, &forged(&[first], &[]))]), [Err(WrongShard)]);
 
-    let mut idle = forged(&[first], &[]);
+    let mut idle = Contents::clone(&forged(&[first], &[]));
     idle.items[0].write = None;
+    let idle = Part::new(idle);
     assert_eq!(verdicts([(0, &idle)]), [Err(Malformed)]);
-    let elsewhere = Part { scans: vec![scan("note/r1/m0/")], ..forged(&[], &[]) };
+    let elsewhere = Part::new(Contents { scans: vec![scan("note/r1/m0/")], ..Contents::default() });
     assert_eq!(verdicts([(0, &elsewhere)]), [Err(WrongShard)]);
 }
 

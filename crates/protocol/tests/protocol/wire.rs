@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_protocol::{
-    Item, KeyRange, Message, Part, Request, Scan, Stamp, Submission, Version, WIRE_VERSION, Write,
-    decode, decode_stored, encode, limits,
+    Contents, Item, KeyRange, Message, Part, Request, Scan, Stamp, Submission, Version,
+    WIRE_VERSION, Write, decode, decode_stored, encode, limits,
 };
 use ledgerline_samples::{messages, payment, proofs};
 
@@ -45,7 +45,7 @@ fn a_message_decodes_whole_or_not_at_all() {
 
 fn prepare(items: Vec<Item>) -> Vec<u8> {
     let Submission { header, parts } = payment();
-    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
     encode(&Message::Request(Request::Prepare { header, part, slow: false }))
 }
 
@@ -53,7 +53,8 @@ fn prepare(items: Vec<Item>) -> Vec<u8> {
 fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
     let empty = Scan { range: KeyRange::prefix(""), version: Default::default() };
     let (header, part) = (payment().header, payment().parts.remove(0).1);
-    let part = Arc::new(Part { scans: vec![empty; 200_000], ..Part::clone(&part) });
+    let part =
+        Arc::new(Part::new(Contents { scans: vec![empty; 200_000], ..Contents::clone(&part) }));
     let bytes = encode(&Message::from(Request::Prepare { header, part, slow: false }));
     assert!(bytes.len() < limits::FRAME_BYTES);
     assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));

@@ -6,9 +6,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{
-    Address, Charter, Header, Message, Part, Party, Request, ShardId, Stamp,
-};
+use ledgerline_protocol::{Address, Charter, Header, Message, Party, Request, ShardId, Stamp};
 
 use crate::safety::vote_rules::Verdict;
 
@@ -21,9 +19,9 @@ pub struct Screen {
     pub(crate) shard: ShardId,
 }
 
-/// The parts of one batch that are the ones their headers name, each with what rule 1 says of it.
+/// What rule 1 says of those parts of one batch that are the ones their headers name.
 #[derive(Default)]
-pub struct Screened(HashMap<Stamp, (Arc<Part>, Verdict)>);
+pub struct Screened(HashMap<Stamp, Verdict>);
 
 impl Screen {
     pub fn check<'a>(&self, batch: impl IntoIterator<Item = (Address, &'a Message)>) -> Screened {
@@ -38,7 +36,7 @@ impl Screen {
                 && header.check(&self.charter).is_ok()
                 && header.names(self.shard, part);
             let verdict = is_plain.then(|| Verdict::of(&self.charter, self.shard, header, part))?;
-            Some((header.stamp(), (part.clone(), verdict)))
+            Some((header.stamp(), verdict))
         });
         Screened(checked.collect())
     }
@@ -53,22 +51,21 @@ impl Screened {
         self.0.extend(other.0);
     }
 
-    /// If this very part was screened, and so is the one that `header` names.
-    pub(crate) fn verdict(&self, header: &Header, part: &Arc<Part>) -> Option<Verdict> {
-        let (screened, verdict) = self.0.get(&header.stamp())?;
-        Arc::ptr_eq(screened, part).then_some(*verdict)
+    /// On the part that `header` names.
+    pub(crate) fn verdict(&self, header: &Header) -> Option<Verdict> {
+        self.0.get(&header.stamp()).copied()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::MemberId;
+    use ledgerline_protocol::{MemberId, Part};
     use ledgerline_samples::{charter, payment};
 
     use super::*;
 
     #[test]
-    fn a_verdict_goes_only_with_the_part_that_was_checked_and_that_its_header_names() {
+    fn there_is_a_verdict_only_on_the_part_that_a_header_names_and_from_its_author() {
         let (header, parts) = (payment().header, payment().parts);
         let [(shard, named), (_, other), ..] = &parts[..] else { panic!("it crosses shards") };
         let screen = Screen { charter: charter().clone(), shard: *shard };
@@ -78,9 +75,8 @@ mod tests {
             screen.check([(Address::Member { member, connection: 0 }, &prepare.into())])
         };
         let (author, stranger) = (header.author(), MemberId(header.author().0 + 1));
-        assert!(screened(author, named).verdict(&header, named).is_some());
-        assert!(screened(author, named).verdict(&header, other).is_none());
-        assert!(screened(author, other).verdict(&header, other).is_none());
-        assert!(screened(stranger, named).verdict(&header, named).is_none());
+        assert!(screened(author, named).verdict(&header).is_some());
+        assert!(screened(author, other).verdict(&header).is_none());
+        assert!(screened(stranger, named).verdict(&header).is_none());
     }
 }

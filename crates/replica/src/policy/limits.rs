@@ -60,7 +60,7 @@ pub(super) const FINISHERS: usize = 256;
 pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
 
 /// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
-pub(super) const ITEM_BYTES: usize = 256;
+pub(super) const ITEM_BYTES: usize = 400;
 
 /// The room that is each member's own, and the room that all share.
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;

@@ -55,8 +55,7 @@ impl Transactions {
         part: Arc<Part>,
         slow: bool,
     ) -> Result<(), Refusal> {
-        let verdict = cx.screened.verdict(header, &part);
-        let is_named = verdict.is_some() || header.names(cx.me.shard, &part);
+        let is_named = header.names(cx.me.shard, &part);
         // The author's connection stands in for its signature.
         if from.party() != Party::Member(header.author()) || !is_named {
             return Err(Refusal::Invalid);
@@ -83,7 +82,7 @@ impl Transactions {
                     .inspect_err(|_| cx.events.note(Event::PartRefused))?;
                 self.keep_part(cx, header, part);
                 let pending = &mut self.load_or_add(cx, header).pending;
-                (pending.tab, pending.verdict) = (tab, verdict);
+                (pending.tab, pending.verdict) = (tab, cx.screened.verdict(header));
                 self.due.insert(header.stamp());
             }
         }

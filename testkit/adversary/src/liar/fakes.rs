@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, Certificate, Change, Entry, FeedPage, Header, Listed, MemberId, Part, Place, Reason,
-    Row, Seat, Signature, Stamp, Timestamp, TransactionId, Value, Violation, Write,
+    Answer, Certificate, Change, Contents, Entry, FeedPage, Header, Listed, MemberId, Part, Place,
+    Reason, Row, Seat, Signature, Stamp, Timestamp, TransactionId, Value, Violation, Write,
 };
 use rand::RngExt;
 
@@ -59,13 +59,14 @@ pub fn header(wire: &mut Wire, ts: Timestamp) -> Header {
 /// A transaction on the same keys as a real one and in the same member's name, with other values.
 /// It obeys every table rule that the real one does.
 pub fn transaction(wire: &mut Wire, real: &(Header, Arc<Part>), ts: Timestamp) -> Listed {
-    let (header, mut part) = (&real.0, Part::clone(&real.1));
+    let (header, mut part) = (&real.0, Contents::clone(&real.1));
     part.salt = wire.dice.random();
     for item in &mut part.items {
         if let Some(Write::Put(written)) = &mut item.write {
             *written = value(wire);
         }
     }
+    let part = Part::new(part);
     let parts = header.shards().map(|shard| (shard, part.digest())).collect();
     let header = Header::new(wire.charter.name_at(ts), header.author(), ts, parts, header.shared());
     Listed { header, part: Arc::new(part), committed: wire.one_in(2) }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Done, Session};
 use ledgerline_protocol::{
-    Answer, Charter, Digest, Draft, Header, Item, Key, MemberId, Part, Query, ReplicaId, Reply,
-    Request, ShardId, Shared, Tag, Target, Timestamp, TransactionId, Verifier, Version,
+    Answer, Charter, Contents, Digest, Draft, Header, Item, Key, MemberId, Part, Query, ReplicaId,
+    Reply, Request, ShardId, Tag, Target, Timestamp, TransactionId, Verifier, Version,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -100,12 +100,7 @@ impl Kit {
     }
 
     pub fn part(&mut self, items: Vec<Item>) -> Arc<Part> {
-        Arc::new(Part {
-            salt: self.dice.random(),
-            items,
-            scans: Vec::new(),
-            shared: Shared::default(),
-        })
+        Arc::new(Part::new(Contents { salt: self.dice.random(), items, ..Contents::default() }))
     }
 
     /// Sends `part` to these replicas of one shard. The header may also name a part for another

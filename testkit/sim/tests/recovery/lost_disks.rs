@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ledgerline_adversary::LiarKind;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Address, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared, TableId,
-    Write, decode, encode, limits,
+    Address, Contents, Draft, Header, Message, Net, Part, Peer, Phase, Request, ShardId, Shared,
+    TableId, Write, decode, encode, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -261,10 +261,10 @@ fn prepare_with_most_fields(world: &mut World) -> Request {
             (1..4).map(move |shard| Net { table: TableId(table), shard: ShardId(shard), amount: 0 })
         };
         let entries = (0..=u16::MAX).flat_map(of_table).take(count).collect();
-        let part = Part {
+        let part = Part::new(Contents {
             shared: Shared { nets: entries, ..Shared::default() },
-            ..Part::clone(&honest.parts[0].1)
-        };
+            ..Contents::clone(&honest.parts[0].1)
+        });
         let digests = world.charter().shards().map(|shard| (shard, part.digest())).collect();
         let (consortium, ts) = (world.charter().consortium(), honest.header.ts());
         let header = Header::new((consortium, 1), OTHER, ts, digests, part.shared.digest());

@@ -9,8 +9,8 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Item, MemberId, Part, Peer, Relayed, ReplicaId, Request, ShardId,
-    Statement, Submission, Timestamp, Write, limits,
+    Contents, Decision, Draft, Header, Item, MemberId, Part, Peer, Relayed, ReplicaId, Request,
+    ShardId, Statement, Submission, Timestamp, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
@@ -252,7 +252,7 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
 fn junk(world: &mut World, author: MemberId, count: usize, ts: Timestamp) -> Request {
     let Submission { header, parts } = world.put(author, X, "");
     let items = vec![Item { key: "".into(), read: None, quote: None, write: None }; count];
-    let part = Arc::new(Part { items, ..Part::clone(&parts[0].1) });
+    let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
     let (name, digests) = (world.charter().name_at(ts), vec![(ShardId(0), part.digest())]);
     Request::Prepare {
         slow: false,

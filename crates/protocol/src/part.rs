@@ -1,0 +1,109 @@
+//! What one shard sees of a transaction.
+
+use std::io::{self, Read};
+use std::ops::Deref;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Digest, Hasher, Item, Key, Scan, Shared, Write, limits};
+
+/// Keeps a hash from confirming a guess at what it covers.
+pub type Salt = [u8; 16];
+
+/// A part that is still being put together.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Contents {
+    pub salt: Salt,
+    /// Strictly sorted by key.
+    #[borsh(deserialize_with = "decode_items")]
+    pub items: Vec<Item>,
+    pub scans: Vec<Scan>,
+    pub shared: Shared,
+}
+
+/// An empty item takes a few bytes on the wire and far more in memory, so a part with more than any
+/// may have is not even decoded.
+fn decode_items(reader: &mut impl Read) -> io::Result<Vec<Item>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > limits::PART_ITEMS {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many items"));
+    }
+    let mut items = Vec::with_capacity(count);
+    for _ in 0..count {
+        items.push(Item::deserialize_reader(reader)?);
+    }
+    Ok(items)
+}
+
+/// [`Contents`] that can no longer change. They are hashed and measured once, as they are decoded.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    contents: Contents,
+    digest: Digest,
+    shared_digest: Digest,
+    bytes: usize,
+}
+
+impl Part {
+    /// Values and the shared facts enter its digest by theirs, so no byte is hashed twice.
+    pub fn new(contents: Contents) -> Part {
+        let Contents { salt, items, scans, shared } = &contents;
+        let mut hasher = Hasher::new("part").with(salt).with(&(items.len() as u64));
+        for item in items {
+            hasher.add(&(&item.key, &item.read, &item.quote));
+            match &item.write {
+                None => hasher.add(&0u8),
+                Some(Write::Put(value)) if value.is_empty() => hasher.add(&4u8),
+                Some(Write::Put(value)) => hasher.add(&(1u8, value.digest())),
+                Some(Write::Delete) => hasher.add(&2u8),
+                Some(Write::Add(amount)) => hasher.add(&(3u8, amount)),
+            }
+        }
+        let shared_digest = shared.digest();
+        let digest = hasher.with(scans).with(&shared_digest).finish();
+        let bytes = borsh::object_length(&contents).expect("counting cannot fail");
+        Part { contents, digest, shared_digest, bytes }
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn shared_digest(&self) -> Digest {
+        self.shared_digest
+    }
+
+    /// Its size on the wire.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Only for a part whose items are in order.
+    pub fn item(&self, key: &Key) -> Option<&Item> {
+        self.items.binary_search_by(|item| item.key.cmp(key)).ok().map(|place| &self.items[place])
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = (&Key, &Write)> + Clone {
+        self.items.iter().filter_map(|item| Some((&item.key, item.write.as_ref()?)))
+    }
+}
+
+impl Deref for Part {
+    type Target = Contents;
+
+    fn deref(&self) -> &Contents {
+        &self.contents
+    }
+}
+
+impl BorshSerialize for Part {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.contents.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Part {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Contents::deserialize_reader(reader).map(Part::new)
+    }
+}
