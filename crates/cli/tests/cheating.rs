@@ -319,7 +319,7 @@ async fn coverage_can_be_looked_up_but_not_listed() {
     let mut direct = Direct::connect(&cluster, snoop.member().0);
     let shard = cluster.charter().locate(&key).unwrap().shard;
     for replica in shard.replicas().filter(|replica| replica.seat.index() != usize::from(shard.0)) {
-        let range = Target::Range { range: KeyRange::prefix("coverage/r0/ada/"), limit: 10 };
+        let range = Target::Range { range: KeyRange::prefix("coverage/r0/ada/").into(), limit: 10 };
         assert_eq!(direct.read(replica, range), Err(Refusal::Denied(Violation::MayNotRead)));
     }
     let mut own = patiently(|| exchange.insurer.feed("coverage", Start::Oldest)).await.unwrap();

@@ -240,7 +240,10 @@ async fn every_replica_keeps_a_claim_from_all_but_its_two_parties() {
                 assert_eq!(snoop.read(replica, Target::Key(key.clone())), refused, "{key}");
             }
             let range = KeyRange::prefix("claim/r0/ada/");
-            assert_eq!(snoop.read(replica, Target::Range { range, limit: 10 }), refused);
+            assert_eq!(
+                snoop.read(replica, Target::Range { range: range.into(), limit: 10 }),
+                refused
+            );
         }
     }
 }

@@ -101,7 +101,7 @@ async fn only_the_read_log_names_a_patient_and_it_says_who_read_what() {
     let from = Place::start_of(Epoch(1));
     let feed = FeedQuery { shard: ShardId(0), prefix: "claim".into(), from, through };
     let mut insurer = Direct::connect(&cluster, 0);
-    let range = Target::Range { range: KeyRange::prefix(scanned.as_str()), limit: 9 };
+    let range = Target::Range { range: KeyRange::prefix(scanned.as_str()).into(), limit: 9 };
     for target in [Target::Key(key.clone()), range, Target::Changes(Box::new(feed))] {
         insurer.read(watched, target).unwrap();
     }

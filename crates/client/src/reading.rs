@@ -112,7 +112,7 @@ impl Client {
         reading: Reading,
     ) -> Result<RangeRead, Error> {
         let limit = limit.clamp(1, limits::SCAN_ROWS) as u32;
-        let target = Target::Range { range: range.clone(), limit };
+        let target = Target::Range { range: range.clone().into(), limit };
         let Answer::Rows { rows, more } = self.read(target, reading).await? else {
             return Err(Refusal::Invalid.into());
         };

@@ -108,7 +108,7 @@ impl Transaction {
     /// One round trip's worth of a [`scan`](Self::scan): at most `limit` rows with their stamps, as
     /// they were before this transaction.
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
-        let target = Target::Range { range: range.clone(), limit: 1 };
+        let target = Target::Range { range: range.clone().into(), limit: 1 };
         let read = self.0.client.fetch_range(range, limit, self.0.reading);
         let found = self.limited(target, read).await?;
         let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };

@@ -19,7 +19,7 @@ pub enum Target {
     Key(Key),
     /// The first `limit` rows of a range, or as many as the scan limits allow.
     Range {
-        range: KeyRange,
+        range: Box<KeyRange>,
         limit: u32,
     },
     /// A page of the change feed.

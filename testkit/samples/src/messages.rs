@@ -77,7 +77,7 @@ fn requests() -> Named<Request> {
     let check = Check::new(TS, reads, scans, &Default::default());
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
-        ("read-range", read(Target::Range { range: range(), limit: 10 }, Some(Epoch(2)))),
+        ("read-range", read(Target::Range { range: range().into(), limit: 10 }, Some(Epoch(2)))),
         ("read-changes", read(Target::Changes(Box::new(feed)), None)),
         ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),

@@ -98,7 +98,7 @@ fn a_scan_pays_for_the_deleted_keys_that_it_passes() {
         let keys = (0..1_000).map(|number| key(1_000 * thousand + number));
         save(&mut world, HOSTILE, &writing(keys, &Write::Delete));
     }
-    let target = Target::Range { range: KeyRange::prefix("rec/r0/g/"), limit: 1 };
+    let target = Target::Range { range: KeyRange::prefix("rec/r0/g/").into(), limit: 1 };
     let query = Query { target, at: None };
     let requests = (0..100).map(|tag| Request::Read { tag, query: query.clone(), full: true });
     assert!(turned_away(&mut world, requests.collect()) >= 80);

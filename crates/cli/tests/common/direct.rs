@@ -99,7 +99,7 @@ impl Direct {
         loop {
             let after = all.last().map(|row| row.key.clone());
             let range = KeyRange { after, ..KeyRange::prefix(prefix) };
-            let target = Target::Range { range, limit: limits::SCAN_ROWS as u32 };
+            let target = Target::Range { range: range.into(), limit: limits::SCAN_ROWS as u32 };
             let answer = self.read(replica, target);
             let Ok(Answer::Rows { rows, more }) = answer else { panic!("{replica}: {answer:?}") };
             all.extend(rows);

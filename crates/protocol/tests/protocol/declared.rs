@@ -306,7 +306,7 @@ fn looking_up_is_not_listing() {
     let may = |member, target: Target| {
         target.locate(&CHARTER, Some(CHARTER.member(MemberId(member)))).unwrap().1
     };
-    let range = |prefix: &str| Target::Range { range: KeyRange::prefix(prefix), limit: 1 };
+    let range = |prefix: &str| Target::Range { range: KeyRange::prefix(prefix).into(), limit: 1 };
     assert!(may(1, Target::Key("order/r0/m0/m2/1".into())));
     for prefix in ["order/r0/m0/", "order.by_units/0/m0/"] {
         assert!(may(0, range(prefix)) && !may(1, range(prefix)));

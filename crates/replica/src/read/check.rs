@@ -54,7 +54,8 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<(), Refusal> 
     cx.require_work_budget(from)?;
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.reads.len()));
     let keys = check.reads.iter().map(|read| Target::Key(read.key.clone()));
-    let ranges = check.scans.iter().map(|it| Target::Range { range: it.range.clone(), limit: 0 });
+    let ranges =
+        check.scans.iter().map(|it| Target::Range { range: it.range.clone().into(), limit: 0 });
     keys.chain(ranges).try_for_each(|target| check_right(cx, member, &target))
 }
 

@@ -174,7 +174,7 @@ impl Run {
         let prefix = format!("rec/r{}/g/", self.any_shard().0);
         let mut bound = |name| self.dice.chance(0.25).then(|| format!("{prefix}{name}").into());
         let range = KeyRange { after: bound("k1"), through: bound("k2"), prefix: prefix.into() };
-        Target::Range { range, limit: self.dice.pick(&[1, 100, 100]) }
+        Target::Range { range: range.into(), limit: self.dice.pick(&[1, 100, 100]) }
     }
 
     pub(super) fn any_put(&mut self) -> Write {
@@ -262,7 +262,7 @@ impl Run {
         if self.dice.chance(0.2) {
             let range =
                 KeyRange { after: Some(key(first / 2)), ..KeyRange::prefix("rec/r0/cargo/") };
-            operation.to_read.push(Target::Range { range, limit: 300 });
+            operation.to_read.push(Target::Range { range: range.into(), limit: 300 });
         }
     }
 
