@@ -120,7 +120,7 @@ fn what_the_records_of_one_sync_repeat_is_written_once() {
     (0..100).for_each(|_| log.append(Epoch(1), &repeated).unwrap());
     log.sync().unwrap();
     drop(log);
-    assert!(synced(&fs::read(directory.path().join("synced")).unwrap()).1 < 2_000);
+    assert_eq!(synced(&fs::read(directory.path().join("synced")).unwrap()).1, 4_096);
     let mut replayed = Vec::new();
     let _ = VoteLog::open(&directory, |record| replayed.push(record.to_vec())).unwrap();
     assert_eq!(replayed, vec![repeated; 100]);

@@ -16,12 +16,13 @@ const NOTES: [&str; 2] = ["first", "synced"];
 const SEGMENTS: usize = 3;
 const SEGMENT_HEADER_BYTES: usize = 32;
 const GROUP_HEADER_BYTES: usize = 21;
+const BLOCK_BYTES: usize = 4 << 10;
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let segment = |number: u64, groups: &[(&[u8], bool)]| {
         let salt = [0xa0 + number as u8; 8];
         let mut bytes =
-            [b"LDGRVOTE", &[2, 0, 0, 0][..], &number.to_le_bytes(), &salt, &[0; 4]].concat();
+            [b"LDGRVOTE", &[3, 0, 0, 0][..], &number.to_le_bytes(), &salt, &[0; 4]].concat();
         for (record, is_last) in groups {
             let length = record.len() as u32;
             // An LZ4 block of under 15 bytes, all of them literal, begins with their number.
@@ -30,6 +31,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             let packed_bytes = (packed.len() as u32).to_le_bytes();
             let header = [&salt[..], &packed_bytes, &[1; 8], &[u8::from(*is_last)]];
             bytes.extend([&header.concat()[..], &packed, &[0; 4]].concat());
+            bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         }
         mend_segment(&mut bytes);
         bytes
@@ -110,13 +112,13 @@ fn lay_out(directory: &Path, input: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-fn mend_segment(mut bytes: &mut [u8]) {
-    let mut length = SEGMENT_HEADER_BYTES;
-    while let Some((checked, rest)) = bytes.split_at_mut_checked(length) {
-        mend_checksum(checked);
-        let Some(records_bytes) = rest.as_chunks().0.get(2) else { return };
-        length = GROUP_HEADER_BYTES + u32::from_le_bytes(*records_bytes) as usize + 4;
-        bytes = rest;
+fn mend_segment(bytes: &mut [u8]) {
+    let mut checked = 0..SEGMENT_HEADER_BYTES;
+    while checked.end <= bytes.len() {
+        mend_checksum(&mut bytes[checked.clone()]);
+        let Some(packed_bytes) = bytes[checked.end..].as_chunks().0.get(2) else { return };
+        let length = GROUP_HEADER_BYTES + u32::from_le_bytes(*packed_bytes) as usize + 4;
+        checked = checked.end..(checked.end + length).next_multiple_of(BLOCK_BYTES);
     }
 }
 

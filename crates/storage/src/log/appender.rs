@@ -10,8 +10,7 @@ use std::path::Path;
 
 use rustix::fs::{OFlags, fcntl_setfl};
 
-/// Direct writes must be of whole blocks, from aligned memory. This size suits every disk.
-const BLOCK_BYTES: usize = 4 << 10;
+use super::format::BLOCK_BYTES;
 
 /// Anything longer is rare, so its memory is given back.
 const KEPT_BYTES: usize = 1 << 20;
@@ -20,7 +19,7 @@ pub struct Appender {
     file: File,
     /// Where the next bytes go.
     offset: u64,
-    /// What the block at `offset` holds before it, which has to be written again.
+    /// What the block at `offset` holds before it: a segment's header, or else nothing.
     begun: Vec<u8>,
     blocks: Vec<u8>,
 }
@@ -39,18 +38,15 @@ impl Appender {
         Ok(Appender { file, offset, begun, blocks: Vec::new() })
     }
 
-    /// Returns once the bytes are durable. The rest of their last block becomes zeros.
+    /// Returns once the bytes are durable. They must end where a block does.
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let used = self.begun.len() + bytes.len();
-        let blocks = aligned(&mut self.blocks, used.next_multiple_of(BLOCK_BYTES));
-        blocks[..self.begun.len()].copy_from_slice(&self.begun);
-        blocks[self.begun.len()..used].copy_from_slice(bytes);
-        blocks[used..].fill(0);
-        self.file.write_all_at(blocks, self.offset - self.begun.len() as u64)?;
-
+        let begun = std::mem::take(&mut self.begun);
+        let blocks = aligned(&mut self.blocks, begun.len() + bytes.len());
+        assert_eq!(blocks.len() % BLOCK_BYTES, 0);
+        blocks[..begun.len()].copy_from_slice(&begun);
+        blocks[begun.len()..].copy_from_slice(bytes);
+        self.file.write_all_at(blocks, self.offset - begun.len() as u64)?;
         self.offset += bytes.len() as u64;
-        self.begun.clear();
-        self.begun.extend(&blocks[used - used % BLOCK_BYTES..used]);
         if self.blocks.len() > KEPT_BYTES {
             self.blocks = Vec::new();
         }

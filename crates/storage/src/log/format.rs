@@ -2,14 +2,15 @@
 //!
 //! ```text
 //! segment = checked(magic, version, number, salt) group* filler
-//! group   = checked(salt, length of what is packed, newest epoch, is last, packed)
+//! group   = checked(salt, length of what is packed, newest epoch, is last, packed, zeros)
 //! packed  = length of the records, one LZ4 block of record*
 //! record  = length, bytes
 //! ```
 //!
-//! `checked(x)` is `x` and then its CRC-32. The filler is zeros, or what an earlier use of the file
-//! left behind. The salt is drawn afresh for each use and never leaves the disk, so neither filler
-//! nor a record that a client chose can pass for a group.
+//! `checked(x)` is `x` and then its CRC-32. The zeros make a group end where a block does, so that the
+//! next one's write touches nothing that is durable already. The filler is zeros, or what an earlier
+//! use of the file left behind. The salt is drawn afresh for each use and never leaves the disk, so
+//! neither filler nor a record that a client chose can pass for a group.
 
 use std::io;
 
@@ -18,7 +19,10 @@ use ledgerline_protocol::Epoch;
 use lz4_flex::block::{compress_into, decompress, get_maximum_output_size};
 
 pub const MAGIC: [u8; 8] = *b"LDGRVOTE";
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
+
+/// Direct writes must be of whole blocks, from aligned memory. This size suits every disk.
+pub const BLOCK_BYTES: usize = 4 << 10;
 
 pub const CHECKSUM_BYTES: usize = 4;
 pub const SEGMENT_HEADER_BYTES: usize = 28 + CHECKSUM_BYTES;
@@ -53,12 +57,18 @@ pub struct GroupHeader {
 }
 
 impl GroupHeader {
-    /// The length of the whole group, unless it is more than a group can be.
-    pub fn group_bytes(&self) -> Option<usize> {
+    /// The length of the whole group at `offset`, unless it is more than a group can be.
+    pub fn group_bytes(&self, offset: u64) -> Option<usize> {
         let packed_bytes = self.packed_bytes as usize;
         (packed_bytes <= LENGTH_BYTES + get_maximum_output_size(MOST_RECORDS_BYTES))
-            .then_some(GROUP_HEADER_BYTES + packed_bytes + CHECKSUM_BYTES)
+            .then(|| group_bytes(offset, packed_bytes))
     }
+}
+
+fn group_bytes(offset: u64, packed_bytes: usize) -> usize {
+    let begun = offset as usize % BLOCK_BYTES;
+    (begun + GROUP_HEADER_BYTES + packed_bytes + CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES)
+        - begun
 }
 
 /// A place in the log.
@@ -86,8 +96,9 @@ fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// The records of a group end to end, if it is whole.
-pub fn unpack(group: &[u8]) -> Option<Vec<u8>> {
-    let (length, block) = strip_checksum(group)?.get(GROUP_HEADER_BYTES..)?.split_first_chunk()?;
+pub fn unpack(header: &GroupHeader, group: &[u8]) -> Option<Vec<u8>> {
+    let packed = strip_checksum(group)?.get(GROUP_HEADER_BYTES..)?;
+    let (length, block) = packed.get(..header.packed_bytes as usize)?.split_first_chunk()?;
     let length =
         Some(u32::from_le_bytes(*length) as usize).filter(|it| *it <= MOST_RECORDS_BYTES)?;
     decompress(block, length).ok()
@@ -118,6 +129,7 @@ pub struct Group {
 /// A group that lacks only its header and its checksum.
 pub struct Packed<'a> {
     bytes: &'a mut [u8],
+    packed_bytes: usize,
     newest: Epoch,
 }
 
@@ -141,16 +153,19 @@ impl Group {
         Ok(())
     }
 
-    pub fn pack(&mut self) -> io::Result<Packed<'_>> {
+    /// For a group that is to begin at `offset`.
+    pub fn pack(&mut self, offset: u64) -> io::Result<Packed<'_>> {
         const BLOCK_AT: usize = GROUP_HEADER_BYTES + LENGTH_BYTES;
-        let most = BLOCK_AT + get_maximum_output_size(self.records.len()) + CHECKSUM_BYTES;
+        let most = group_bytes(offset, LENGTH_BYTES + get_maximum_output_size(self.records.len()));
         self.room.resize(most.max(self.room.len()), 0);
         let length = (self.records.len() as u32).to_le_bytes();
         self.room[GROUP_HEADER_BYTES..BLOCK_AT].copy_from_slice(&length);
         let block_bytes =
             compress_into(&self.records, &mut self.room[BLOCK_AT..]).map_err(io::Error::other)?;
-        let bytes = &mut self.room[..BLOCK_AT + block_bytes + CHECKSUM_BYTES];
-        Ok(Packed { bytes, newest: self.newest })
+        let packed_bytes = LENGTH_BYTES + block_bytes;
+        let bytes = &mut self.room[..group_bytes(offset, packed_bytes)];
+        bytes[BLOCK_AT + block_bytes..].fill(0);
+        Ok(Packed { bytes, packed_bytes, newest: self.newest })
     }
 
     pub fn reset(&mut self) {
@@ -174,7 +189,7 @@ impl<'a> Packed<'a> {
 
     pub fn finish(self, salt: Salt, is_last: bool) -> io::Result<&'a [u8]> {
         let (content, checksum) = self.bytes.split_at_mut(self.bytes.len() - CHECKSUM_BYTES);
-        let packed_bytes = (content.len() - GROUP_HEADER_BYTES) as u32;
+        let packed_bytes = self.packed_bytes as u32;
         let header = GroupHeader { salt, packed_bytes, newest: self.newest, is_last };
         header.serialize(&mut &mut content[..GROUP_HEADER_BYTES])?;
         checksum.copy_from_slice(&crc32fast::hash(content).to_le_bytes());

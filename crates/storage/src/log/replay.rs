@@ -99,10 +99,10 @@ fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -
     let mut reader = BufReader::with_capacity(READ_BYTES, file);
     let mut group = Vec::new();
     loop {
-        let Some(header) = read_group(&mut reader, &tail.segment, &mut group)? else {
+        let Some(header) = read_group(&mut reader, tail, &mut group)? else {
             return Ok(false);
         };
-        let unpacked = unpack(&group);
+        let unpacked = unpack(&header, &group);
         let Some(records) = unpacked.as_deref().and_then(records) else { return Ok(false) };
         records.into_iter().for_each(&mut *visit);
         tail.offset += group.len() as u64;
@@ -113,10 +113,10 @@ fn replay_segment(file: &File, tail: &mut Tail, visit: &mut impl FnMut(&[u8])) -
     }
 }
 
-/// Reads what claims to be a group of this segment, without checking it.
+/// Reads what claims to be the group at the tail, without checking it.
 fn read_group(
     reader: &mut impl Read,
-    segment: &Segment,
+    tail: &Tail,
     group: &mut Vec<u8>,
 ) -> io::Result<Option<GroupHeader>> {
     group.resize(GROUP_HEADER_BYTES, 0);
@@ -124,7 +124,8 @@ fn read_group(
         return Ok(None);
     }
     let Ok(header) = borsh::from_slice::<GroupHeader>(group) else { return Ok(None) };
-    let Some(bytes) = header.group_bytes().filter(|_| header.salt == segment.salt) else {
+    let Some(bytes) = header.group_bytes(tail.offset).filter(|_| header.salt == tail.segment.salt)
+    else {
         return Ok(None);
     };
     group.resize(bytes, 0);

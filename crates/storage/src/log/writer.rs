@@ -69,7 +69,7 @@ impl Writer {
             return Ok(());
         }
         self.collect_chore()?;
-        let (tail, group) = (&mut self.tail, self.group.pack()?);
+        let (group, tail) = (self.group.pack(self.tail.offset)?, &mut self.tail);
         let end = tail.offset + group.finished_bytes();
         // Roll while another group like this one would still fit, so that the file seldom grows.
         // If the next segment is not ready, growing is still better than waiting for it.
