@@ -1,10 +1,10 @@
-//! How RocksDB is set up. `journal/{storage,store-costs}.md` have the measurements.
+//! How RocksDB is set up. `journal/{storage,store-costs,sorted-runs}.md` have the measurements.
 
 use std::time::Duration;
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, LogLevel, LruCacheOptions,
-    Options, WriteOptions,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, LogLevel,
+    LruCacheOptions, Options, WriteOptions,
 };
 use rustix::process::{Resource, getrlimit};
 
@@ -19,9 +19,21 @@ const MEMTABLES: i32 = 3;
 /// Values of this size and more go to blob files, so that compaction does not copy them.
 const BLOB_BYTES: u64 = 512;
 
-/// Each compaction of the newest files rewrites all of the level below, so it pays to gather more of
-/// them first, though a read must then ask more filters.
-const NEWEST_FILES: i32 = 8;
+/// Documents are in blob files, so the tables are a small share of the disk, and it costs little to
+/// have room for them twice. They are therefore merged in tiers, and not in levels, which rewrites them
+/// half as often. Merging begins at this many sorted runs, each of which is a filter for a read to ask.
+const SORTED_RUNS: i32 = 8;
+
+/// One flush and two merges, so that small runs do not pile up while the largest is rewritten.
+const BACKGROUND_JOBS: i32 = 3;
+
+/// Two options that have no setter.
+///
+/// Rows come sorted, so with a hint each one's search can begin where the last one's ended. RocksDB
+/// ignores the one that `WriteOptions` offers unless several threads write at once. And a large store
+/// may have half as many sorted runs again before unequal ones are merged, which is wasteful.
+const BY_NAME: &str = "memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.1;\
+                       compaction_options_universal={max_read_amp=12}";
 
 /// Neighbouring keys have their values in different blob files, and reading from one that is not
 /// open costs two more reads. So the store may keep this share of the process's descriptors.
@@ -40,7 +52,8 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     of_cache.set_num_shard_bits(CACHE_SHARD_BITS);
     let cache = Cache::new_lru_cache_opts(&of_cache);
 
-    let mut options = Options::default();
+    let named = Options::default().get_options_from_string(BY_NAME);
+    let mut options = named.expect("RocksDB has those options");
     options.create_if_missing(true);
     options.set_paranoid_checks(true);
     options.set_compression_type(DBCompressionType::None);
@@ -55,11 +68,11 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     options.set_min_blob_size(BLOB_BYTES);
     options.set_enable_blob_gc(true);
     options.set_blob_gc_age_cutoff(0.0);
-    options.set_ttl((removal / 4).as_secs());
     options.set_periodic_compaction_seconds((removal / 4).as_secs());
 
-    options.set_level_zero_file_num_compaction_trigger(NEWEST_FILES);
-    options.set_max_background_jobs(2);
+    options.set_compaction_style(DBCompactionStyle::Universal);
+    options.set_level_zero_file_num_compaction_trigger(SORTED_RUNS);
+    options.set_max_background_jobs(BACKGROUND_JOBS);
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(open_files());
     options.set_table_cache_num_shard_bits(2);
@@ -78,11 +91,9 @@ pub fn options(removal: Duration) -> (Options, Cache) {
     (options, cache)
 }
 
-/// A batch's rows are sorted, so each one's search can begin where the last one's ended.
 pub fn write_options() -> WriteOptions {
     let mut options = WriteOptions::default();
     options.disable_wal(true);
-    options.set_memtable_insert_hint_per_batch(true);
     options
 }
 

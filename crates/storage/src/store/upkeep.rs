@@ -4,10 +4,10 @@
 //! was replaced or deleted stays in its file until the live ones around it have been copied out. That
 //! is done by age, at a pace that bounds how long it stays. In quarters of the time for removal:
 //!
-//! 1. The change meets the old row, which drops the pointer. RocksDB's `ttl` sees to that.
+//! 1. The change meets the old row, which drops the pointer: all tables are merged at least that often.
 //! 2. and 3. The blob file grows old. From then on, any compaction that meets a live document of it
 //!    copies that out.
-//! 4. Every table has been compacted, by `periodic_compaction_seconds`, so the file is deleted.
+//! 4. All tables have been merged again, so the file is deleted.
 
 use std::fs;
 use std::time::{Duration, Instant};
