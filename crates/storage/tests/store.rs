@@ -1,8 +1,9 @@
 //! The store: its map, its snapshots, and what it makes of crashes and rot.
 
 mod common;
+#[path = "common/model.rs"]
+mod model;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::ops::ControlFlow;
 use std::sync::mpsc;
@@ -12,6 +13,7 @@ use common::{Image, eventually};
 use ledgerline_protocol::Epoch;
 use ledgerline_replica::{Change, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
+use model::{Model, key, write};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
@@ -271,10 +273,6 @@ fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
     RocksStore::open(&directory).expect("the read has let go of it");
 }
 
-fn key() -> impl Strategy<Value = Vec<u8>> {
-    prop::collection::vec(0..3u8, 0..3)
-}
-
 fn change() -> impl Strategy<Value = Change> {
     let value = (any::<u8>(), prop::sample::select(vec![0, 10, 5_000]));
     prop_oneof![
@@ -294,18 +292,9 @@ proptest! {
     ) {
         let directory = TempDir::new().unwrap();
         let mut store = RocksStore::open(&directory).unwrap();
-        let (mut model, mut snapshots) = (BTreeMap::new(), Vec::new());
+        let (mut model, mut snapshots) = (Model::new(), Vec::new());
         for (epoch, (batch, draw)) in (1..).zip(batches) {
-            store.write(batch.clone());
-            for change in batch {
-                match change {
-                    Change::Put { key, value } => drop(model.insert(key, value)),
-                    Change::Delete { key } => drop(model.remove(&key)),
-                    Change::DeleteRange { from, before } => {
-                        model.retain(|key, _| *key < from || *key >= before);
-                    }
-                }
-            }
+            write(&mut store, &mut model, batch);
             if draw == 0 { make_durable(&mut store, epoch) } else { store.pin(Epoch(epoch)) }
             snapshots.push((Some(Epoch(epoch)), model.clone()));
         }

@@ -6,16 +6,15 @@ use proptest::prelude::*;
 
 use super::*;
 
-type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+#[path = "../../tests/common/model.rs"]
+mod model;
+
+use model::{Model, key, write};
 
 fn stalled(directory: &Path) -> RocksStore {
     let (options, cache) = options::options(REMOVAL);
     let rocks = DB::open(&options, directory).unwrap();
     RocksStore::without_writer(rocks, Upkeep::new(cache, REMOVAL)).unwrap()
-}
-
-fn key() -> impl Strategy<Value = Vec<u8>> {
-    prop::collection::vec(0..3u8, 0..3)
 }
 
 fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
@@ -25,19 +24,6 @@ fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
         1 => (key(), key()).prop_map(|(from, before)| Change::DeleteRange { from, before }),
     ];
     prop::collection::vec(prop::collection::vec(change, 0..8), 1..6)
-}
-
-fn write(store: &mut RocksStore, model: &mut Model, batch: Vec<Change>) {
-    store.write(batch.clone());
-    for change in batch {
-        match change {
-            Change::Put { key, value } => drop(model.insert(key, value)),
-            Change::Delete { key } => drop(model.remove(&key)),
-            Change::DeleteRange { from, before } => {
-                model.retain(|key, _| *key < from || *key >= before);
-            }
-        }
-    }
 }
 
 fn check(store: &RocksStore, at: Option<Epoch>, model: &Model, range: &Range<Vec<u8>>) {

@@ -1,0 +1,26 @@
+//! The ordered map that a store must be.
+
+use std::collections::BTreeMap;
+
+use ledgerline_replica::{Change, Store};
+use proptest::prelude::*;
+
+pub type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// There are few, so that changes meet.
+pub fn key() -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(0..3u8, 0..3)
+}
+
+pub fn write(store: &mut impl Store, model: &mut Model, batch: Vec<Change>) {
+    store.write(batch.clone());
+    for change in batch {
+        match change {
+            Change::Put { key, value } => drop(model.insert(key, value)),
+            Change::Delete { key } => drop(model.remove(&key)),
+            Change::DeleteRange { from, before } => {
+                model.retain(|key, _| *key < from || *key >= before);
+            }
+        }
+    }
+}
