@@ -67,7 +67,10 @@ fn slice(end: u64, document_bytes: usize) -> Vec<Change> {
     let mut rows = Vec::new();
     for (claim, stage) in (end - IN_A_SLICE..end).map(subject) {
         let bytes = if stage < 2 { document_bytes } else { RECORD_BYTES };
-        rows.extend([put(key(STAGES[stage], claim), bytes), put(key("status", claim), RECORD_BYTES)]);
+        rows.extend([
+            put(key(STAGES[stage], claim), bytes),
+            put(key("status", claim), RECORD_BYTES),
+        ]);
         rows.extend(index_keys(claim, stage).map(|key| put(key, INDEX_ROW_BYTES)));
         let stale = stage.checked_sub(1).into_iter().flat_map(|stage| index_keys(claim, stage));
         rows.extend(stale.map(|key| Change::Delete { key }));

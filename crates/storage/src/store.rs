@@ -8,6 +8,7 @@ mod backlog;
 mod batch;
 mod fetching;
 mod flusher;
+mod key_filter;
 mod options;
 mod readers;
 mod upkeep;
@@ -222,8 +223,8 @@ impl RocksStore {
     fn start_writer(&mut self) -> Result<(), StoreError> {
         let (database, options) = (Arc::clone(&self.database), options::write_options());
         let work = move || {
-            database.backlog.drain(|batch| {
-                database.attempt(|rocks| rocks.write_opt(batch.for_rocks(), &options));
+            database.backlog.drain(|run| {
+                database.attempt(|rocks| rocks.write_opt(batch::for_rocks(run), &options));
             });
         };
         let thread = thread::Builder::new().name("store-writer".into()).spawn(work);

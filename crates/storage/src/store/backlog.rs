@@ -3,19 +3,32 @@
 //! Inserting into a memtable is the dearest part of a write, and RocksDB makes a writer wait when
 //! its flushes or compactions fall behind. Neither may hold up a tick. So a write only joins this
 //! queue, and reads look here first. A batch leaves it once RocksDB has all of it.
+//!
+//! The writer lets batches gather, and inserts them as one sorted run. The closer a row is to the one
+//! before it, the less of the memtable has to be searched: a whole epoch costs half of what its slices do.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use super::batch::{Batch, get_through};
+use super::key_filter::KeyFilter;
 
-/// From either of these on, the replica is told to put off what writing it can.
-const BEHIND_BATCHES: usize = 16;
-const BEHIND_BYTES: usize = 16 << 20;
+/// Batches gather until there are this many, or this many bytes.
+const RUN_BATCHES: usize = 32;
+const RUN_BYTES: usize = 8 << 20;
 
-/// At this many times as much, a write waits. A replica gets there only while it replays its log,
-/// or if RocksDB has stalled for so long that it spills.
-const FULL_TIMES: usize = 4;
+/// Or else for a time drawn from this range. All replicas seal at the same moment, and those that share
+/// a machine must not all write at the same moment too.
+const GATHERING: Range<Duration> = Duration::from_millis(500)..Duration::from_millis(1_500);
+
+/// From this many runs' worth on, the replica is told to put off what writing it can.
+const BEHIND_RUNS: usize = 3;
+
+/// At this many, a write waits. A replica gets there only while it replays its log, or if RocksDB has
+/// stalled for so long that it spills.
+const FULL_RUNS: usize = 8;
 
 /// Something to do once RocksDB has all the batches before it, and none after.
 pub type Callback = Box<dyn FnOnce() + Send>;
@@ -24,10 +37,13 @@ pub type Callback = Box<dyn FnOnce() + Send>;
 struct Queue {
     batches: VecDeque<Arc<Batch>>,
     bytes: usize,
+    keys: KeyFilter,
     /// How many batches have left.
     written: u64,
     /// Each with the value of `written` at which it is due.
     callbacks: VecDeque<(u64, Callback)>,
+    /// Batches do not gather until `written` has reached this.
+    due: u64,
     is_closed: bool,
 }
 
@@ -36,8 +52,38 @@ impl Queue {
         self.written + self.batches.len() as u64
     }
 
-    fn is_behind_by(&self, times: usize) -> bool {
-        self.batches.len() >= times * BEHIND_BATCHES || self.bytes >= times * BEHIND_BYTES
+    fn holds_runs(&self, runs: usize) -> bool {
+        self.batches.len() >= runs * RUN_BATCHES || self.bytes >= runs * RUN_BYTES
+    }
+
+    fn is_ripe(&self) -> bool {
+        self.is_closed || self.written < self.due || self.holds_runs(1)
+    }
+
+    /// The oldest batches, as far as they may be written as one: not past a callback, and not into a
+    /// batch that clears a range.
+    fn next_run(&self) -> Vec<Arc<Batch>> {
+        let end = self.callbacks.front().map_or(self.queued(), |(due, _)| *due);
+        let (mut run, mut bytes) = (Vec::new(), 0);
+        for batch in self.batches.iter().take((end - self.written) as usize) {
+            if !run.is_empty() && (batch.clears() || bytes >= RUN_BYTES) {
+                break;
+            }
+            bytes += batch.bytes();
+            run.push(Arc::clone(batch));
+        }
+        run
+    }
+
+    /// Takes out a run that has been written, and returns the callbacks that were waiting for it.
+    fn remove(&mut self, run: &[Arc<Batch>]) -> Vec<Callback> {
+        self.batches.drain(..run.len());
+        self.bytes -= run.iter().map(|batch| batch.bytes()).sum::<usize>();
+        self.written += run.len() as u64;
+        self.keys.clear();
+        self.batches.iter().for_each(|batch| self.keys.add(batch.fingerprints()));
+        let due = self.callbacks.partition_point(|(due, _)| *due <= self.written);
+        self.callbacks.drain(..due).map(|(_, callback)| callback).collect()
     }
 }
 
@@ -53,16 +99,20 @@ impl Backlog {
         self.queue.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn once(&self, news: &Condvar, holds: impl Fn(&Queue) -> bool) -> MutexGuard<'_, Queue> {
-        news.wait_while(self.lock(), |queue| !holds(queue)).unwrap_or_else(PoisonError::into_inner)
+    fn once_shrunk(&self, holds: impl Fn(&Queue) -> bool) -> MutexGuard<'_, Queue> {
+        let waited = self.shrunk.wait_while(self.lock(), |queue| !holds(queue));
+        waited.unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn push(&self, batch: Batch) {
-        let mut queue = self.once(&self.shrunk, |queue| !queue.is_behind_by(FULL_TIMES));
+        let mut queue = self.once_shrunk(|queue| !queue.holds_runs(FULL_RUNS));
         queue.bytes += batch.bytes();
+        queue.keys.add(batch.fingerprints());
         queue.batches.push_back(Arc::new(batch));
-        drop(queue);
-        self.grown.notify_one();
+        if queue.is_ripe() {
+            drop(queue);
+            self.grown.notify_one();
+        }
     }
 
     /// Runs `callback` as soon as the batches that are here now have left.
@@ -77,7 +127,7 @@ impl Backlog {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.lock().is_behind_by(1)
+        self.lock().holds_runs(BEHIND_RUNS)
     }
 
     /// Oldest first.
@@ -87,30 +137,44 @@ impl Backlog {
 
     /// What the batches leave under `key`, or `None` if they do not touch it.
     pub fn get(&self, key: &[u8]) -> Option<Option<Vec<u8>>> {
-        get_through(self.lock().batches.iter(), key)
+        let queue = self.lock();
+        let may_have_row = queue.keys.may_hold(key);
+        get_through(queue.batches.iter().filter(|batch| may_have_row || batch.clears()), key)
     }
 
-    /// Returns once the batches that are here now have left.
+    /// Has the batches that are here now written without more delay, and returns once they have left.
     pub fn wait(&self) {
-        let queued = self.lock().queued();
-        drop(self.once(&self.shrunk, |queue| queue.written >= queued));
+        let queued = {
+            let mut queue = self.lock();
+            queue.due = queue.queued();
+            queue.due
+        };
+        self.grown.notify_one();
+        drop(self.once_shrunk(|queue| queue.written >= queued));
     }
 
-    /// Hands each batch to `write`, until the queue is closed and empty.
-    pub fn drain(&self, mut write: impl FnMut(&Batch)) {
-        let has_work = |queue: &Queue| queue.is_closed || !queue.batches.is_empty();
-        let next = || self.once(&self.grown, has_work).batches.front().cloned();
-        while let Some(batch) = next() {
-            write(&batch);
-            let mut queue = self.lock();
-            queue.batches.pop_front();
-            (queue.bytes, queue.written) = (queue.bytes - batch.bytes(), queue.written + 1);
-            let due = queue.callbacks.partition_point(|(due, _)| *due <= queue.written);
-            let callbacks: Vec<_> = queue.callbacks.drain(..due).collect();
-            drop(queue);
+    /// Hands each run to `write`, until the queue is closed and empty.
+    pub fn drain(&self, mut write: impl FnMut(&[Arc<Batch>])) {
+        while let Some(run) = self.gather() {
+            write(&run);
+            let callbacks = self.lock().remove(&run);
             self.shrunk.notify_all();
-            callbacks.into_iter().for_each(|(_, callback)| callback());
+            callbacks.into_iter().for_each(|callback| callback());
         }
+    }
+
+    fn gather(&self) -> Option<Vec<Arc<Batch>>> {
+        let mut queue = self.lock();
+        while !queue.is_ripe() {
+            let patience = rand::random_range(GATHERING);
+            let waited = self.grown.wait_timeout_while(queue, patience, |queue| !queue.is_ripe());
+            queue = waited.unwrap_or_else(PoisonError::into_inner).0;
+            if !queue.is_ripe() {
+                // An epoch that is still being applied is left for the next time.
+                queue.due = queue.callbacks.back().map_or(queue.queued(), |(due, _)| *due);
+            }
+        }
+        Some(queue.next_run()).filter(|run| !run.is_empty())
     }
 
     pub fn close(&self) {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use ledgerline_replica::{Change, Visit};
 use rocksdb::WriteBatch;
 
+use super::key_filter::Fingerprint;
+
 /// What a row takes in a batch beyond its key and value, at most.
 const ROW_OVERHEAD_BYTES: usize = 16;
 
@@ -18,6 +20,7 @@ pub struct Batch {
     cleared: Vec<Range<Vec<u8>>>,
     /// In the order of their keys, each of which comes once.
     rows: Vec<Row>,
+    fingerprints: Vec<Fingerprint>,
     bytes: usize,
 }
 
@@ -45,23 +48,20 @@ impl Batch {
         let bytes = |(key, value): &Row| {
             ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Vec::len)
         };
-        Batch { bytes: rows.iter().map(bytes).sum(), cleared, rows }
+        let fingerprints = rows.iter().map(|(key, _)| Fingerprint::of(key)).collect();
+        Batch { bytes: rows.iter().map(bytes).sum(), cleared, rows, fingerprints }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn for_rocks(&self) -> WriteBatch {
-        let mut batch = WriteBatch::with_capacity_bytes(self.bytes);
-        self.cleared.iter().for_each(|range| batch.delete_range(&range.start, &range.end));
-        for (key, value) in &self.rows {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
-        }
-        batch
+    pub fn clears(&self) -> bool {
+        !self.cleared.is_empty()
+    }
+
+    pub fn fingerprints(&self) -> &[Fingerprint] {
+        &self.fingerprints
     }
 
     /// What it leaves under `key`, or `None` if it does not touch that.
@@ -86,6 +86,27 @@ impl Batch {
         spared.retain(|stretch| !stretch.is_empty());
         spared
     }
+}
+
+/// The net effect of a `run` of batches, oldest first, of which only the first may clear ranges.
+pub fn for_rocks(run: &[Arc<Batch>]) -> WriteBatch {
+    assert!(!run.iter().skip(1).any(|batch| batch.clears()));
+    let mut merged = WriteBatch::with_capacity_bytes(run.iter().map(|batch| batch.bytes).sum());
+    for range in run.iter().flat_map(|batch| &batch.cleared) {
+        merged.delete_range(&range.start, &range.end);
+    }
+    // The sort is stable, and merges the stretches that it finds in order.
+    let newest_first = run.iter().rev().flat_map(|batch| &batch.rows);
+    let mut rows = Vec::from_iter(newest_first.map(|(key, value)| (&key[..], value)));
+    rows.sort_by_key(|(key, _)| *key);
+    rows.dedup_by_key(|(key, _)| *key);
+    for (key, value) in rows {
+        match value {
+            Some(value) => merged.put(key, value),
+            None => merged.delete(key),
+        }
+    }
+    merged
 }
 
 /// What the `batches`, oldest first, leave under `key`, or `None` if they do not touch it.
