@@ -13,7 +13,8 @@ use ledgerline_protocol::{
 
 use crate::context::{Context, Screened};
 use crate::io::{Event, Fetch};
-use crate::state::{KEY_WORK_BYTES, schema};
+use crate::state::KEY_WORK_BYTES;
+use crate::state::schema::{self, Need};
 
 /// What one step fetches at most: a quarter of the row cache. It is also about the most by which a
 /// party can overdraw its quota. A row that is left out is read when it is needed.
@@ -32,7 +33,7 @@ pub(crate) struct Prefetcher {
     /// What the driver had checked of those.
     screened: Screened,
     /// Each with who pays for it.
-    keys: Vec<(Party, Key)>,
+    keys: Vec<(Party, Key, Need)>,
     fetch: Option<Fetch>,
 }
 
@@ -88,8 +89,10 @@ impl Prefetcher {
             if !cx.may_ask_for_work(payer) {
                 continue;
             }
+            let need =
+                if matches!(request, Request::Read { .. }) { Need::Whole } else { Need::Outline };
             for key in keys_needed(request) {
-                if cx.ledger.is_at_hand(key) {
+                if cx.ledger.is_at_hand(key, need) {
                     continue;
                 }
                 if !cx.may_ask_for_work(payer) {
@@ -98,13 +101,14 @@ impl Prefetcher {
                 if is_valid || may_fetch(cx, member, key) {
                     cx.spend_work(payer, row_work_bytes);
                     cx.ledger.expect_row(key);
-                    self.keys.push((payer, key.clone()));
+                    self.keys.push((payer, key.clone(), need));
                 }
             }
         }
         if !self.keys.is_empty() {
             cx.events.note(Event::ReadAhead);
-            let rows = self.keys.iter().map(|(_, key)| schema::keyed(schema::DATA, key.as_str()));
+            let rows =
+                self.keys.iter().map(|(_, key, _)| schema::keyed(schema::DATA, key.as_str()));
             self.fetch = Some(cx.ledger.store().fetch(rows.collect(), FETCH_BYTES));
         }
     }
@@ -112,8 +116,8 @@ impl Prefetcher {
     fn end_fetch(&mut self, cx: &mut Context) {
         let Some(wait) = self.fetch.take() else { return };
         for (place, row) in wait() {
-            let (payer, key) = &self.keys[place];
-            cx.ledger.keep_fetched(key, row.as_deref());
+            let (payer, key, need) = &self.keys[place];
+            cx.ledger.keep_fetched(key, row.as_deref().map(|row| need.of(row)));
             cx.spend_work(*payer, row.map_or(0, |row| row.len().saturating_sub(DISK_WORK_BYTES)));
         }
         cx.ledger.end_fetch();

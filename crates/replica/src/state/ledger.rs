@@ -16,7 +16,7 @@ use super::bloom::Bloom;
 use super::conflicts::Locks;
 use super::debits::Debits;
 use super::row_cache::RowCache;
-use super::schema::{self, History, Metadata, RecordRow, Stored};
+use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use crate::io::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -40,7 +40,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// With them are the committed writes that are not in the store's data yet, nor spilled.
     locks: Locks,
     debits: Debits,
-    /// Exactly what the store's data holds now, for some keys.
+    /// Exactly what the store's data holds now, for some keys. Of a long row it has only the outline,
+    /// until someone reads the rest: six replicas vote on a read, and only two answer it.
     cache: RefCell<RowCache>,
     /// The keys that are being fetched for the cache. A write takes its key out.
     fetching: HashSet<Key>,
@@ -226,8 +227,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         let cache = self.cache.get_mut();
         for change in batch.iter().filter(|change| schema::reaches_data(change)) {
             match change {
-                Change::Put { key, value } => cache.put(&key[1..], Some(value)),
-                Change::Delete { key } => cache.put(&key[1..], None),
+                // Over half of all rows are those of indexes, which are only ever scanned.
+                Change::Put { key, value } if schema::is_blank(value) => cache.forget(&key[1..]),
+                Change::Put { key, value } => cache.put(&key[1..], Some(Need::Outline.of(value))),
+                Change::Delete { key } => cache.forget(&key[1..]),
                 Change::DeleteRange { .. } => cache.clear(),
             }
             match change {
@@ -302,22 +305,30 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// What the store's data holds for a key now.
     pub fn stored(&self, key: &Key) -> Option<Stored> {
-        self.with_row(key, |row| self.parse(row))
+        self.with_row(key, Need::Whole, |row| self.parse(row))
     }
 
-    fn with_row<T>(&self, key: &Key, look: impl FnOnce(&[u8]) -> Option<T>) -> Option<T> {
-        if let Some(cached) = self.cache.borrow().get(key.as_str().as_bytes()) {
+    fn with_row<T>(
+        &self,
+        key: &Key,
+        need: Need,
+        look: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        if let Some(cached) = self.cache.borrow().get(key.as_str().as_bytes())
+            && cached.is_none_or(|row| need.is_met_by(row))
+        {
             return look(cached?);
         }
         // An absent key is not worth keeping: most are about to be created.
         let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
-        self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(&row));
+        self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(need.of(&row)));
         look(&row)
     }
 
     /// Whether a key can be looked at without asking the store, now or once the fetch has ended.
-    pub fn is_at_hand(&self, key: &Key) -> bool {
-        self.cache.borrow().get(key.as_str().as_bytes()).is_some()
+    pub fn is_at_hand(&self, key: &Key, need: Need) -> bool {
+        let is_enough = |row: Option<&[u8]>| row.is_none_or(|row| need.is_met_by(row));
+        self.cache.borrow().get(key.as_str().as_bytes()).is_some_and(is_enough)
             || self.locks.writes(key).next().is_some()
             || self.fetching.contains(key)
     }
@@ -362,29 +373,34 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
     }
 
-    /// Nearly always the store has the newest write, and then its value is not even copied.
     pub fn version(&self, key: &Key) -> Version {
-        if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
-            return self.look_at(None, key).map_or(Version::Absent, |stored| stored.version());
-        }
-        let outline =
-            self.with_row(key, |row| match RecordRow::of(row).filter(RecordRow::is_whole) {
-                Some(record) => Some((Version::Written(record.stamp), record.length)),
-                None => self.parse(row).map(|it: Stored| (it.version(), 0)),
-            });
-        let (version, bytes) = outline.unwrap_or((Version::Absent, 0));
-        self.work_bytes.update(|work| work + KEY_WORK_BYTES + bytes);
-        version
+        self.compare(key, |_| false).0
     }
 
     /// The version of the key that `item` reads, and whether the item misquotes it.
     pub fn version_for(&self, item: &Item) -> (Version, bool) {
-        match item.quote.as_ref().and_then(|_| self.look_at(None, &item.key)) {
-            Some(Stored::Record { stamp, value }) => {
-                (Version::Written(stamp), item.misquotes(&value))
-            }
-            _ => (self.version(&item.key), false),
-        }
+        self.compare(&item.key, |beginning| item.misquotes(beginning))
+    }
+
+    /// A key's version, and whether it holds a record whose fields `differ`. Nearly always the store has
+    /// the newest write, and then its outline is looked at where it lies.
+    fn compare(&self, key: &Key, differ: impl Fn(&[u8]) -> bool) -> (Version, bool) {
+        let judge = |stored: Stored| {
+            (stored.version(), matches!(&stored, Stored::Record { value, .. } if differ(value)))
+        };
+        let found = if self.locks.writes(key).next().is_some() || self.spilled_keys.may_hold(key) {
+            self.look_at(None, key).map(judge)
+        } else {
+            self.work_bytes.update(|work| work + KEY_WORK_BYTES);
+            self.with_row(key, Need::Outline, |row| match RecordRow::of(row) {
+                Some(record) => {
+                    self.work_bytes.update(|work| work + record.length);
+                    Some((Version::Written(record.stamp), differ(record.beginning())))
+                }
+                None => self.parse(row).map(judge),
+            })
+        };
+        found.unwrap_or((Version::Absent, false))
     }
 
     /// Whether what is known here covers a debit of the transaction at `stamp`, whose reads are current.

@@ -116,6 +116,13 @@ impl RowCache {
         *way.expect("a bucket has ways") = Pointer::new(position, tag);
     }
 
+    /// Costs no room, unlike putting that the key is absent.
+    pub fn forget(&mut self, key: &[u8]) {
+        let (bucket, tag) = self.bucket_and_tag(key);
+        let pointers = self.index.get_mut(bucket).into_iter().flat_map(|bucket| &mut bucket.0);
+        pointers.filter(|it| it.tag() == tag).for_each(|it| *it = Pointer::default());
+    }
+
     /// No row goes past the end of an arc.
     fn take_room(&mut self, bytes: usize) -> usize {
         let fits = self.next % ARC_BYTES + bytes <= ARC_BYTES;
@@ -182,6 +189,10 @@ mod tests {
             if let Some(found) = cache.get(&other) {
                 assert_eq!(Some(found), model.get(&other).map(Option::as_deref));
                 hits += 1;
+            }
+            if step % 16 == 0 {
+                cache.forget(&other);
+                model.remove(&other);
             }
             if step == 800_000 {
                 cache.clear();

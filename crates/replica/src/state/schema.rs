@@ -147,7 +147,10 @@ fn decode_value(reader: &mut impl Read) -> io::Result<Value> {
     Ok(Value::with_digest(digest.unwrap_or_else(|| Value::digest_of(&bytes)), bytes))
 }
 
-/// An encoded [`Stored::Record`], where it lies.
+/// A longer row is outlined. One that is read again within seconds costs less to keep than to find.
+const OUTLINED_FROM_BYTES: usize = 2 << 10;
+
+/// An encoded [`Stored::Record`] or its [outline](Need::of), where it lies.
 pub(crate) struct RecordRow<'a> {
     pub stamp: Stamp,
     /// Of its value.
@@ -157,8 +160,8 @@ pub(crate) struct RecordRow<'a> {
     rest: &'a [u8],
 }
 
-impl RecordRow<'_> {
-    pub fn of(row: &[u8]) -> Option<RecordRow<'_>> {
+impl<'a> RecordRow<'a> {
+    pub fn of(row: &'a [u8]) -> Option<RecordRow<'a>> {
         const RECORD_VARIANT: u8 = 0;
         let mut rest = row.strip_prefix(&[RECORD_VARIANT])?;
         let (stamp, length) = <(Stamp, u32)>::deserialize(&mut rest).ok()?;
@@ -170,6 +173,43 @@ impl RecordRow<'_> {
     pub fn is_whole(&self) -> bool {
         self.rest.len() == self.length
     }
+
+    /// Its value, at least as far as the end of its fields.
+    pub fn beginning(&self) -> &'a [u8] {
+        self.rest
+    }
+}
+
+/// How much of a row of [`DATA`] is needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// To vote on a transaction that read it: its version, and its fields.
+    Outline,
+    Whole,
+}
+
+impl Need {
+    /// That much of a whole row. The outline of a long record ends with its first line, or where that
+    /// has become too long to be fields.
+    pub fn of(self, row: &[u8]) -> &[u8] {
+        let is_cut = self == Need::Outline && row.len() >= OUTLINED_FROM_BYTES;
+        let Some(RecordRow { rest, .. }) = is_cut.then(|| RecordRow::of(row)).flatten() else {
+            return row;
+        };
+        let longest = &rest[..rest.len().min(limits::FIELD_BYTES + 1)];
+        let line = longest.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default();
+        &row[..row.len() - rest.len() + line.len()]
+    }
+
+    /// Whether a row or an outline is enough.
+    pub fn is_met_by(self, row: &[u8]) -> bool {
+        self == Need::Outline || RecordRow::of(row).is_none_or(|record| record.is_whole())
+    }
+}
+
+/// Whether a row of [`DATA`] is a record with no value, as an index's are.
+pub(crate) fn is_blank(row: &[u8]) -> bool {
+    RecordRow::of(row).is_some_and(|record| record.length == 0)
 }
 
 /// A row of [`DATA`] without its document, if it has one. The digest stays, and stands for it.
@@ -313,5 +353,28 @@ pub(crate) struct Metadata {
 impl Metadata {
     pub fn applied(&self) -> Epoch {
         self.seal.as_ref().map_or(Epoch(0), |seal| seal.report.epoch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::Fields;
+
+    use super::*;
+
+    #[test]
+    fn an_outline_has_the_version_and_the_fields_of_its_row_and_passes_for_no_more() {
+        let lines = [0, 1, 300, 3_000, limits::FIELD_BYTES, limits::FIELD_BYTES + 1, 40_000];
+        for (line, body) in lines.into_iter().flat_map(|line| [0, 1, 5_000].map(|it| (line, it))) {
+            let value = [vec![b'x'; line], vec![b'\n'; body]].concat();
+            let stamp = Stamp::default().next();
+            let row = encode(&Stored::Record { stamp, value: value.clone().into() });
+            let outline = Need::Outline.of(&row);
+            let record = RecordRow::of(outline).unwrap();
+            assert_eq!((record.stamp, record.length), (stamp, value.len()));
+            assert_eq!(Fields::of(record.beginning()), Fields::of(&value));
+            assert!(record.beginning().len() <= line.min(limits::FIELD_BYTES) + 1);
+            assert_eq!(Need::Whole.is_met_by(outline), outline == row);
+        }
     }
 }
