@@ -42,6 +42,20 @@ fn attack_03_a_write_once_record_is_replaced_by_claiming_it_absent() {
 }
 
 #[test]
+fn a_sealed_record_is_read_whole_and_never_from_before_it_was_emptied_or_deleted() {
+    let (mut world, _) = one_shard();
+    let (long, mut version) = (format!("a=1\n{}", "body".repeat(2_000)), Absent);
+    for text in [Some(&long[..]), Some(""), Some(&long[1..]), None] {
+        let written =
+            world.run(HONEST, draft([(X, version)], [(X, text.map_or(Write::Delete, put))]));
+        world.run_until_sealed(written.header.ts());
+        version = written_by(&written);
+        assert_eq!(world.text(X).as_deref(), text);
+    }
+    world.settle();
+}
+
+#[test]
 fn attack_03_a_version_that_never_existed_is_claimed() {
     let (mut world, _) = one_shard();
     world.run(HONEST, create("original"));
