@@ -1,0 +1,1 @@
+//! A member's claims and payments, kept in SQLite or PostgreSQL.
