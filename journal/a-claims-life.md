@@ -49,3 +49,23 @@ the insurer's index lists, and the insurer moves it to `reversed` as it restores
 - A hospital could file more lines than a ruling has room for, so that the claim could not even be denied.
 
 `crates/cli/tests/billing` tries each of these, with the client's checks off and a liar in every shard.
+
+## Two that we closed later
+
+An independent attempt found both. Each became a test that failed, and then a rule.
+
+**New lines at old fees.** A correction keeps its first version's contract, and could change every line. One line became 400, at a fee that had since been cut a hundredfold.
+
+| | |
+|---|---|
+| Price every correction by the contract in force | A hospital that mends a modifier loses what it had earned, or gains what it had not |
+| Demand the same procedures, line by line | Lists are compared side by side, so no line could be dropped or moved, and those are the usual corrections |
+| Compare the units of each procedure | It needs a new operator, or a field of totals in every claim |
+| **Bound the gain** | Chosen. It needs only `sum` |
+
+A claim's gain is what its own contract allows above the one in force, summed over the lines where that is positive. A correction's gain may not exceed that of the claim that it replaces.
+It can still swap one service for another, but the old fees never yield a cent more than was billed while they were in force. A line whose fee has risen counts as 0, or it could hide one whose fee was cut.
+A correction now reads the contract too. A first submission makes one more comparison of a word, and reads and writes what it did.
+
+**A link to a voided claim.** A link now needs there to be no void. It reads the void's key and not the status, so that it does not conflict with the claim's payment. That is one read more, of an absent key in a
+shard that it touches anyway. A link made before the void still stands: a rule cannot scan for a claim's links, so a void cannot be made to tell their insurers.

@@ -75,9 +75,8 @@ search. It found no way to take money, pay twice, pass a limit or falsify an ind
 - **A hospital's FHIR resource could name another claim as the one paid.** It had only to carry that claim's key as its first identifier, or another member's name as its provider. The ClaimResponse repeated
   them beside the payment. Keys in a resource are now dropped, and a resource that misuses the ledger's name for a party is not served.
 
-These remain, and all but the last were seen on a cluster:
+It also corrected one line into 400 at a fee that had been cut, and linked a voided claim. [Both are now denied](a-claims-life.md#two-that-we-closed-later).
+These remain, and the first was seen on a cluster:
 
-- A correction keeps its first version's contract and may change every line. One claim of one line became 400 lines at a fee that had since been cut a hundredfold.
-- A claim can be linked after it is voided, and its correction as well. The secondary insurer sees both balances and no void. A rule against the first would add a read to every link, and would not help a link made before the void.
 - Until a first offer is accepted, either party can write any `fees` into the contract. They price nothing, but fees too large to decode make the other's `Offer` fail, between those two only.
 - An 835 or a ClaimResponse repeats the codes, the parties' outside names and the currency that the hospital's document gave. Only amounts and units are compared with the claim.

@@ -9,7 +9,7 @@ use crate::amending::reverse_from;
 use crate::{
     CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Deductible, Denial,
     Error, FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record,
-    Refunded, Response, Ruling, Stage, Status, account_key,
+    Refunded, Response, Ruling, Stage, Status, Voided, account_key,
 };
 
 /// The standard reason codes for a patient who is not enrolled, and a service that is not covered.
@@ -273,10 +273,15 @@ impl Operation for Coordinate {
         if secondary.payer == id.payer {
             return Err(Error::SameInsurer);
         }
-        let (response, coverage) = try_join!(
+        // Not the status, which a payment would change under it.
+        let (response, void, coverage) = try_join!(
             require::<Response>(transaction, id.response_key()),
+            find::<Voided>(transaction, id.void_key()),
             require::<Coverage>(transaction, secondary.coverage_key()),
         )?;
+        if void.is_some() {
+            return Err(Error::Voided);
+        }
         let Ruling::Approved { patient_owes: balance, .. } = response.ruling() else {
             return Err(Error::ClaimDenied);
         };

@@ -2,9 +2,10 @@
 
 use ledgerline_client::{Client, Transaction, Value};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, Claim, ClaimId, Correct, Deductible, Denial, Error, FeeSchedule,
-    Inquire, LINES, Line, LineRuling, Offer, Payment, REVISIONS, Record, Refund, Refunded,
-    Response, Reverse, Ruling, Stage, Status, Submit, Units, Void, Voided, account_key,
+    Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, CoverageId, Deductible, Denial,
+    Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Payment, REVISIONS, Record,
+    Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units, Void, Voided,
+    account_key,
 };
 
 use crate::common::exchange::{
@@ -238,6 +239,71 @@ async fn a_hospital_cannot_void_or_correct_and_keep_the_money() {
     denied(hospital, "only as listed", |it| it.put(&key, status(Stage::Paid))).await;
     assert_eq!(settle(&exchange, &second).await, OWED);
     assert_eq!(exchange.balances().await, [-4_000, 0, 4_000]);
+}
+
+#[tokio::test]
+async fn a_correction_is_no_way_back_to_fees_that_have_been_cut() {
+    let (_cluster, exchange, claim) = start().await;
+    let Exchange { insurer, hospital, .. } = &exchange;
+    let agree = async |fees: [Cents; 3]| {
+        let codes = [PROCEDURE, "cut", "raised"].map(String::from);
+        let schedule = FeeSchedule { fees: codes.into_iter().zip(fees).collect() };
+        save(insurer, Offer { contract: claim.contract(), schedule }).await.unwrap();
+        save(hospital, Accept { contract: claim.contract(), offer: None }).await.unwrap();
+    };
+    let (line, cheap) = (Line::new(PROCEDURE, 15_000), Line::new(PROCEDURE, 200));
+    let (cut, raised) = (Line::new("cut", 500), Line::new("raised", 500));
+    agree([10_000, 500, 500]).await;
+    save(hospital, Submit::new(claim.clone(), vec![line.clone(), cheap.clone()])).await.unwrap();
+    agree([100, 499, 90_000]).await;
+
+    let twice = Line { units: Units::try_from(2.0).unwrap(), ..line.clone() };
+    for lines in [
+        vec![line.clone(); 400],
+        vec![twice, cheap.clone()],
+        vec![line.clone(), Line::new(PROCEDURE, 201)],
+        vec![line.clone(), cheap.clone(), cut.clone()],
+        vec![line.clone(), cheap.clone(), cut, raised.clone()],
+    ] {
+        let padded = |cheat: &Transaction| {
+            mark_void(cheat, &claim, 0, Some(2));
+            let lines = lines.clone();
+            file(cheat, &claim.numbered(2), &Claim { lines, offer: 2, ..correction() });
+        };
+        denied(hospital, "fees that have since been cut", padded).await;
+    }
+
+    // What was billed before the cut keeps its fee, wherever it goes among the lines.
+    let correct = async |replaces, lines| {
+        let with = Submit::new(claim.numbered(replaces + 1), lines);
+        save(hospital, Correct { replaces, with }).await.map(|saved| saved.value.allowed)
+    };
+    let left = Line { modifiers: vec!["LT".into()], ..line.clone() };
+    assert_eq!(correct(1, vec![raised, cheap.clone(), left]).await.unwrap(), 10_700);
+    assert_eq!(correct(2, vec![line.clone()]).await.unwrap(), 10_000);
+    let back_again = correct(3, vec![line, cheap]).await.unwrap_err().to_string();
+    assert!(back_again.contains("fees that have since been cut"), "{back_again}");
+}
+
+#[tokio::test]
+async fn only_the_version_that_stands_can_be_passed_to_a_secondary_insurer() {
+    let (_cluster, exchange, claim) = start_paid().await;
+    let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
+    let secondary = CoverageId { payer: other_insurer.name().into(), ..claim.coverage() };
+    exchange.cover(&secondary, true, 0).await;
+    save(hospital, correct(&claim, 2, 15_000)).await.unwrap();
+    let link = |cheat: &Transaction| {
+        let link = Link { balance: 6_000, fee: 0, note: Vec::new() };
+        cheat.create(claim.link_key(other_insurer.name()), link.to_value());
+    };
+    denied(insurer, "a voided claim is not passed on", link).await;
+    // That reverses the first version, which must not bring it back.
+    settle(&exchange, &claim.numbered(2)).await;
+    denied(insurer, "a voided claim is not passed on", link).await;
+
+    let pass_on = |claim| Coordinate { claim, secondary: secondary.clone(), note: Vec::new() };
+    assert!(matches!(save(insurer, pass_on(claim.clone())).await, Err(Error::Voided)));
+    assert_eq!(save(insurer, pass_on(claim.numbered(2))).await.unwrap().value.balance, 6_000);
 }
 
 #[tokio::test]
