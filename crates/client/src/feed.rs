@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{
@@ -13,7 +13,7 @@ use ledgerline_protocol::{
 
 use crate::client::TIMEOUT;
 use crate::reading::Reading;
-use crate::{Client, Cursor, Error, Outage};
+use crate::{Client, Cursor, Error, Outage, Snapshot};
 
 /// A seal that is overdue is asked for this many times an epoch.
 const POLLS_PER_EPOCH: u32 = 4;
@@ -115,10 +115,14 @@ impl Client {
         if through < first {
             return Ok(News::Nothing(self.stoppage(shard, through, self.now())));
         }
-        let may_be_pruned = self.has_expired(first, through);
-        let target = Target::Changes(Box::new(FeedQuery { shard, prefix, from, through }));
+        self.read_changes(FeedQuery { shard, prefix, from, through }).await.map(News::Page)
+    }
+
+    async fn read_changes(&self, query: FeedQuery) -> Result<FeedPage, Error> {
+        let may_be_pruned = self.has_expired(query.from.epoch, query.through);
+        let target = Target::Changes(Box::new(query));
         match self.read(target, Reading::within(TIMEOUT, Breadth::Narrow)).await {
-            Ok(Answer::Changes(page)) => Ok(News::Page(*page)),
+            Ok(Answer::Changes(page)) => Ok(*page),
             Ok(_) => Err(Refusal::Invalid.into()),
             Err(Error::Unavailable(Outage::Refused(Refusal::NotKept))) if may_be_pruned => {
                 Err(Error::CursorExpired)
@@ -134,6 +138,32 @@ impl Client {
         let timing = self.charter().timing();
         let closed = self.charter().end_of(epoch) + timing.close_after();
         closed.since(self.now()).min(timing.epoch() + timing.close_after())
+    }
+}
+
+impl Snapshot {
+    /// The part of a [feed](Client::feed) that leads from the snapshot at `epoch` to this one, or `None` if
+    /// that is over `limit` changes. It suits a copy that must always be of one moment.
+    pub async fn changes_after(
+        &self,
+        prefix: &str,
+        epoch: Epoch,
+        limit: usize,
+    ) -> Result<Option<Vec<Change>>, Error> {
+        let (client, through) = (self.client(), self.epoch());
+        let scope = client.charter().scope(prefix)?;
+        let of_shard = |shard| async move {
+            let (mut changes, mut from) = (Vec::new(), Place::start_of(epoch + 1));
+            while from.epoch <= through && changes.len() <= limit {
+                let query = FeedQuery { shard, prefix: scope.prefix.into(), from, through };
+                let page = client.read_changes(query).await?;
+                changes.extend(page.changes);
+                from = page.next;
+            }
+            Ok::<_, Error>(changes)
+        };
+        let changes = try_join_all(scope.shards.iter().copied().map(of_shard)).await?.concat();
+        Ok((changes.len() <= limit).then_some(changes))
     }
 }
 

@@ -68,6 +68,16 @@ impl ClaimId {
         (claim.key(table) == *key).then_some(claim)
     }
 
+    /// The claim that a link is about, and its secondary insurer.
+    pub fn from_link_key(key: &Key) -> Option<(ClaimId, &str)> {
+        let segments: Vec<&str> = key.as_str().split('/').collect();
+        let ["link", region, patient, secondary, provider, payer, id] = segments[..] else {
+            return None;
+        };
+        let claim = format!("claim/{region}/{patient}/{provider}/{payer}/{id}");
+        Some((ClaimId::from_key(&claim.into())?, secondary))
+    }
+
     pub fn claim_key(&self) -> Key {
         self.key("claim")
     }

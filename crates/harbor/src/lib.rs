@@ -35,7 +35,7 @@ pub use keys::{ClaimId, ContractId, CoverageId, account_key};
 pub use lines::{
     Denial, Group, LINES, Line, LineRuling, Procedure, Reason, Units, is_code, is_date,
 };
-pub use listing::claims_at;
+pub use listing::{claims_at, links, refunds};
 pub use operations::{Adjudicate, Coordinate, Operation, Pay, Refund, Submit, price};
 pub use pricing::CROSSOVER_FEE;
 pub use records::{
