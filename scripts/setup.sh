@@ -31,6 +31,11 @@ has_libclang() {
     return 1
 }
 
+# The tests start a server of their own. Debian keeps its programs off the path.
+has_postgresql() {
+    has initdb || ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1
+}
+
 install_packages() {
     has apt-get || fail "please install this system's equivalents of: $*"
     echo "setup: installing $*"
@@ -53,9 +58,10 @@ set --
 has c++ || set -- "$@" build-essential
 has_libclang || set -- "$@" libclang-dev
 ! $testing || has go || set -- "$@" golang-go
-for program in curl jq; do
+for program in curl jq openssl sqlite3; do
     ! $testing || has $program || set -- "$@" $program
 done
+! $testing || has_postgresql || set -- "$@" postgresql
 ! $testing || has "${CHROMIUM:-chromium}" || set -- "$@" chromium fonts-liberation
 ! $testing || python3 -c 'import ensurepip' 2>/dev/null || set -- "$@" python3-venv
 has rustc || has rustup || set -- "$@" rustup

@@ -8,12 +8,10 @@ use clap_complete::Shell;
 use crate::shell::EXIT_CODES;
 
 /// Any command that is not named here is listed last.
-const GROUPS: [(&str, &[&str]); 3] = [
+const GROUPS: [(&str, &[&str]); 4] = [
     ("Try it", &["demo", "dev"]),
-    (
-        "Read and write",
-        &["get", "scan", "list", "put", "txn", "watch", "import", "export", "claim", "fhir", "x12"],
-    ),
+    ("Read and write", &["get", "scan", "list", "put", "txn", "watch", "import", "export"]),
+    ("Bill", &["claim", "fhir", "x12", "mirror"]),
     ("Check", &["outcome", "receipt", "verify", "status", "audit"]),
 ];
 const LAST_GROUP: &str = "Run, measure and set up";

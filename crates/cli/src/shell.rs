@@ -10,6 +10,7 @@ mod fhir;
 mod import;
 mod list;
 mod member;
+mod mirror;
 mod outcome;
 pub mod output;
 mod read;
@@ -54,6 +55,8 @@ pub enum Command {
     Fhir(Invocation<fhir::Arguments>),
     /// Submit X12 837 claims, and get 999s and 835s.
     X12(Invocation<x12::Arguments>),
+    /// Keep your claims, lines, rulings and payments in SQLite or PostgreSQL.
+    Mirror(Invocation<mirror::Arguments>),
     /// Learn whether a transaction was saved, and get its proof.
     Outcome(Invocation<outcome::Arguments>),
     /// Get a transaction's receipt: its place under every touched shard's seal. Keep it for disputes.
@@ -87,6 +90,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Claim(invocation) => invocation.run(claim::run),
         Command::Fhir(invocation) => invocation.run(fhir::run),
         Command::X12(invocation) => invocation.run(x12::run),
+        Command::Mirror(invocation) => invocation.run(mirror::run),
         Command::Outcome(invocation) => invocation.run(outcome::outcome),
         Command::Receipt(invocation) => invocation.run(outcome::receipt),
         Command::Audit(invocation) => invocation.run(audit::run),

@@ -1,1 +1,186 @@
-//! A member's claims and payments, kept in SQLite or PostgreSQL.
+//! A member's claims and payments, kept in SQLite or PostgreSQL. `docs/mirror.md` is the guide.
+//!
+//! A [`Mirror`] goes in steps. Each takes one snapshot of the ledger, learns which claims have changed since the
+//! last, reads those whole, and writes them and its new place in one SQL transaction. Nothing is remembered
+//! outside the database, so a step that is cut short has not happened.
+
+mod backlog;
+mod database;
+mod place;
+mod rows;
+
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ledgerline_client::{Client, Epoch, Key, Outage, Refusal, Snapshot, Timestamp};
+use ledgerline_harbor::{account_key, links};
+
+use database::Connection;
+pub use database::Database;
+use place::Place;
+use rows::Rows;
+
+/// A replica walks all members' keys in each epoch of a feed. Over a longer gap, the indexes cost it less.
+const FEED_EPOCHS: u64 = 64;
+
+/// How many claims are read at once, and how many are written by one statement.
+const CONCURRENT_READS: usize = 32;
+const STATEMENT_CLAIMS: usize = 256;
+
+/// So that one slow answer does not undo a whole step.
+const READ_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+
+/// These name no patient, so they are safe to log. After any of them the tables are as a whole step left them.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Ledger(#[from] ledgerline_client::Error),
+    #[error("{0}")]
+    Database(sqlx::Error),
+    #[error("a database is the path of a SQLite file, or a URL that begins with postgres://")]
+    UnknownDatabase,
+    #[error("its encoding must be UTF8, since other members may write any character")]
+    Encoding,
+    #[error("it is {0}'s mirror: give each member a database of its own")]
+    OtherMember(String),
+    #[error("it is a mirror of another consortium: name another database, or delete this one")]
+    OtherConsortium,
+    #[error(
+        "it is not a mirror in this version's format: name an empty database, and it is loaded anew"
+    )]
+    Format,
+}
+
+/// Its message already has its cause's, so it is not given as a source too.
+impl From<sqlx::Error> for Error {
+    fn from(error: sqlx::Error) -> Error {
+        Error::Database(error)
+    }
+}
+
+/// Where a step has left the tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    pub as_of: Timestamp,
+    /// Whether they hold exactly the transactions before `as_of`. Otherwise some are still to be loaded.
+    pub complete: bool,
+    /// How many claims and links the step wrote.
+    pub records: usize,
+}
+
+impl Progress {
+    /// `as_of`, as `2030-01-31T09:30:00Z`.
+    pub fn time(&self) -> String {
+        humantime::format_rfc3339_seconds(self.as_of.date()).to_string()
+    }
+}
+
+pub struct Mirror {
+    client: Client,
+    database: Database,
+    batch: usize,
+    /// A step takes it, and gives it back only with no transaction open.
+    connection: Option<Connection>,
+}
+
+impl Mirror {
+    /// Creates the tables if need be. A step loads up to `batch` records, besides those that the feed names.
+    pub async fn open(
+        client: Client,
+        database: Database,
+        batch: NonZeroUsize,
+    ) -> Result<Mirror, Error> {
+        let mut mirror = Mirror { client, database, batch: batch.get(), connection: None };
+        mirror.connection = Some(mirror.connect().await?);
+        Ok(mirror)
+    }
+
+    async fn connect(&self) -> Result<Connection, Error> {
+        let mut connection = Connection::open(&self.database).await?;
+        Place::establish(&mut connection, &self.client).await?;
+        Ok(connection)
+    }
+
+    /// Moves the tables on to the newest snapshot, or returns `None` if they have had all that it can give.
+    /// Neither an error nor dropping the future loses anything: call again.
+    pub async fn step(&mut self) -> Result<Option<Progress>, Error> {
+        let snapshot = self.client.snapshot().await?;
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => self.connect().await?,
+        };
+        let place = Place::begin(&mut connection, &self.client).await?.ok_or(Error::Format)?;
+        // A replica that lags can offer an older snapshot than the last.
+        let is_new = snapshot.epoch() > place.epoch();
+        let progress = if is_new || snapshot.epoch() == place.epoch() && !place.backlog.is_empty() {
+            Some(self.advance(&mut connection, place, &snapshot).await?)
+        } else {
+            connection.run("ROLLBACK").await?;
+            None
+        };
+        self.connection = Some(connection);
+        Ok(progress)
+    }
+
+    async fn advance(
+        &self,
+        connection: &mut Connection,
+        mut place: Place,
+        snapshot: &Snapshot,
+    ) -> Result<Progress, Error> {
+        let mut changed = self.follow(snapshot, place.epoch()).await?.unwrap_or_else(|| {
+            place.backlog.add_since(&self.client, self.client.charter().end_of(place.epoch()));
+            Vec::new()
+        });
+        changed.extend(place.backlog.take(snapshot, self.batch).await?);
+        let subjects: BTreeSet<Key> = changed.into_iter().map(rows::subject).collect();
+
+        let reads = stream::iter(&subjects).map(|subject| read(snapshot, subject));
+        let mut chunks = reads.buffer_unordered(CONCURRENT_READS).try_chunks(STATEMENT_CLAIMS);
+        while let Some(chunk) = chunks.next().await {
+            let chunk = chunk.map_err(|failed| failed.1)?;
+            for (table, rows) in chunk.into_iter().fold(Rows::default(), Rows::merge).0 {
+                connection.upsert(table, &rows).await?;
+            }
+        }
+
+        let balance = snapshot.counter(account_key(self.client.name())).await?;
+        let (as_of, complete) = (snapshot.as_of(), place.backlog.is_empty());
+        let progress = Progress { as_of, complete, records: subjects.len() };
+        place.commit(connection, snapshot.epoch(), progress, balance.try_into().ok()).await?;
+        Ok(progress)
+    }
+
+    /// The keys that the feed names after `epoch`, unless it no longer has them or they are too many for a step.
+    ///
+    /// Harbor's rules let no claim, ruling, payment or void be written without its status.
+    async fn follow(&self, snapshot: &Snapshot, epoch: Epoch) -> Result<Option<Vec<Key>>, Error> {
+        use ledgerline_client::Error::{CursorExpired, Unavailable};
+        if epoch == Epoch(0) || epoch + FEED_EPOCHS < snapshot.epoch() {
+            return Ok(None);
+        }
+        let link = (!links(&self.client).is_empty()).then_some("link");
+        let tables = ["status", "refund"].into_iter().chain(link);
+        match try_join_all(tables.map(|it| snapshot.changes_after(it, epoch, self.batch))).await {
+            Ok(feeds) => {
+                let changes: Option<Vec<_>> = feeds.into_iter().collect();
+                Ok(changes.map(|all| all.into_iter().flatten().map(|change| change.key).collect()))
+            }
+            Err(CursorExpired | Unavailable(Outage::Refused(Refusal::NotKept))) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+}
+
+async fn read(snapshot: &Snapshot, subject: &Key) -> Result<Rows, ledgerline_client::Error> {
+    for pause in READ_PAUSES {
+        match Rows::read(snapshot, subject).await {
+            Err(ledgerline_client::Error::Unavailable(_)) => tokio::time::sleep(pause).await,
+            result => return result,
+        }
+    }
+    Rows::read(snapshot, subject).await
+}

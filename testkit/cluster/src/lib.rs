@@ -24,5 +24,6 @@ mod topology;
 pub use cluster::Cluster;
 pub use error::ClusterError;
 pub use plan::{LiarSeat, Plan, development_tables, trace_tables};
+pub use ports::Ports;
 pub use process::{Usage, die_with};
 pub use topology::{Placement, Topology};

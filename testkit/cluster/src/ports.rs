@@ -13,7 +13,7 @@ use crate::error::{ClusterError, Result};
 
 const CANDIDATES: Range<u16> = 10_000..32_768;
 
-pub(crate) struct Ports {
+pub struct Ports {
     pub numbers: Vec<u16>,
     _reservations: Vec<UdpSocket>,
 }

@@ -1,0 +1,128 @@
+//! `ledgerline mirror`: a member's claims in a SQL database.
+
+use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use ledgerline_client::Error::Expired;
+use ledgerline_client::Expiry;
+use ledgerline_mirror::{Database, Error, Mirror, Progress};
+use serde_json::json;
+
+use super::Member;
+use super::member::may_pass;
+use super::output::{count, progress_bar, say, say_json};
+
+/// How often a mirror that keeps running repeats that it is loading, or that it cannot go on.
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A SQLite file, or a URL such as postgres://user@host/claims?sslmode=verify-full.
+    #[arg(default_value = "ledgerline.db", env = "LEDGERLINE_DATABASE", hide_env_values = true)]
+    database: String,
+
+    /// Stop once it has all that was saved before this command.
+    #[arg(long)]
+    once: bool,
+
+    /// How many claims to load in one step, which must take less than a minute.
+    #[arg(long, value_name = "CLAIMS", default_value = "2000")]
+    batch: NonZeroUsize,
+}
+
+pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+    // Not left to clap, whose error would repeat the password.
+    let database: Database = arguments.database.parse()?;
+    let mirroring = async {
+        let mut mirror =
+            Mirror::open(member.client.clone(), database.clone(), arguments.batch).await?;
+        if arguments.once {
+            catch_up(member, &mut mirror).await
+        } else {
+            Err(follow(member, &mut mirror).await)
+        }
+    };
+    // The exit code follows from the ledger's own error.
+    let result = mirroring.await.map_err(|error| match error {
+        Error::Ledger(error) => anyhow::Error::from(error),
+        error => error.into(),
+    });
+    let progress = result.with_context(|| format!("cannot mirror into {database}"))?;
+    let (as_of, records) = (progress.time(), progress.records as u64);
+    if member.json {
+        return Ok(say_json(&json!({ "as_of": as_of, "records": records }))?);
+    }
+    Ok(say(format!(
+        "{database} is complete as of {as_of}, with {} written.",
+        count(records, "record")
+    ))?)
+}
+
+/// Returns the last step's progress, with the records of all.
+async fn catch_up(member: &Member, mirror: &mut Mirror) -> Result<Progress, Error> {
+    let bar = progress_bar(None);
+    bar.set_message("waiting for a seal");
+    let shards = Vec::from_iter(member.charter().shards());
+    let wanted = member.charter().end_of(member.sealed(&shards).await?);
+    let (mut records, mut advanced) = (0, Instant::now());
+    loop {
+        match mirror.step().await {
+            Ok(Some(progress)) => {
+                (records, advanced) = (records + progress.records, Instant::now());
+                if progress.complete && progress.as_of >= wanted {
+                    return Ok(Progress { records, ..progress });
+                }
+                bar.set_message(count(records as u64, "record"));
+            }
+            Ok(None) => pause(member).await,
+            Err(error) if is_outage(&error) && advanced.elapsed() < member.timeout => {
+                pause(member).await
+            }
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// Ends only with an error that will not pass. An outage of either side loses nothing, so it is only reported.
+/// No signal is caught, since any moment is as good as another to be killed at.
+async fn follow(member: &Member, mirror: &mut Mirror) -> Error {
+    // When it last said that it was behind, unless it has since said that it is not.
+    let mut reported: Option<Instant> = None;
+    let mut is_following = false;
+    loop {
+        let is_due = reported.is_none_or(|at| at.elapsed() >= REPORT_EVERY);
+        match mirror.step().await {
+            Ok(Some(progress)) if progress.complete => {
+                if !is_following {
+                    tracing::info!("complete as of {}; following", progress.time());
+                }
+                (is_following, reported) = (true, None);
+                pause(member).await;
+            }
+            Ok(Some(_)) if is_due => {
+                tracing::info!("loading");
+                (is_following, reported) = (false, Some(Instant::now()));
+            }
+            Ok(Some(_)) => {}
+            Ok(None) => pause(member).await,
+            Err(error) if is_outage(&error) || matches!(error, Error::Database(_)) => {
+                if is_due {
+                    tracing::warn!("{error}; still trying");
+                    (is_following, reported) = (false, Some(Instant::now()));
+                }
+                pause(member).await;
+            }
+            Err(error) => return error,
+        }
+    }
+}
+
+/// A replica that restarts loses its snapshots, and the next step takes a new one.
+fn is_outage(error: &Error) -> bool {
+    matches!(error, Error::Ledger(it) if may_pass(it) || *it == Expired(Expiry::Snapshot))
+}
+
+async fn pause(member: &Member) {
+    tokio::time::sleep(member.charter().timing().epoch() / 2).await;
+}

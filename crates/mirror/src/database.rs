@@ -1,0 +1,162 @@
+//! The two databases. All that differs between them is here.
+
+use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, io};
+
+use serde_json::Value;
+use sqlx::postgres::{PgConnectOptions, PgConnection};
+use sqlx::sqlite::{SqliteConnectOptions, SqliteConnection, SqliteJournalMode, SqliteSynchronous};
+use sqlx::{AssertSqlSafe, ConnectOptions};
+
+use crate::Error;
+use crate::rows::Table;
+
+/// How long one side waits for the other, so that a connection that has died silently holds up neither. It is
+/// longer than a snapshot lasts, and so than any step.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Where a mirror is kept: the path of a SQLite file, or a `postgres://` URL. It is shown without its password.
+#[derive(Clone)]
+pub enum Database {
+    Sqlite(PathBuf),
+    Postgres(Box<PgConnectOptions>),
+}
+
+impl FromStr for Database {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Database, Error> {
+        match text.split_once("://") {
+            Some(("postgres" | "postgresql", _)) => Ok(Database::Postgres(Box::new(text.parse()?))),
+            // That is libpq's other notation. As a file's name it would show the password to all.
+            None if !text.contains('=') => Ok(Database::Sqlite(text.into())),
+            _ => Err(Error::UnknownDatabase),
+        }
+    }
+}
+
+impl fmt::Display for Database {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Database::Sqlite(path) => path.display().fmt(formatter),
+            Database::Postgres(it) => {
+                let name = it.get_database().unwrap_or(it.get_username());
+                write!(formatter, "postgres://{}:{}/{name}", it.get_host(), it.get_port())
+            }
+        }
+    }
+}
+
+/// Dropping it rolls back whatever it has not committed.
+pub(crate) enum Connection {
+    Sqlite(SqliteConnection),
+    Postgres(PgConnection),
+}
+
+async fn in_time<T>(call: impl Future<Output = Result<T, sqlx::Error>>) -> Result<T, Error> {
+    let late = |_| sqlx::Error::Io(io::ErrorKind::TimedOut.into());
+    Ok(tokio::time::timeout(PATIENCE, call).await.map_err(late)??)
+}
+
+/// The same call on either kind of connection.
+macro_rules! on_either {
+    ($connection:expr, |$it:ident| $call:expr) => {
+        match $connection {
+            Connection::Sqlite($it) => $call,
+            Connection::Postgres($it) => $call,
+        }
+    };
+}
+
+impl Connection {
+    pub async fn open(database: &Database) -> Result<Connection, Error> {
+        match database {
+            Database::Sqlite(path) => {
+                // It holds patients' records. Closing a file drops this process's locks on it, so one that exists
+                // is left to SQLite.
+                match File::options().write(true).create_new(true).mode(0o600).open(path) {
+                    Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                        return Err(sqlx::Error::Io(error).into());
+                    }
+                    _ => {}
+                }
+                // Queries do not hold it up. A power cut may undo the last steps, but only whole ones.
+                let options = SqliteConnectOptions::new()
+                    .filename(std::path::absolute(path).map_err(sqlx::Error::Io)?)
+                    .journal_mode(SqliteJournalMode::Wal)
+                    .synchronous(SqliteSynchronous::Normal)
+                    .busy_timeout(PATIENCE);
+                in_time(options.disable_statement_logging().connect()).await.map(Connection::Sqlite)
+            }
+            Database::Postgres(options) => {
+                let options = options.clone().disable_statement_logging();
+                let mut connection = Connection::Postgres(in_time(options.connect()).await?);
+                let settings = format!(
+                    "SET client_min_messages = warning; SET idle_in_transaction_session_timeout = {}",
+                    PATIENCE.as_millis()
+                );
+                connection.run(&settings).await?;
+                match connection.text("SHOW server_encoding").await?.as_deref() {
+                    Some("UTF8") => Ok(connection),
+                    _ => Err(Error::Encoding),
+                }
+            }
+        }
+    }
+
+    /// `statements` are this crate's own: what comes from the ledger is only ever a parameter.
+    pub async fn run(&mut self, statements: &str) -> Result<(), Error> {
+        let statements = sqlx::raw_sql(AssertSqlSafe(statements));
+        on_either!(self, |it| in_time(statements.execute(it)).await.map(drop))
+    }
+
+    /// What a query gives, if it gives a row.
+    pub async fn text(&mut self, query: &'static str) -> Result<Option<String>, Error> {
+        on_either!(self, |it| in_time(sqlx::query_scalar(query).fetch_optional(it)).await)
+    }
+
+    /// Inserts `rows`, or updates those whose keys are taken. They go as one parameter of JSON, which either
+    /// database converts to the types of its columns.
+    pub async fn upsert(&mut self, table: Table, rows: &[Value]) -> Result<(), Error> {
+        let Some(first) = rows.first().and_then(Value::as_object) else { return Ok(()) };
+        let each = |form: fn(&String) -> String| Vec::from_iter(first.keys().map(form)).join(", ");
+        let (Table { name, key }, columns) = (table, each(String::clone));
+        let source = match self {
+            Connection::Sqlite(_) => {
+                format!("{} FROM json_each($1)", each(|column| format!("value ->> '{column}'")))
+            }
+            Connection::Postgres(_) => {
+                format!("{columns} FROM json_populate_recordset(NULL::{name}, $1::json)")
+            }
+        };
+        // Without a WHERE, SQLite takes ON for the start of a join's condition.
+        let statement = AssertSqlSafe(format!(
+            "INSERT INTO {name} ({columns}) SELECT {source} WHERE true ON CONFLICT ({key}) DO UPDATE SET {}",
+            each(|column| format!("{column} = excluded.{column}"))
+        ));
+        let rows = serde_json::to_string(rows).expect("it is JSON already");
+        on_either!(self, |it| in_time(sqlx::query(statement).bind(rows).execute(it))
+            .await
+            .map(drop))
+    }
+
+    /// The two have no arithmetic on dates in common, so this view does it for the queries that need it.
+    pub async fn create_schema(&mut self) -> Result<(), Error> {
+        let age = match self {
+            Connection::Sqlite(_) => {
+                "(strftime('%s', as_of) - strftime('%s', submitted_at)) / 86400"
+            }
+            Connection::Postgres(_) => "CAST(EXTRACT(DAY FROM as_of - submitted_at) AS INTEGER)",
+        };
+        self.run(include_str!("../schema.sql")).await?;
+        self.run(&format!(
+            "CREATE VIEW open_claims AS SELECT claims.*, {age} AS age_days FROM claims, mirror
+             WHERE stage IN ('submitted', 'approved')"
+        ))
+        .await
+    }
+}

@@ -1,0 +1,213 @@
+//! What a claim or a link is as rows of `schema.sql`.
+//!
+//! Other members wrote these records. No value that passes Harbor's rules may be one that a database refuses, or
+//! its author could stop this member's mirror for good.
+
+use std::collections::BTreeMap;
+
+use ledgerline_client::{Fields, Key, Snapshot};
+use ledgerline_harbor::{
+    ClaimId, Dated, Error, Line, LineRuling, Link, Record, Ruling, Source, Version, is_date,
+};
+use serde_json::{Value, json};
+
+/// Where text that no rule checks is cut off. PostgreSQL cannot index much more.
+const TEXT_CHARACTERS: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Table {
+    pub name: &'static str,
+    pub key: &'static str,
+}
+
+const CLAIMS: Table = Table { name: "claims", key: "claim" };
+const LINES: Table = Table { name: "lines", key: "claim, line" };
+const RULINGS: Table = Table { name: "rulings", key: "claim" };
+const PAYMENTS: Table = Table { name: "payments", key: "record" };
+const LINKS: Table = Table { name: "links", key: "record" };
+const UNREADABLE: Table = Table { name: "unreadable", key: "record" };
+
+/// Each row is an object, with the same columns as the others of its table.
+#[derive(Default)]
+pub(crate) struct Rows(pub BTreeMap<Table, Vec<Value>>);
+
+/// The record by which a changed one is mirrored: a status or a refund by its claim, and a link by itself.
+pub(crate) fn subject(changed: Key) -> Key {
+    ClaimId::from_key(&changed).map_or(changed, |id| id.claim_key())
+}
+
+/// Money on its way, for a claim.
+struct Movement<'a> {
+    record: Key,
+    at: String,
+    sender: &'a str,
+    receiver: &'a str,
+    cents: i64,
+}
+
+impl Rows {
+    pub async fn read(
+        snapshot: &Snapshot,
+        subject: &Key,
+    ) -> Result<Rows, ledgerline_client::Error> {
+        let mut rows = Rows::default();
+        match rows.add_subject(snapshot, subject).await {
+            Ok(()) => {}
+            Err(Error::Ledger(error)) => return Err(error),
+            Err(flaw) => {
+                rows.add(
+                    UNREADABLE,
+                    json!({ "record": subject.as_str(), "why": flaw.to_string() }),
+                );
+            }
+        }
+        Ok(rows)
+    }
+
+    pub fn merge(mut self, other: Rows) -> Rows {
+        for (table, rows) in other.0 {
+            self.0.entry(table).or_default().extend(rows);
+        }
+        self
+    }
+
+    fn add(&mut self, table: Table, row: Value) {
+        self.0.entry(table).or_default().push(row);
+    }
+
+    async fn add_subject(&mut self, snapshot: &Snapshot, subject: &Key) -> Result<(), Error> {
+        let member = snapshot.client().name();
+        if let Some((id, secondary)) = ClaimId::from_link_key(subject) {
+            let link = snapshot.dated(subject.clone()).await?.ok_or(Error::Missing(Link::NAME))?;
+            return self
+                .add_link(member, &id, secondary, &link)
+                .ok_or(Error::Malformed(Link::NAME));
+        }
+        let id = ClaimId::from_key(subject).ok_or(Error::Malformed("key"))?;
+        let version = Version::read(snapshot, id).await?;
+        self.add_claim(&version);
+        movements(&version).for_each(|movement| self.add_movement(member, &version.id, movement));
+        Ok(())
+    }
+
+    fn add_claim(&mut self, version: &Version) {
+        let (id, claim) = (&version.id, &version.claim.record);
+        let key_of = |id: ClaimId| id.claim_key().to_string();
+        let key = key_of(id.clone());
+        let row = json!({
+            "claim": key,
+            "region": id.region,
+            "patient": id.patient,
+            "hospital": id.provider,
+            "insurer": id.payer,
+            "number": id.id.to_string(),
+            "reference": claim.reference.as_deref().map(tame),
+            "billed_cents": claim.billed(),
+            "offer": claim.offer,
+            "submitted_at": version.claim.time(),
+            "stage": version.stage().word(),
+            "stage_at": version.status.time(),
+            "revision": claim.revision,
+            "replaces": version.replaces().map(key_of),
+            "replaced_by": version.replaced_by().map(key_of),
+        });
+        self.add(CLAIMS, row);
+        for ((line, ruling), number) in version.lines().zip(1..) {
+            self.add(LINES, line_row(&key, number, line, ruling));
+        }
+        if let Some(response) = &version.response {
+            let ruling = response.record.ruling();
+            let [insurer_owes, patient_owes, adjustment] = ruling.amounts();
+            let row = json!({
+                "claim": key,
+                "ruled_at": response.time(),
+                "approved": ruling != Ruling::Denied,
+                "insurer_owes_cents": insurer_owes,
+                "patient_owes_cents": patient_owes,
+                "adjustment_cents": adjustment,
+            });
+            self.add(RULINGS, row);
+        }
+    }
+
+    /// No rule holds a link's fee to what [`Link`] has room for, so this reads the fields themselves.
+    fn add_link(
+        &mut self,
+        member: &str,
+        id: &ClaimId,
+        secondary: &str,
+        link: &Dated<ledgerline_client::Value>,
+    ) -> Option<()> {
+        let (record, fields) = (id.link_key(secondary), Fields::of(&link.record)?);
+        let (balance, cents): (i64, _) = (fields.number("balance")?, fields.number("fee")?);
+        let row = json!({
+            "record": record.as_str(),
+            "claim": id.claim_key().as_str(),
+            "insurer": id.payer,
+            "secondary": secondary,
+            "balance_cents": balance,
+        });
+        self.add(LINKS, row);
+        let fee =
+            Movement { record, at: link.time(), sender: &id.payer, receiver: secondary, cents };
+        self.add_movement(member, id, fee);
+        Some(())
+    }
+
+    fn add_movement(&mut self, member: &str, id: &ClaimId, movement: Movement) {
+        let Movement { record, at, sender, receiver, cents } = movement;
+        let row = json!({
+            "record": record.as_str(),
+            "claim": id.claim_key().as_str(),
+            "kind": record.as_str().split('/').next(),
+            "moved_at": at,
+            "sender": sender,
+            "receiver": receiver,
+            "cents": cents,
+            "change_cents": if sender == member { -cents } else { cents },
+        });
+        self.add(PAYMENTS, row);
+    }
+}
+
+fn movements(version: &Version) -> impl Iterator<Item = Movement<'_>> {
+    let Version { id, payment, refund, void, .. } = version;
+    let (out, back) = ((&*id.payer, &*id.provider), (&*id.provider, &*id.payer));
+    let void = void.as_ref().filter(|void| void.record.returned > 0);
+    let all = [
+        payment.as_ref().map(|it| (id.payment_key(), it.time(), out, it.record.amount)),
+        refund.as_ref().map(|it| (id.refund_key(), it.time(), back, it.record.total)),
+        void.map(|it| (id.void_key(), it.time(), back, it.record.returned)),
+    ];
+    all.into_iter().flatten().map(|(record, at, (sender, receiver), cents)| Movement {
+        record,
+        at,
+        sender,
+        receiver,
+        cents: cents.into(),
+    })
+}
+
+fn line_row(claim: &str, number: u32, line: &Line, ruling: Option<&LineRuling>) -> Value {
+    let denial = ruling.and_then(|it| it.denial.as_ref());
+    json!({
+        "claim": claim,
+        "line": number,
+        "procedure": line.procedure,
+        "modifiers": (!line.modifiers.is_empty()).then(|| tame(&line.modifiers.join(":"))),
+        "units": line.units.to_string(),
+        "service_date": line.date.as_deref().filter(|date| is_date(date)),
+        "billed_cents": line.billed,
+        "benefit_cents": ruling.map(|it| it.benefit),
+        "deductible_cents": ruling.map(|it| it.deductible),
+        "coinsurance_cents": ruling.map(|it| it.coinsurance),
+        "adjustment_cents": ruling.map(|it| it.adjustment),
+        "denial": denial.map(|reason| reason.to_string()),
+    })
+}
+
+/// PostgreSQL refuses a NUL, and other controls would reach the terminal of whoever runs a query.
+fn tame(text: &str) -> String {
+    let visible = |it: char| if it.is_control() { char::REPLACEMENT_CHARACTER } else { it };
+    text.chars().take(TEXT_CHARACTERS).map(visible).collect()
+}
