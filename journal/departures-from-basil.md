@@ -11,7 +11,7 @@ out, not measured; the [attacks](../docs/attacks.md) are the executions that bro
 | The slow path's certificate comes from one shard | The proof has a quorum from every shard | "Saved" means signed by every shard touched | More signatures for the client to verify |
 | The timestamp is chosen at the start, and a read leaves a mark that blocks writers | It is chosen at commit, and a read leaves no trace | A hostile reader blocks no one | Every read is validated at the vote |
 | Serializable | Strictly serializable | A payment that was saved is seen by whoever looks next | Conflicting transactions wait for each other's outcome |
-| Read, modify, write | Also adds, which commute | 60,000 tx/s meet in 40 insurers' accounts | A busy counter can be read only from a snapshot |
+| Read, modify, write | Also adds, which commute | 60,000 tx/s meet in 40 insurers' accounts | To read a busy counter, its adds must [pause](reading-without-locks.md#busy-counters) |
 | Any client may write anything | Table rules, checked by every replica | No one may change what it is not authorized to | A few hundred nanoseconds a key |
 | Clients sign their transactions | The author's TLS connection stands in for a signature | A verification at each of 13 replicas would be half our CPU | A header proves nothing by itself, so budgets must charge whoever presents it |
 | Only a blocked client finishes a stalled transaction | Replicas do too, and budget each member | An epoch cannot be sealed around an undecided transaction | Replicas connect across shards |

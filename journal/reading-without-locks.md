@@ -10,16 +10,31 @@ took 5,000 adds a second could hardly be read: of ten reads a second 30% succeed
 | Four matching replies that show no prepared write, as a lone read had | Not enough for several keys, or for a counter: an earlier write can still commit, and a snapshot then contradicts the reader. |
 | Read everything as of a timestamp, as Spanner and Basil do | Not strict. A member with a slow clock can begin after a saved transaction and be stamped before it. |
 | Check that what was read is still the newest, and leave a mark | Chosen. Strict with no trust in any clock, but a busy counter never passes. |
-| For a busy counter, read as of a time that the replicas name | Chosen for that case alone. Serializable and fresh with any clocks, and strict if they agree. |
+
+## Busy counters
+
+| option | verdict |
+|---|---|
+| Read it as of a time that the replicas name | Built first, and removed. Fresh with any clocks, but strict only if they agree. |
 | The same, and refuse an add that arrives after a later one | Still not strict: the model finds a run of 13 steps in which the slow clock is in another shard. |
-| The same, and hold later adds until the earlier are decided | We believe it strict. Not built: writers would wait, for about a fifth of the time at ten reads a second, and any reader could make them. |
+| The same, and retry if an add seems to have been overtaken | The counter's shard cannot see that run. Every vote would have to say whom it followed. |
+| Order the adds by when they were decided | Any add that had votes before then may have been saved first, and must be included too. In a steady stream that never ends. |
+| Pause the adds, read, and send an ordinary check | Strict, with no new rule of safety. But the pause then includes a round trip and the application's code. |
+| Pause the adds, and let the check read | Chosen. The pause is one commit long. |
 
-So for a busy counter we could not have all three of strictness, writers that never wait, and no trust in members' clocks. The promise is
-serializability, and a proof still gives the strict read.
+We cannot have all three of strictness, writers that never wait, and no trust in clocks. At first we gave up strictness, and said so. That was the
+wrong one to give up: a wait costs milliseconds, and an anomaly is a wrong answer. The simulator showed it with two adds, once its auditor
+held these readers to real time: "B wrote it before the reader used it; the reader read it before A wrote it; A ended before B started".
 
-**Wrong guesses.** We first meant to check an absence once, like a version; a key that comes and goes defeats that. We meant to give a reader the
-oldest time that fits what it read, so that most would leave no mark. But the reader of a busy counter is strict only if every other reader's mark is
-no older than its beginning.
+We had rejected waiting because any reader could make writers wait, for a fifth of the time at ten reads a second. Fixing the times of the pauses answers
+both: readers share them, and the worst case is a sum. The price is that a read takes 200 ms where it took 120.
+
+The model added the second round: without it, two shards are quiet at different moments, and it finds a run of 10 steps. The simulator showed that
+an author took a long pause for two dead replicas, and asked for slow votes. So a paused add is now answered with `Blocked`.
+
+## Along the way
+
+**A wrong guess.** We first meant to check an absence once, like a version; a key that comes and goes defeats that.
 
 **A counter's version is a hash over each unsealed add**, some 17,000 at this rate. Replicas keep a subtotal a quarter of a second back. At first it was
 dropped whenever sealing moved the store on, which happens in slices, many times a second. The payments' p99 was then 31, 31 and 52 ms, against 29, 19 and 21 with no reads.

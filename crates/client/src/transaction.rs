@@ -75,9 +75,8 @@ impl Transaction {
 
     /// Reads a counter. In a transaction that writes, this conflicts with others' adds.
     ///
-    /// One that only reads is given a busy counter as of a moment after it began. That is
-    /// serializable, and includes every add that was saved before it began. But of two adds that
-    /// are both made meanwhile, it may include only the second, if some member's clock is slow.
+    /// One that only reads a busy counter waits for a short pause in its adds, of which there are
+    /// four a second, and is then run again on what the counter held.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.0.client.expect_counter(&key, true)?;

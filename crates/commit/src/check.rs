@@ -3,20 +3,16 @@
 //! Five replicas of every shard must find it clear. Four of them are honest, so a write that the
 //! reader missed has at most two first commit votes: too few to commit, and too few for an appeal.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ledgerline_protocol::quorum::{CLEARANCES, FAULTS, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Check, Finding, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally, Timestamp,
+    Check, Entry, Finding, Key, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally, Timestamp,
 };
 
 use crate::context::Context;
 use crate::{Doubt, PARKED_FOR};
-
-/// How old a time must be for a counter to be pinned at it. Adds come in a steady stream, and are
-/// often a little late. A mark that was any younger would refuse some at every read.
-pub const PINNED_AFTER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Checker {
     tag: Tag,
@@ -35,6 +31,8 @@ struct Share {
     asked: usize,
     /// `None` stands for a refusal.
     findings: Tally<Option<Finding>>,
+    /// What each replica that cleared it says that the counters hold.
+    counters: Tally<Vec<Entry>>,
     /// The newest write to the keys that each replica has voted for or applied.
     newest: Tally<Timestamp>,
     began: Timestamp,
@@ -62,21 +60,28 @@ impl Checker {
         let Some(share) = self.shards.iter_mut().find(|share| share.shard == from.shard) else {
             return;
         };
-        // A clearance stands, whatever a repeated request is told later.
-        if share.findings.get(from.seat) == Some(&Some(Finding::Clear)) {
+        // A clearance stands until the next, whatever else a repeated request is told.
+        let clears = matches!(reply, Reply::Checked { finding: Finding::Clear, .. });
+        if share.counters.get(from.seat).is_some() && !clears {
             return;
         }
         match reply {
-            Reply::Checked { round, finding, newest, .. } if round == self.round => {
+            Reply::Checked { round, finding, newest, counters, .. } if round == self.round => {
                 share.findings.insert(from.seat, Some(finding));
                 share.newest.insert(from.seat, newest);
+                if finding == Finding::Clear {
+                    share.counters.insert(from.seat, counters);
+                }
             }
             Reply::Refused { .. } => drop(share.findings.insert(from.seat, None)),
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) -> Option<Result<(), Doubt>> {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+    ) -> Option<Result<BTreeMap<Key, Entry>, Doubt>> {
         for share in self.shards.iter_mut().filter(|share| share.result.is_none()) {
             share.result = share.advance(self.tag, self.round, context);
         }
@@ -91,7 +96,9 @@ impl Checker {
             let newest: Option<Vec<_>> = self.shards.iter().map(Share::newest).collect();
             return Some(Err(Doubt::Stale { newest: newest.and_then(|it| it.into_iter().max()) }));
         }
-        let Some(round) = self.round.checked_sub(1) else { return Some(Ok(())) };
+        let Some(round) = self.round.checked_sub(1) else {
+            return Some(Ok(self.shards.iter().flat_map(Share::counters).collect()));
+        };
         self.round = round;
         for share in &mut self.shards {
             *share = Share::new(share.shard, share.check.clone(), share.order);
@@ -102,7 +109,7 @@ impl Checker {
 
 impl Share {
     fn new(shard: ShardId, check: Arc<Check>, order: [Seat; REPLICAS]) -> Share {
-        let (findings, newest, began, asks_again_at, gives_up_at) = Default::default();
+        let (findings, counters, newest, began, asks_again_at, gives_up_at) = Default::default();
         let (asked, result) = (0, None);
         Share {
             shard,
@@ -110,6 +117,7 @@ impl Share {
             order,
             asked,
             findings,
+            counters,
             newest,
             began,
             asks_again_at,
@@ -120,6 +128,23 @@ impl Share {
 
     fn count(&self, finding: Finding) -> usize {
         self.findings.count(|it| *it == Some(finding))
+    }
+
+    /// What five replicas that cleared it agree that the counters hold.
+    fn cleared(&self) -> Option<&Vec<Entry>> {
+        self.counters.agreed_by(CLEARANCES)
+    }
+
+    fn counters(&self) -> impl Iterator<Item = (Key, Entry)> {
+        self.check.counters.iter().cloned().zip(self.cleared().into_iter().flatten().cloned())
+    }
+
+    fn is_split(&self) -> bool {
+        !self.counters.is_empty() && self.counters.agreed_by(self.counters.len()).is_none()
+    }
+
+    fn is_at_a_pause(&self) -> bool {
+        !self.check.counters.is_empty()
     }
 
     /// A time after every write to the keys that was saved before the check began. Such a write has
@@ -138,21 +163,27 @@ impl Share {
             }
             (self.began, self.asks_again_at, self.gives_up_at) = (now, now + hedge, now + patience);
         }
-        if let Some(result) = self.conclude(context) {
+        if let Some(result) = self.conclude(round, context) {
             return Some(result);
         }
         let is_overdue = now >= self.asks_again_at;
         if self.count(Finding::Pending) >= VOUCH {
             self.gives_up_at = (now + patience).min(self.began + PARKED_FOR).max(self.gives_up_at);
         }
-        if is_overdue {
-            self.asks_again_at = now + hedge.max(now.since(self.began) / 4);
+        let interval = match self.is_at_a_pause() && !self.is_split() {
+            // Replicas answer unasked when the pause ends.
+            true => patience / 2,
+            false => hedge.max(now.since(self.began) / 4),
+        };
+        if is_overdue || now + interval < self.asks_again_at {
+            self.asks_again_at = now + interval;
         }
-        let has_dissent = self.findings.len() > self.count(Finding::Clear);
-        let wanted = if is_overdue || has_dissent { REPLICAS } else { CLEARANCES };
+        let has_dissent = self.findings.len() > self.count(Finding::Clear) || self.is_split();
+        // By the end of a pause it would be too late to ask the sixth.
+        let wanted =
+            if is_overdue || has_dissent || self.is_at_a_pause() { REPLICAS } else { CLEARANCES };
         for (place, seat) in self.order.into_iter().enumerate() {
-            let may_have_changed =
-                matches!(self.findings.get(seat), Some(Some(it)) if *it != Finding::Clear);
+            let may_have_changed = matches!(self.findings.get(seat), Some(Some(it)) if *it != Finding::Clear || self.is_split());
             if (self.asked..wanted).contains(&place) || is_overdue && may_have_changed {
                 let check = self.check.clone();
                 context.send(self.shard.replica(seat), Request::Check { tag, round, check });
@@ -162,11 +193,11 @@ impl Share {
         None
     }
 
-    fn conclude(&self, context: &mut Context) -> Option<Result<(), Doubt>> {
-        if self.count(Finding::Clear) >= CLEARANCES {
+    fn conclude(&self, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {
+        if self.cleared().is_some() {
             // Only if the sixth had to be asked is there anything to learn about the others.
-            for seat in self.order.into_iter().filter(|_| self.asked > CLEARANCES).take(CLEARANCES)
-            {
+            let was_needed = self.asked > CLEARANCES && !self.is_at_a_pause();
+            for seat in self.order.into_iter().filter(|_| was_needed).take(CLEARANCES) {
                 let has_cleared = self.findings.get(seat) == Some(&Some(Finding::Clear));
                 context.scores.answered(self.shard.replica(seat), has_cleared);
             }
@@ -174,6 +205,13 @@ impl Share {
         }
         let is_late = context.now >= self.gives_up_at;
         if self.count(Finding::Stale) >= VOUCH && (self.newest().is_some() || is_late) {
+            return Some(Err(Doubt::Stale { newest: None }));
+        }
+        // One that an add has not reached counts differently, and can catch up only before the last
+        // round. The next pause may do, and a vote would not.
+        let answers = self.count(Finding::Clear) + self.count(Finding::Stale);
+        let is_hopeless = answers == REPLICAS && round == 0 || answers >= CLEARANCES && is_late;
+        if self.is_at_a_pause() && is_hopeless {
             return Some(Err(Doubt::Stale { newest: None }));
         }
         if is_late {

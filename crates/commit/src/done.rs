@@ -1,9 +1,11 @@
 //! How a task ends.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Answer, AuditAnswer, Header, Health, Proof, Reason, Refusal, Seal, ShardId, Timestamp, Verified,
+    Answer, AuditAnswer, Entry, Header, Health, Key, Proof, Reason, Refusal, Seal, ShardId,
+    Timestamp, Verified,
 };
 
 /// The result of one task of a [`Session`](crate::Session).
@@ -31,7 +33,8 @@ pub enum Done {
         header: Header,
     },
     Read(Result<Answer, ReadError>),
-    Checked(Result<(), Doubt>),
+    /// With the counters that the check was to read.
+    Checked(Result<BTreeMap<Key, Entry>, Doubt>),
     Header(Result<Header, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),

@@ -28,7 +28,6 @@ mod read;
 mod session;
 mod shard_tally;
 
-pub use check::PINNED_AFTER;
 pub use coordinator::Goal;
 pub use done::{Done, Doubt, ReadError};
 pub use read::{Breadth, PARKED_FOR};

@@ -219,10 +219,12 @@ impl Session {
 
     /// Confirms reads that are all complete. Ends in [`Done::Checked`].
     pub fn check(&mut self, check: Check, deadline: Timestamp) -> Tag {
-        let (tag, rounds) = (self.new_tag(), if check.needs_second_round() { 2 } else { 1 });
+        let tag = self.new_tag();
         let Ok(shares) = check.split(&self.charter) else {
             return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
         };
+        let is_repeated = check.needs_second_round(shares.len(), self.charter.timing());
+        let rounds = if is_repeated { 2 } else { 1 };
         let ordered = |(shard, check)| (shard, check, self.scores.readers(shard, self.last_step));
         let checker = Checker::new(tag, rounds, shares.into_iter().map(ordered));
         self.start(tag, Machine::Check(checker), deadline)

@@ -1,25 +1,45 @@
 //! How a transaction that only reads asks whether what it read still holds, without a vote.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Charter, Key, Scan, ShardId, Timestamp, Version, Violation};
+use crate::{Charter, Key, Scan, ShardId, Timestamp, Timing, Version, Violation};
 
 /// What a transaction has read, and the time at which it wants its place in the order of stamps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Check {
     pub at: Timestamp,
-    pub reads: Vec<CheckedRead>,
+    pub reads: Vec<(Key, Version)>,
     pub scans: Vec<Scan>,
+    /// Busy counters, which the check itself is to read. Its time is then that of a [`Pause`].
+    pub counters: Vec<Key>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CheckedRead {
-    pub key: Key,
-    pub version: Version,
-    /// It is a counter that was read as of the check's time, and later adds do not matter.
-    pub pinned: bool,
+/// A time at which a check may have the adds to a counter wait, so that the earlier ones drain.
+///
+/// Pauses come at fixed times, so any number of readers cost the adds no more than one does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Pause {
+    pub begins: Timestamp,
+    /// At the latest. It usually ends as soon as the adds that are in flight have been decided.
+    pub ends: Timestamp,
+}
+
+impl Pause {
+    /// The first that begins at or after `time`.
+    pub fn next(timing: &Timing, time: Timestamp) -> Pause {
+        let (short, period) = (timing.grace() / 4, timing.grace() * 5 / 4);
+        let micros = (period.as_micros() as u64).max(1);
+        let number = time.0.div_ceil(micros);
+        let begins = Timestamp(number.saturating_mul(micros));
+        Pause { begins, ends: begins + if number.is_multiple_of(4) { period } else { short } }
+    }
+
+    /// One in four is. It outlasts an add whose author is withholding a part.
+    pub fn is_long(&self, timing: &Timing) -> bool {
+        self.ends.since(self.begins) > timing.grace()
+    }
 }
 
 /// One replica's answer to a [`Check`], from best to worst.
@@ -28,7 +48,7 @@ pub enum Finding {
     /// It knows of no write that the reader has missed. It will cast no first commit vote for a
     /// write of these keys that is stamped at or before the check's time.
     Clear,
-    /// It cannot tell yet: its clock is behind, or an add to a pinned counter is undecided.
+    /// It cannot tell yet: its clock is behind, or an add to one of the counters is undecided.
     Pending,
     /// Something that was read has changed, or may be about to.
     Stale,
@@ -36,19 +56,27 @@ pub enum Finding {
 
 impl Check {
     /// A check at `at`, or as soon after it as puts the reader behind every record that it read.
-    pub fn new(
-        at: Timestamp,
-        reads: BTreeMap<Key, Version>,
-        scans: Vec<Scan>,
-        pinned: &BTreeSet<Key>,
-    ) -> Check {
+    pub fn new(at: Timestamp, reads: BTreeMap<Key, Version>, scans: Vec<Scan>) -> Check {
         let written_at = |version: &Version| match version {
             Version::Written(stamp) => Some(stamp.ts),
             Version::Absent | Version::Adds(_) => None,
         };
         let at = reads.values().filter_map(written_at).fold(at, Timestamp::max);
-        let read = |(key, version)| CheckedRead { pinned: pinned.contains(&key), key, version };
-        Check { at, reads: reads.into_iter().map(read).collect(), scans }
+        Check { at, reads: reads.into_iter().collect(), scans, counters: Vec::new() }
+    }
+
+    /// The same check at the next pause, with `counters` left for it to read.
+    pub fn reading(mut self, counters: Vec<Key>, timing: &Timing) -> Check {
+        self.reads.retain(|(key, _)| !counters.contains(key));
+        Check { at: Pause::next(timing, self.at).begins, counters, ..self }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.reads.iter().map(|(key, _)| key).chain(&self.counters)
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.reads.len() + self.counters.len()
     }
 
     /// Whether it has to pass twice in a row.
@@ -56,19 +84,29 @@ impl Check {
     /// A version never comes back, so one that is the newest when it is checked was so when the
     /// checks began, and all such held together then. But a key can be absent, present, and absent
     /// again. Once one round has shut out earlier writes, a second shows that there were no later.
-    pub fn needs_second_round(&self) -> bool {
-        let has_absence = self.reads.iter().any(|read| read.version == Version::Absent);
-        !self.scans.is_empty() || has_absence && self.reads.len() > 1
+    ///
+    /// A counter that the check reads may have changed since the checks began. One replica sees all
+    /// of a shard's keys at one moment, but between `shards` only a second round shows such a moment.
+    /// A long pause gets one too, which keeps it open for replicas that an add was hidden from.
+    pub fn needs_second_round(&self, shards: usize, timing: &Timing) -> bool {
+        let has_absence = self.reads.iter().any(|(_, version)| *version == Version::Absent);
+        !self.scans.is_empty()
+            || has_absence && self.key_count() > 1
+            || !self.counters.is_empty()
+                && (shards > 1 || Pause::next(timing, self.at).is_long(timing))
     }
 
     /// What each shard is to be asked.
-    pub fn split(self, charter: &Charter) -> Result<BTreeMap<ShardId, Check>, Violation> {
+    pub fn split(&self, charter: &Charter) -> Result<BTreeMap<ShardId, Check>, Violation> {
         let mut shares = BTreeMap::new();
         let empty = || Check { at: self.at, ..Check::default() };
-        for read in self.reads {
-            shares.entry(charter.locate(&read.key)?.shard).or_insert_with(empty).reads.push(read);
+        for read in self.reads.iter().cloned() {
+            shares.entry(charter.locate(&read.0)?.shard).or_insert_with(empty).reads.push(read);
         }
-        for scan in self.scans {
+        for key in self.counters.iter().cloned() {
+            shares.entry(charter.locate(&key)?.shard).or_insert_with(empty).counters.push(key);
+        }
+        for scan in self.scans.iter().cloned() {
             let shard = charter.locate_range(&scan.range)?.shard;
             shares.entry(shard).or_insert_with(empty).scans.push(scan);
         }

@@ -44,7 +44,7 @@ pub use audit::{AuditAnswer, AuditQuery, Comparison, Tallies, Walk};
 pub use charter::{
     Charter, CharterError, MemberTerms, ReplicaTerms, ShardTerms, Succession, Terms, Timing,
 };
-pub use check::{Check, CheckedRead, Finding};
+pub use check::{Check, Finding, Pause};
 pub use contradiction::Contradiction;
 pub use draft::{Draft, Submission};
 pub use ed25519::Ed25519;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Epoch,
+    Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
     Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
     ReplicaId, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
 };
@@ -137,6 +137,8 @@ pub enum Reply {
         round: u8,
         finding: Finding,
         newest: Timestamp,
+        /// With a clearance, what each of the check's counters holds.
+        counters: Vec<Entry>,
     },
     /// A vote, a confirmation or an outcome. An abort vote comes with its reason, and the first two
     /// with a MAC for each of the header's replicas.
@@ -145,10 +147,11 @@ pub enum Reply {
         reason: Option<Reason>,
         macs: Vec<Mac>,
     },
-    /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish.
+    /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish. Or
+    /// else it is waiting for the end of a pause.
     Blocked {
         id: TransactionId,
-        by: Header,
+        by: Option<Header>,
     },
     Sealed {
         id: TransactionId,

@@ -74,7 +74,7 @@ fn requests() -> Named<Request> {
     let feed = FeedQuery { shard, prefix: "note".into(), from, through: Epoch(2) };
     let reads = [("note/r0/m0/1".into(), Version::Written(stamp))].into();
     let scans = vec![Scan { range: range(), version: Digest([3; 32]) }];
-    let check = Check::new(TS, reads, scans, &Default::default());
+    let check = Check { counters: vec!["acct/m0/main".into()], ..Check::new(TS, reads, scans) };
     vec![
         ("read-key", read(Target::Key("note/r0/m0/1".into()), None)),
         ("read-range", read(Target::Range { range: range().into(), limit: 10 }, Some(Epoch(2)))),
@@ -134,10 +134,19 @@ fn replies() -> Named<Reply> {
         ("rows", answer(Answer::Rows { rows, more: true })),
         ("changes", answer(Answer::Changes(Box::new(page)))),
         ("parked", Reply::Parked { tag: 1 }),
-        ("checked", Reply::Checked { tag: 1, round: 1, finding: Finding::Stale, newest: TS }),
+        (
+            "checked",
+            Reply::Checked {
+                tag: 1,
+                round: 1,
+                finding: Finding::Clear,
+                newest: TS,
+                counters: vec![Entry::Absent],
+            },
+        ),
         ("vote", reply(replica(0, 1), header, vote, Some(Reason::Denied(Violation::Amount)))),
         ("slow-vote", reply(replica(0, 1), header, Statement::SlowVote { stamp }, None)),
-        ("blocked", Reply::Blocked { id: stamp.id, by: header.clone() }),
+        ("blocked", Reply::Blocked { id: stamp.id, by: Some(header.clone()) }),
         ("sealed", Reply::Sealed { id: stamp.id, receipt: receipt(header, ShardId(0), Commit) }),
         ("header", Reply::Header { tag: 2, header: header.clone() }),
         ("newest-seal", Reply::NewestSeal { tag: 3, seal: Some(Box::new(seal())) }),

@@ -101,7 +101,7 @@ fn reply(reply: &Reply) -> String {
         Reply::Signed { signed, reason: Some(reason), .. } => {
             format!("{} ({reason:?})", statement(&signed.statement))
         }
-        Reply::Blocked { id, by } => format!("{:?} is blocked by {}", id.0, header(by)),
+        Reply::Blocked { id, by: Some(by) } => format!("{:?} is blocked by {}", id.0, header(by)),
         Reply::Sealed { id, receipt } => {
             format!("{:?} is sealed in epoch {}", id.0, receipt.seal.report.epoch)
         }

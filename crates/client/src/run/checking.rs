@@ -1,18 +1,18 @@
 //! Confirming an attempt that writes nothing, with no lock and no vote.
 //!
 //! The replicas check that what it read is still the newest. A counter that takes adds all the time
-//! never is, so after such a failure the next attempt *pins* its counters: it reads them as of a
-//! time that the replicas named, and the adds after that time do not matter.
+//! never is, so after such failures the check itself reads the counters, at a [`Pause`] in their adds.
+//! The next attempt then runs on what has already been confirmed.
 
-use std::collections::BTreeSet;
-use std::time::Instant;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use ledgerline_commit::{Done, Doubt, PINNED_AFTER};
-use ledgerline_protocol::{Check, Draft, Key, Timestamp};
+use ledgerline_commit::{Done, Doubt};
+use ledgerline_protocol::{Check, Draft, Entry, Key, Pause, Timestamp};
 
 use super::Run;
 use crate::concurrency::Scope;
-use crate::driver::in_time;
+use crate::driver::{in_time, now};
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::{Setback, Source};
 use crate::{Commit, Error};
@@ -20,7 +20,13 @@ use crate::{Commit, Error};
 /// After so many stale checks it takes locks, which no stream of writers can starve. Locks are of
 /// no use on a busy counter, so one that reads a counter tries for longer.
 const STALE_CHECKS: u32 = 3;
-const STALE_CHECKS_OF_COUNTERS: u32 = 8;
+const STALE_CHECKS_OF_COUNTERS: u32 = 10;
+
+/// After so many, its counters are taken to be busy.
+const STALE_CHECKS_BEFORE_PAUSE: u32 = 2;
+
+/// The time of a check that has passed, and the counters that it read.
+type Found = (Timestamp, BTreeMap<Key, Entry>);
 
 /// How an attempt took effect.
 pub(crate) enum Effect {
@@ -34,19 +40,38 @@ pub(super) struct Checks {
     stale: u32,
     /// It is after every write to the keys last checked that was saved before that check.
     not_before: Timestamp,
-    /// The counters among those keys.
-    pinned: BTreeSet<Key>,
+    /// What the next attempt is to take in place of reads.
+    known: BTreeMap<Key, Entry>,
+    /// Reads that held together at a time, and the attempt that is run on them.
+    confirmed: Option<(u32, Timestamp, ReadWriteSet)>,
     /// The latest attempt went to the vote, which needs the newest version of a counter.
     has_voted: bool,
+}
+
+impl Checks {
+    /// Whether the next attempt is to begin at once, since it is timed for a pause or follows one.
+    pub fn is_in_step(&self) -> bool {
+        !self.known.is_empty()
+    }
+
+    pub fn take_known(&mut self) -> BTreeMap<Key, Entry> {
+        std::mem::take(&mut self.known)
+    }
+}
+
+fn is_among(reads: &ReadWriteSet, confirmed: &ReadWriteSet) -> bool {
+    reads.versions().all(|(key, it)| confirmed.seen.get(key).map(Entry::version) == Some(it))
+        && reads.scans.iter().all(|scan| confirmed.scans.contains(scan))
+}
+
+fn again() -> Setback {
+    Setback { error: Error::Conflict, reason: None, source: Source::Check }
 }
 
 impl Run<'_> {
     /// The time at which an attempt wants its place, if it turns out to write nothing.
     fn time(&self) -> Timestamp {
-        match self.checks.pinned.is_empty() {
-            true => self.client.clock_offset().to_theirs(self.began).max(self.checks.not_before),
-            false => self.checks.not_before,
-        }
+        self.client.clock_offset().to_theirs(self.began).max(self.checks.not_before)
     }
 
     /// The time as of which an attempt reads counters, unless it is expected to need a vote.
@@ -57,14 +82,24 @@ impl Run<'_> {
 
     /// Has the replicas confirm `reads`: by a check if it can, and otherwise by a vote.
     pub(super) async fn confirm_reads(&mut self, reads: &ReadWriteSet) -> Result<Effect, Setback> {
+        if let Some((attempt, at, confirmed)) = self.checks.confirmed.take()
+            && attempt == self.attempts
+            && is_among(reads, &confirmed)
+        {
+            return Ok(Effect::Checked(at));
+        }
         let draft = reads.draft();
-        let is_counter = |key: &&Key| self.client.expect_counter(key, true).is_ok();
-        let counters: BTreeSet<Key> = draft.reads.keys().filter(is_counter).cloned().collect();
+        let is_counter = |(key, _): &(&Key, &Entry)| self.client.expect_counter(key, true).is_ok();
+        let counters = reads.seen.iter().filter(is_counter);
+        let counters = BTreeMap::from_iter(counters.map(|(key, it)| (key.clone(), it.clone())));
         let tries = if counters.is_empty() { STALE_CHECKS } else { STALE_CHECKS_OF_COUNTERS };
         if self.checks.stale < tries {
-            match self.check(&draft).await? {
-                Ok(at) => return Ok(Effect::Checked(at)),
-                Err(Doubt::Stale { newest }) => return Err(self.pin(counters, newest).await),
+            let busy = counters.keys().filter(|_| self.checks.stale >= STALE_CHECKS_BEFORE_PAUSE);
+            match self.check(&draft, busy.cloned().collect()).await? {
+                Ok((at, found)) => return self.take_in(reads, at, found),
+                Err(Doubt::Stale { newest }) => {
+                    return Err(self.note_stale(counters, newest).await);
+                }
                 Err(Doubt::TooFew) => {}
             }
         }
@@ -73,42 +108,82 @@ impl Run<'_> {
     }
 
     pub(super) fn note_vote(&mut self) {
-        self.checks.has_voted = true;
-        self.checks.pinned.clear();
+        (self.checks.has_voted, self.checks.confirmed) = (true, None);
     }
 
-    async fn check(&self, draft: &Draft) -> Result<Result<Timestamp, Doubt>, Error> {
-        let (deadline, pinned) = (self.deadlines.sending, &self.checks.pinned);
-        let _slots = self.slots_for(draft).await?;
+    /// How long before a pause its check is sent, which allows for the network and for our clock.
+    fn notice(&self) -> Duration {
+        self.client.charter().timing().grace() / 4
+    }
+
+    async fn check(
+        &mut self,
+        draft: &Draft,
+        busy: Vec<Key>,
+    ) -> Result<Result<Found, Doubt>, Error> {
+        let (deadline, timing) = (self.deadlines.sending, self.client.charter().timing());
+        let mut slots = Some(self.slots_for(draft).await?);
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
-        let oldest = self.client.now() - self.client.charter().timing().close_after() / 2;
-        let at = if pinned.is_empty() { self.time().max(oldest) } else { self.time() };
-        let check = Check::new(at, draft.reads.clone(), draft.scans.clone(), pinned);
-        let (at, sent_at) = (check.at, Instant::now());
-        match self.client.driver().ask(move |session| session.check(check, deadline)).await? {
-            Done::Checked(Ok(())) => {
-                let (limit, took) = (self.client.concurrency(), sent_at.elapsed());
-                let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
-                shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
-                Ok(Ok(at))
-            }
-            Done::Checked(Err(doubt)) => Ok(Err(doubt)),
-            _ => unreachable!("a check ends with its result"),
+        let oldest = self.client.now() - timing.close_after() / 2;
+        let mut check =
+            Check::new(self.time().max(oldest), draft.reads.clone(), draft.scans.clone());
+        if !busy.is_empty() {
+            check.at = check.at.max(self.client.now()) + self.notice();
+            check = check.reading(busy, timing);
+            // Waiting for a pause is no load, and says nothing of the load.
+            (slots, self.slots) = (None, None);
         }
+        let (at, sent_at) = (check.at, Instant::now());
+        let Done::Checked(result) =
+            self.client.driver().ask(move |session| session.check(check, deadline)).await?
+        else {
+            unreachable!("a check ends with its result")
+        };
+        if result.is_ok() && slots.is_some() {
+            let (limit, took) = (self.client.concurrency(), sent_at.elapsed());
+            let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
+            shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
+        }
+        Ok(result.map(|counters| (at, counters)))
     }
 
-    /// Gets ready for the attempt after a stale check.
-    async fn pin(&mut self, counters: BTreeSet<Key>, newest: Option<Timestamp>) -> Setback {
+    /// A check has passed. If the attempt ran on other `counters`, it is run again on these.
+    fn take_in(
+        &mut self,
+        reads: &ReadWriteSet,
+        at: Timestamp,
+        counters: BTreeMap<Key, Entry>,
+    ) -> Result<Effect, Setback> {
+        if counters.iter().all(|(key, entry)| reads.seen[key] == *entry) {
+            return Ok(Effect::Checked(at));
+        }
+        let mut confirmed = reads.reads();
+        confirmed.seen.extend(counters);
+        self.checks.known = confirmed.seen.clone();
+        self.checks.confirmed = Some((self.attempts + 1, at, confirmed));
+        Err(again())
+    }
+
+    /// Gets ready for the attempt after a stale check. One that needs a pause runs just before it,
+    /// so that its records are fresh, and on the `counters` as they were.
+    async fn note_stale(
+        &mut self,
+        counters: BTreeMap<Key, Entry>,
+        newest: Option<Timestamp>,
+    ) -> Setback {
         let (stale, not_before) =
             (self.checks.stale + 1, self.time().max(newest.unwrap_or_default()));
-        // Without the replicas' word, only our own clock would say that the time is late enough.
-        let pinned = if newest.is_some() { counters } else { BTreeSet::new() };
-        if !pinned.is_empty() {
-            self.slots = None;
-            tokio::time::sleep(PINNED_AFTER).await;
+        self.checks = Checks { stale, not_before, ..Checks::default() };
+        if !counters.is_empty()
+            && (STALE_CHECKS_BEFORE_PAUSE..STALE_CHECKS_OF_COUNTERS).contains(&stale)
+        {
+            let earliest = self.client.now() + self.notice() * 3 / 2;
+            let pause = Pause::next(self.client.charter().timing(), earliest);
+            let wait = pause.begins.since(earliest);
+            (self.slots, self.checks.known) = (None, counters);
+            tokio::time::sleep(wait.min(self.deadlines.sending.since(now()))).await;
         }
-        self.checks = Checks { stale, not_before, pinned, has_voted: false };
-        Setback { error: Error::Conflict, reason: None, source: Source::Check }
+        again()
     }
 }

@@ -126,7 +126,7 @@ impl<'a> Run<'a> {
         self.slots = Some(slots);
         *transaction.rw_set() = ReadWriteSet {
             taken: std::mem::take(&mut self.taken),
-            known: self.known(),
+            known: self.checks.take_known().into_iter().chain(self.known()).collect(),
             earlier: self.open_batch().map(|batch| batch.rw_set.clone()),
             ..ReadWriteSet::default()
         };

@@ -138,7 +138,7 @@ impl Run<'_> {
             return Err(error);
         }
         // With a key found taken, the next attempt is no race, and only settles the answer.
-        if self.taken.is_empty() {
+        if self.taken.is_empty() && !self.checks.is_in_step() {
             tokio::time::sleep(pause).await;
         }
         Ok(())

@@ -27,14 +27,14 @@ fn check(
     manner: impl Fn(usize, u8) -> Manner,
 ) -> Checking {
     let keys = (1..).map(|number| Key::from(format!("note/r0/m0/{number}")));
-    let check = Check::new(TS, keys.zip(versions.to_vec()).collect(), vec![], &Default::default());
+    let check = Check::new(TS, keys.zip(versions.to_vec()).collect(), vec![]);
     script.clear();
     script.session.check(check, script.deadline());
     let mut requests = 0;
     for took_ms in 0.. {
         script.step();
         if let Some(Done::Checked(result)) = script.done.pop() {
-            return Checking { result, requests, took_ms };
+            return Checking { result: result.map(drop), requests, took_ms };
         }
         for (to, request) in script.sent.drain(..) {
             let Request::Check { tag, round, .. } = request else { continue };
@@ -43,8 +43,10 @@ fn check(
                 // It also repeats an old clearance, which must not count in another round.
                 let replies = [(round + 1, Clear), (round, finding)];
                 for (round, finding) in replies {
-                    let newest = Timestamp(newest);
-                    script.session.receive(to, Reply::Checked { tag, round, finding, newest });
+                    let (newest, counters) = (Timestamp(newest), Vec::new());
+                    script
+                        .session
+                        .receive(to, Reply::Checked { tag, round, finding, newest, counters });
                 }
             }
         }

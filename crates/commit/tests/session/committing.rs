@@ -192,7 +192,7 @@ fn only_what_is_missing_is_sent_again_and_ever_less_often() {
     let (id, by) = (script.header.id(), script.header.clone());
     script.commits(1, &FIVE);
     script.commits(0, &[0, 1, 2]);
-    script.say(0, &[3], |_| Reply::Blocked { id, by: by.clone() });
+    script.say(0, &[3], |_| Reply::Blocked { id, by: Some(by.clone()) });
     script.clear();
     script.run(150);
     assert_eq!(script.asked(0, is_prepare), [4, 5]);

@@ -84,7 +84,10 @@ impl<S: Store> Replica<S> {
         self.collect_findings();
         // Last, when the writes that these reads waited for are fully applied, and those that came
         // with these checks have their votes.
-        self.reads.answer_checks(&mut self.cx);
+        self.reads.answer_checks(&mut self.cx, &mut self.txns);
+        if self.txns.resume_adds(&mut self.cx) {
+            self.vote();
+        }
         self.reads.answer_released(&mut self.cx, &mut self.txns);
         self.end_tick()
     }
@@ -106,15 +109,20 @@ impl<S: Store> Replica<S> {
         lifecycle.rejoin(cx, txns);
         lifecycle.prove_change(cx, txns);
 
-        // Votes and acks. A vote may raise a doubt, and the next tick begins by taking requests.
-        txns.settle_due(cx);
-        lifecycle.review_doubt(cx, txns);
+        self.vote();
 
         // What has to wait until all else is settled.
+        let Replica { cx, txns, epochs, syncer, .. } = self;
         epochs.announce_changes(cx, txns);
         epochs.report(cx, txns);
         txns.spill(cx);
         syncer.scrub(cx);
+    }
+
+    /// Votes and acks. A vote may raise a doubt, and the next tick begins by taking requests.
+    fn vote(&mut self) {
+        self.txns.settle_due(&mut self.cx);
+        self.lifecycle.review_doubt(&mut self.cx, &mut self.txns);
     }
 
     fn fire_timers(&mut self) {

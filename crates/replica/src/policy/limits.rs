@@ -54,7 +54,13 @@ pub(super) const FINISHER_GRACES: u32 = 5;
 pub(super) const UNLOADED_GRACES: f64 = 0.1;
 pub(super) const FINISHERS: usize = 256;
 
+/// How long before a pause a reader may ask for it.
+pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
+
 // Memory.
+
+/// The keys and ranges in all of a member's checks that are waiting for a pause.
+pub(super) const PAUSED_ITEMS: usize = 2_048;
 
 /// What a transaction takes in memory beyond its part.
 pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;

@@ -8,12 +8,14 @@
 //! | `window` | its transactions that hold keys and are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
 //! | `reservations` | its readers, while a write that could not wait for them tries again |
+//! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
 
 mod buckets;
 mod limits;
 mod lock_time;
+mod pauses;
 mod reservations;
 mod room;
 mod window;
@@ -22,7 +24,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Decision, Header, MemberId, Part, Party, Reason, ReplicaId, ShardId, Stamp, Timestamp, Timing,
+    Check, Decision, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId, Stamp,
+    Timestamp, Timing,
 };
 
 use crate::safety::lease::LEASE;
@@ -30,7 +33,8 @@ use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, FINISHER_GRACES, FINISHERS, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
-    UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    PAUSE_NOTICE_GRACES, UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
+    WAIT_GRACES,
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -114,6 +118,7 @@ pub(crate) struct Policy {
     windows: window::Windows,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
+    pauses: pauses::Pauses,
     room: room::Room,
     buckets: buckets::Buckets,
 }
@@ -127,6 +132,7 @@ impl Policy {
             round_trip,
             lock_time,
             reservations,
+            pauses: pauses::Pauses::default(),
             room,
             buckets,
         }
@@ -321,6 +327,39 @@ impl Policy {
     pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
         self.windows.leave_backlog(header, &mut tab.slots);
         self.windows.give_back(header, &mut tab.slots, |_| true);
+    }
+
+    // Readers of busy counters.
+
+    /// Has the adds to a check's counters wait at `pause`, if it may, until they [`resume`](Self::resume).
+    pub fn pause(
+        &mut self,
+        reader: MemberId,
+        pause: Pause,
+        check: &Check,
+        clock: Timestamp,
+    ) -> bool {
+        let is_timely =
+            clock < pause.ends && pause.begins <= clock + self.grace * PAUSE_NOTICE_GRACES;
+        is_timely && check.at == pause.begins && self.pauses.enter(reader, pause, check)
+    }
+
+    pub fn resume(&mut self, reader: MemberId, pause: Pause, check: &Check) {
+        self.pauses.leave(reader, pause, check);
+    }
+
+    /// Objects if a part adds to a counter that is paused.
+    pub fn let_add(
+        &mut self,
+        stamp: Stamp,
+        part: &Part,
+        clock: Timestamp,
+    ) -> Result<(), Objection> {
+        self.pauses.hold(stamp, part, clock).map_or(Ok(()), |until| Err(Objection::HoldBack(until)))
+    }
+
+    pub fn take_resumed(&mut self) -> Vec<Stamp> {
+        self.pauses.take_resumed()
     }
 
     // Memory.

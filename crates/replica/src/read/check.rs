@@ -1,18 +1,19 @@
 //! Clearing a reader that takes no lock. The rules are in [`read_rules`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_commit::PINNED_AFTER;
 use ledgerline_protocol::{
-    Address, Check, CheckedRead, Finding, Key, Phase, Refusal, Reply, Scan, Subject, Tag, Target,
-    Timestamp, Version, limits, scan_version,
+    Address, Check, Finding, Key, MemberId, Pause, Phase, Query, Refusal, Reply, Scan, Stamp,
+    Subject, Tag, Target, Timestamp, Version, limits, scan_version,
 };
 
-use super::serve::{ANSWER_WORK_BYTES, check_right};
+use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
+use crate::txn::Transactions;
 
 pub(crate) struct CheckRequest {
     pub from: Address,
@@ -21,42 +22,131 @@ pub(crate) struct CheckRequest {
     pub check: Arc<Check>,
 }
 
-impl CheckRequest {
-    pub(super) fn answer(self, cx: &mut Context) {
-        let CheckRequest { from, tag, round, check } = self;
-        if let Err(refusal) = admit(cx, from, &check) {
-            return cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
+/// A check for which the adds to its counters are paused, or are going to be.
+struct Waiting {
+    request: CheckRequest,
+    member: MemberId,
+    /// It has been cleared, and the pause goes on until its next round.
+    is_cleared: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Checks {
+    arrived: Vec<CheckRequest>,
+    waiting: BTreeMap<(Pause, Address, Tag), Waiting>,
+}
+
+impl Checks {
+    pub fn push(&mut self, request: CheckRequest) {
+        self.arrived.push(request);
+    }
+
+    pub fn answer(&mut self, cx: &mut Context, txns: &mut Transactions, told: &mut Disclosures) {
+        for request in std::mem::take(&mut self.arrived) {
+            self.examine(cx, txns, told, request, true);
         }
-        let Inspection { finding, newest, .. } = Inspection::of(cx, &check);
+        let begun = self.waiting.iter().take_while(|((pause, ..), _)| pause.begins <= cx.clock);
+        for name in Vec::from_iter(begun.map(|(name, _)| *name)) {
+            if name.0.ends <= cx.clock || !self.waiting[&name].is_cleared {
+                match self.take(cx, name).expect("it is waiting") {
+                    Waiting { is_cleared: true, .. } => {}
+                    Waiting { request, .. } => self.examine(cx, txns, told, request, false),
+                }
+            }
+        }
+        if let Some(((pause, ..), _)) = self.waiting.first_key_value() {
+            let next = if cx.clock < pause.begins { pause.begins } else { pause.ends };
+            cx.wake_by(cx.now + next.since(cx.clock));
+        }
+    }
+
+    fn take(&mut self, cx: &mut Context, name: (Pause, Address, Tag)) -> Option<Waiting> {
+        let waiting = self.waiting.remove(&name)?;
+        cx.policy.resume(waiting.member, name.0, &waiting.request.check);
+        Some(waiting)
+    }
+
+    /// Answers a check, unless it is still pending and has been told so before.
+    fn examine(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        told: &mut Disclosures,
+        request: CheckRequest,
+        is_new: bool,
+    ) {
+        let CheckRequest { from, tag, round, ref check } = request;
+        let pause = Pause::next(cx.charter.timing(), check.at);
+        self.take(cx, (pause, from, tag));
+        let member = match admit(cx, from, check) {
+            Ok(member) => member,
+            Err(refusal) => {
+                let subject = Subject::Tag(tag);
+                return cx.effects.reply(from, Reply::Refused { subject, refusal });
+            }
+        };
+        let Inspection { mut finding, newest, awaited, .. } = Inspection::of(cx, check);
+        let mut counters = Vec::new();
+        if finding == Finding::Clear {
+            clear(cx, check);
+            counters.extend(check.counters.iter().map(|key| cx.ledger.counter_at(key, check.at)));
+            check.counters.iter().for_each(|key| told.note(|| disclosure(member, key)));
+        }
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
         cx.spend_work(from.party(), work_bytes);
-        let reply = Reply::Checked { tag, round, finding, newest };
-        if finding != Finding::Clear {
-            return cx.effects.reply(from, reply);
+
+        let is_cleared = finding == Finding::Clear;
+        if !check.counters.is_empty() && (finding == Finding::Pending || is_cleared && round > 0) {
+            if cx.policy.pause(member, pause, check, cx.clock) {
+                awaited.into_iter().for_each(|add| txns.hasten(cx, add, true));
+                self.waiting.insert((pause, from, tag), Waiting { request, member, is_cleared });
+            } else if !is_cleared {
+                finding = Finding::Stale;
+            }
         }
-        cx.events.note(Event::ReaderCleared);
-        cx.marks.forget_through(cx.closed());
-        cx.marks.mark(&check, cx.charter.epoch_of(check.at));
-        cx.gate.cover_mark(check.at);
-        cx.effects.reply_after_sync(from, reply);
+        let reply = Reply::Checked { tag, round, finding, newest, counters };
+        match finding {
+            Finding::Clear => cx.effects.reply_after_sync(from, reply),
+            Finding::Pending if !is_new => {}
+            _ => cx.effects.reply(from, reply),
+        }
     }
 }
 
+fn clear(cx: &mut Context, check: &Check) {
+    cx.events.note(Event::ReaderCleared);
+    cx.marks.forget_through(cx.closed());
+    cx.marks.mark(check, cx.charter.epoch_of(check.at));
+    cx.gate.cover_mark(check.at);
+}
+
+fn disclosure(member: MemberId, key: &Key) -> Disclosure {
+    let query = Query { target: Target::Key(key.clone()), at: None };
+    Disclosure { member, query, full: true, keys: Vec::new() }
+}
+
 /// A finding tells of the data, so it takes the right to read all of it.
-fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<(), Refusal> {
+fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Refusal> {
     let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
     if cx.phase() != Phase::Serving {
         return Err(Refusal::NotReady);
     }
-    if check.reads.len() > limits::PART_KEYS || check.scans.len() > limits::PART_SCANS {
+    if check.key_count() > limits::PART_KEYS || check.scans.len() > limits::PART_SCANS {
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;
-    cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.reads.len()));
-    let keys = check.reads.iter().map(|read| Target::Key(read.key.clone()));
+    cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));
+    let is_counter = |key| cx.charter.locate(key).is_ok_and(|it| it.kind().is_counter());
+    if !check.counters.iter().all(is_counter) {
+        return Err(Refusal::Invalid);
+    }
+    let keys = check.reads.iter().map(|(key, _)| Target::Key(key.clone()));
+    let counters =
+        check.counters.iter().map(|it| Target::Counter { key: it.clone(), at: check.at });
     let ranges =
         check.scans.iter().map(|it| Target::Range { range: it.range.clone().into(), limit: 0 });
-    keys.chain(ranges).try_for_each(|target| check_right(cx, member, &target))
+    keys.chain(counters).chain(ranges).try_for_each(|target| check_right(cx, member, &target))?;
+    Ok(member)
 }
 
 struct Inspection<'a> {
@@ -66,6 +156,8 @@ struct Inspection<'a> {
     unsealed_from: Timestamp,
     finding: Finding,
     newest: Timestamp,
+    /// The undecided adds that keep it pending.
+    awaited: Vec<Stamp>,
 }
 
 impl Inspection<'_> {
@@ -77,9 +169,11 @@ impl Inspection<'_> {
             _ if at > cx.clock => (Finding::Pending, unsealed_from),
             _ => (Finding::Clear, unsealed_from),
         };
-        let mut inspection = Inspection { cx, at, unsealed_from, finding, newest };
-        check.reads.iter().for_each(|read| inspection.key(read));
+        let mut inspection =
+            Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
+        check.reads.iter().for_each(|(key, version)| inspection.key(key, *version));
         check.scans.iter().for_each(|scan| inspection.range(scan));
+        check.counters.iter().for_each(|key| inspection.weigh_writes(key, Sight::Open));
         inspection
     }
 
@@ -89,29 +183,27 @@ impl Inspection<'_> {
 
     fn weigh_writes(&mut self, key: &Key, sight: Sight) {
         for (write, lock) in self.cx.ledger.locks().changes(key) {
-            self.note(read_rules::weigh(sight, self.at, write, lock));
+            let finding = read_rules::weigh(sight, self.at, write, lock);
+            self.note(finding);
+            self.awaited.extend((finding == Finding::Pending).then_some(write));
             if lock != Lock::Queued {
                 self.newest = self.newest.max(write.ts);
             }
         }
     }
 
-    fn key(&mut self, CheckedRead { key, version, pinned }: &CheckedRead) {
+    fn key(&mut self, key: &Key, version: Version) {
         let sight = match version {
-            Version::Written(stamp) => Sight::Record(*stamp),
-            _ if *pinned => Sight::Pinned,
+            Version::Written(stamp) => Sight::Record(stamp),
             _ => Sight::Everything,
         };
-        if *pinned && self.at + PINNED_AFTER > self.cx.clock {
-            self.note(Finding::Pending);
-        }
         self.weigh_writes(key, sight);
         if self.finding == Finding::Clear {
-            let ours = match sight {
-                Sight::Pinned => self.cx.ledger.counter_at(key, self.at).version(),
-                _ => self.cx.ledger.version(key),
-            };
-            self.note(read_rules::compare(*version, ours, self.unsealed_from));
+            self.note(read_rules::compare(
+                version,
+                self.cx.ledger.version(key),
+                self.unsealed_from,
+            ));
         }
     }
 

@@ -131,8 +131,8 @@ fn keys_needed(request: &Request) -> Box<dyn Iterator<Item = &Key> + '_> {
         Request::Read { query: Query { target: Target::Key(key), .. }, .. } => {
             Box::new(iter::once(key))
         }
-        Request::Check { check, .. } if check.reads.len() <= limits::PART_KEYS => {
-            Box::new(check.reads.iter().map(|read| &read.key))
+        Request::Check { check, .. } if check.key_count() <= limits::PART_KEYS => {
+            Box::new(check.keys())
         }
         Request::Prepare { part, .. } => {
             let items = part.items.iter();

@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Target, Timestamp, Violation,
 };
 
-use super::CheckRequest;
+use super::check::{CheckRequest, Checks};
 use super::feed::feed_page;
 use crate::context::Context;
 use crate::io::{Event, Timer};
@@ -48,6 +48,18 @@ pub struct Disclosure {
     pub keys: Vec<Key>,
 }
 
+/// None are kept until the driver has first asked for them.
+#[derive(Default)]
+pub(super) struct Disclosures(Option<Vec<Disclosure>>);
+
+impl Disclosures {
+    pub fn note(&mut self, disclosure: impl FnOnce() -> Disclosure) {
+        if let Some(kept) = &mut self.0 {
+            kept.push(disclosure());
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Reads {
     /// Reads of a value that is about to change, by its writer. Answering at once would only earn
@@ -56,8 +68,8 @@ pub(crate) struct Reads {
     released: Vec<Parked>,
     /// Of both together.
     count: usize,
-    checks: Vec<CheckRequest>,
-    disclosures: Option<Vec<Disclosure>>,
+    checks: Checks,
+    disclosures: Disclosures,
 }
 
 /// Whether the charter of this moment lets us tell `member` the answer.
@@ -109,21 +121,23 @@ fn next_in_run(cx: &Context, Parked { read, key, until, follows, .. }: &Parked) 
 
 impl Reads {
     pub fn take_disclosures(&mut self) -> Vec<Disclosure> {
-        self.disclosures.replace(Vec::new()).unwrap_or_default()
+        self.disclosures.0.replace(Vec::new()).unwrap_or_default()
     }
 
     fn disclose(&mut self, read: &Read, answer: &Answer) {
-        let (Some(disclosures), Address::Member { member, .. }) =
-            (&mut self.disclosures, read.from)
-        else {
-            return;
-        };
-        let keys = match answer {
+        let Address::Member { member, .. } = read.from else { return };
+        let keys = || match answer {
             Answer::Entry(_) => Vec::new(),
             Answer::Rows { rows, .. } => rows.iter().map(|row| row.key.clone()).collect(),
             Answer::Changes(page) => page.changes.iter().map(|it| it.key.clone()).collect(),
         };
-        disclosures.push(Disclosure { member, query: read.query.clone(), full: read.full, keys });
+        let Read { query, full, .. } = read;
+        self.disclosures.note(|| Disclosure {
+            member,
+            query: query.clone(),
+            full: *full,
+            keys: keys(),
+        });
     }
 
     pub fn on_read(
@@ -158,8 +172,8 @@ impl Reads {
         self.checks.push(request);
     }
 
-    pub fn answer_checks(&mut self, cx: &mut Context) {
-        self.checks.drain(..).for_each(|request| request.answer(cx));
+    pub fn answer_checks(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        self.checks.answer(cx, txns, &mut self.disclosures);
     }
 
     fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {

@@ -25,8 +25,8 @@ pub(crate) enum Sight {
     Record(Stamp),
     /// All that has committed: an absence, a whole counter, or a key in a range.
     Everything,
-    /// A counter's adds up to the reader's time.
-    Pinned,
+    /// Nothing yet: it wants all that has committed to a counter, and will wait for earlier adds.
+    Open,
 }
 
 /// What one write of a key means for a reader `at` some time. That the committed ones add up to
@@ -35,9 +35,8 @@ pub(crate) fn weigh(sight: Sight, at: Timestamp, write: Stamp, lock: Lock) -> Fi
     let is_after = write.ts > at;
     match (sight, lock) {
         (Sight::Record(seen), _) if write <= seen => Finding::Clear,
-        (Sight::Everything | Sight::Pinned, Lock::Committed) if !is_after => Finding::Clear,
-        (Sight::Pinned, _) if !is_after => Finding::Pending,
-        (Sight::Pinned, _) => Finding::Clear,
+        (Sight::Everything | Sight::Open, Lock::Committed) if !is_after => Finding::Clear,
+        (Sight::Open, _) if !is_after => Finding::Pending,
         // It has no vote of ours. A later one that has may have been saved before the reader began.
         (_, Lock::Queued) if is_after => Finding::Clear,
         _ => Finding::Stale,
@@ -86,8 +85,7 @@ impl Marks {
         if marks.len() >= MARKS_PER_EPOCH {
             return self.mark_all(check.at);
         }
-        let keys = check.reads.iter().map(|read| &read.key);
-        for name in keys.chain(check.scans.iter().map(|scan| &scan.range.prefix)) {
+        for name in check.keys().chain(check.scans.iter().map(|scan| &scan.range.prefix)) {
             let mark = marks.entry(self.hasher.hash_one(name.as_str())).or_default();
             *mark = check.at.max(*mark);
         }
@@ -115,7 +113,7 @@ impl Marks {
 #[cfg(test)]
 mod tests {
     use ledgerline_protocol::Finding::{Clear, Pending, Stale};
-    use ledgerline_protocol::{CheckedRead, Digest, KeyRange, Scan};
+    use ledgerline_protocol::{Digest, KeyRange, Scan};
     use ledgerline_samples::payment;
 
     use super::*;
@@ -134,9 +132,9 @@ mod tests {
             (Sight::Everything, Lock::Committed, [Clear, Clear, Stale]),
             (Sight::Everything, Lock::Prepared, [Stale, Stale, Stale]),
             (Sight::Everything, Lock::Queued, [Stale, Stale, Clear]),
-            (Sight::Pinned, Lock::Committed, [Clear, Clear, Clear]),
-            (Sight::Pinned, Lock::Prepared, [Pending, Pending, Clear]),
-            (Sight::Pinned, Lock::Queued, [Pending, Pending, Clear]),
+            (Sight::Open, Lock::Committed, [Clear, Clear, Stale]),
+            (Sight::Open, Lock::Prepared, [Pending, Pending, Stale]),
+            (Sight::Open, Lock::Queued, [Pending, Pending, Clear]),
         ] {
             let findings = [2, 5, 6].map(|ts| weigh(sight, Timestamp(5), at(ts), lock));
             assert_eq!(findings, expected, "{sight:?} beside {lock:?}");
@@ -164,7 +162,7 @@ mod tests {
     fn a_mark_bars_earlier_writes_of_its_key_or_under_its_prefix() {
         let part = &payment().parts[0].1;
         let key = part.writes().next().unwrap().0.clone();
-        let read = |key| CheckedRead { key, version: Version::Absent, pinned: false };
+        let read = |key| (key, Version::Absent);
         let range = KeyRange::prefix(key.prefixes().next().unwrap());
         for (reads, scans, expected) in [
             (vec![read(key.clone())], vec![], [true, false]),
@@ -172,7 +170,7 @@ mod tests {
             (vec![read("other".into())], vec![], [false, false]),
         ] {
             let mut marks = Marks::new(7);
-            marks.mark(&Check { at: Timestamp(5), reads, scans }, Epoch(2));
+            marks.mark(&Check { at: Timestamp(5), reads, scans, counters: vec![] }, Epoch(2));
             marks.forget_through(Epoch(1));
             assert_eq!([5, 6].map(|ts| marks.bar(part, Timestamp(ts))), expected);
         }

@@ -190,6 +190,13 @@ impl Transactions {
         }
     }
 
+    /// Makes due the adds whose pause has ended, and says whether there are any.
+    pub fn resume_adds(&mut self, cx: &mut Context) -> bool {
+        let resumed = cx.policy.take_resumed();
+        self.due.extend(&resumed);
+        !resumed.is_empty()
+    }
+
     fn next_due(&mut self, cx: &mut Context) -> Option<Stamp> {
         let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
         if !self.due.first().is_some_and(is_due) {
@@ -274,6 +281,9 @@ impl Transactions {
             self.displace(cx, header, part, appealed);
             return abort(Reason::Overtaken);
         }
+        cx.policy
+            .let_add(stamp, part, cx.clock)
+            .inspect_err(|_| self.say_blocked(cx, header, None))?;
         let pending = &mut self.load_or_add(cx, header).pending;
         cx.policy.check(author, cx.now)?;
         cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;

@@ -148,11 +148,16 @@ impl Transactions {
         let Some(by) = self.table.get(&blocker).filter(|it| is_undecided(it.lock)) else {
             return;
         };
+        self.say_blocked(cx, header, Some(&by.header));
+        self.hasten(cx, blocker, true);
+    }
+
+    /// Tells its author that we have the part, and why there is no commit vote.
+    pub(super) fn say_blocked(&self, cx: &mut Context, header: &Header, by: Option<&Header>) {
         let askers = &self.table[&header.stamp()].pending.vote_askers;
         for asker in askers.iter().filter(|asker| matches!(asker, Address::Member { .. })) {
-            cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.header.clone() });
+            cx.effects.reply(*asker, Reply::Blocked { id: header.id(), by: by.cloned() });
         }
-        self.hasten(cx, blocker, true);
     }
 
     /// Those that are waiting for a transaction.

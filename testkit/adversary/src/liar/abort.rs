@@ -65,7 +65,7 @@ fn deny(wire: &mut Wire, to: Address, reply: Reply) {
         answer @ Reply::Answer { .. } if wire.one_in(2) => answer,
         Reply::Checked { tag, round, .. } => {
             let finding = if wire.one_in(2) { Finding::Stale } else { Finding::Pending };
-            Reply::Checked { tag, round, finding, newest: Timestamp::NEVER }
+            Reply::Checked { tag, round, finding, newest: Timestamp::NEVER, counters: Vec::new() }
         }
         Reply::Answer { tag, .. } | Reply::Header { tag, .. } | Reply::NewestSeal { tag, .. } => {
             let refusal = REFUSALS[wire.dice.random_range(0..REFUSALS.len())];

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Beacon, Decision, Evidence, HandOver, Header, Justification, Membership, Message,
-    Page, Part, Peer, Position, Receipt, Reply, Report, Request, Seal, SealedIds, Signed,
+    Address, Beacon, Decision, Entry, Evidence, HandOver, Header, Justification, Membership,
+    Message, Page, Part, Peer, Position, Receipt, Reply, Report, Request, Seal, SealedIds, Signed,
     Statement, TransactionId, View,
 };
 
@@ -36,7 +36,7 @@ impl Tactic for Forge {
                 if wire.one_in(ATTACK_ONE_IN) {
                     impersonate(wire, real);
                     derail(wire, header);
-                    let by = fakes::header(wire, header.ts());
+                    let by = Some(fakes::header(wire, header.ts()));
                     wire.reply(from, Reply::Blocked { id: header.id(), by });
                     wire.say(
                         from,
@@ -211,7 +211,14 @@ fn forge_reply(wire: &mut Wire, to: Address, reply: Reply) {
             let forged = fakes::answer(wire, truth);
             wire.answer(to, tag, forged);
         }
-        Reply::Checked { tag, round, .. } => wire.clear(to, tag, round),
+        Reply::Checked { tag, round, mut counters, .. } => {
+            for counter in &mut counters {
+                if let Entry::Counter { total, .. } = counter {
+                    *total += 1;
+                }
+            }
+            wire.clear(to, tag, round, counters);
+        }
         Reply::Sealed { id, receipt } => forge_receipt(wire, to, id, &receipt),
         Reply::Header { tag, header } => {
             let header = fakes::header(wire, header.ts());

@@ -119,7 +119,9 @@ impl Tactic for Stale {
             Message::Reply(Reply::Answer { tag, answer: Some(truth), .. }) => {
                 self.answer(wire, to, tag, truth);
             }
-            Message::Reply(Reply::Checked { tag, round, .. }) => wire.clear(to, tag, round),
+            Message::Reply(Reply::Checked { tag, round, counters, .. }) => {
+                wire.clear(to, tag, round, counters)
+            }
             Message::Reply(Reply::NewestSeal { tag, seal }) => {
                 let seal = self.oldest_seal(seal.map(|seal| *seal)).map(Box::new);
                 wire.reply(to, Reply::NewestSeal { tag, seal });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Finding, Hasher, Header, LastViews, MacKeys,
+    Address, Answer, Charter, Decision, Digest, Entry, Finding, Hasher, Header, LastViews, MacKeys,
     Message, Past, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp, Statement,
     Tag, Timestamp, View,
 };
@@ -116,10 +116,10 @@ impl Wire {
         self.reply(to, Reply::Answer { tag, digest, answer });
     }
 
-    /// Clears a reader, whatever it has missed.
-    pub fn clear(&mut self, to: Address, tag: Tag, round: u8) {
+    /// Clears a reader, whatever it has missed, and says what its counters hold.
+    pub fn clear(&mut self, to: Address, tag: Tag, round: u8, counters: Vec<Entry>) {
         let (finding, newest) = (Finding::Clear, Timestamp::default());
-        self.reply(to, Reply::Checked { tag, round, finding, newest });
+        self.reply(to, Reply::Checked { tag, round, finding, newest, counters });
     }
 
     pub fn send_after(&mut self, delay: Duration, to: Address, message: Message) {

@@ -59,7 +59,7 @@ impl History<'_> {
         } else if self.ended().any(|it| it >= MOST_WRITERS && !self.is_fresh(it)) {
             Some("a reader misses what was saved before it began")
         } else {
-            (self.model.strict && !self.can_follow(0)).then_some("no serial order fits real time")
+            (!self.can_follow(0)).then_some("no serial order fits real time")
         }
     }
 }

@@ -20,10 +20,14 @@ pub struct Rules {
     pub checks_heed_locks: bool,
     /// A reader that found one of several keys absent checks them all a second time.
     pub absences_are_checked_twice: bool,
-    /// A counter may be read as of a time, whatever adds are stamped after it.
+    /// A check may read a counter itself, at a moment when no add to it is undecided. The pause that
+    /// brings that moment about only delays votes, which any run here may do.
+    pub checks_read_counters: bool,
+    /// If it involves both shards, it then has to pass a second time.
+    pub such_checks_are_repeated: bool,
+    /// A mistake: a counter may be read as of a time, whatever adds are stamped after it. That time
+    /// is after every add that the shard had voted for when the reader asked.
     pub counters_are_read_at_a_time: bool,
-    /// That time is after every add that the shard had voted for when the reader asked.
-    pub that_time_is_probed: bool,
     /// A mistake: records may be read as of a time too.
     pub records_are_read_at_a_time: bool,
     /// A remedy that fails: an add is refused once a later one has been voted for.
@@ -37,8 +41,9 @@ impl Rules {
         checks_leave_marks: true,
         checks_heed_locks: true,
         absences_are_checked_twice: true,
-        counters_are_read_at_a_time: true,
-        that_time_is_probed: true,
+        checks_read_counters: true,
+        such_checks_are_repeated: true,
+        counters_are_read_at_a_time: false,
         records_are_read_at_a_time: false,
         adds_are_voted_in_order: false,
         voted_reads_only_mark: false,
@@ -63,8 +68,6 @@ pub struct Ordering {
     pub readers: Vec<[bool; KEYS]>,
     /// Whether no one picks a time before the stamp of a transaction that has already ended.
     pub clocks_agree: bool,
-    /// Whether all must fit real time. Otherwise a reader need only see what ended before it began.
-    pub strict: bool,
 }
 
 /// Some of the transactions, a bit for each: the writers, and then the readers.
@@ -101,6 +104,8 @@ struct Reader {
     time: u8,
     /// The keys on which it may ignore writes after its time.
     pinned: [bool; KEYS],
+    /// The counters that it leaves to its checks to read.
+    open: [bool; KEYS],
     checks: [u8; KEYS],
 }
 
@@ -119,6 +124,7 @@ pub enum Step {
     Apply { writer: usize, key: usize },
     Begin { reader: usize, time: u8 },
     Pin { reader: usize, key: usize },
+    Leave { reader: usize, key: usize },
     Fetch { reader: usize, values: [Option<Value>; KEYS] },
     Check { reader: usize, key: usize },
 }
@@ -191,13 +197,16 @@ impl Ordering {
             false => self.rules.records_are_read_at_a_time,
         };
         let newer = shard.voted & self.changers(key) & !before(time);
-        is_allowed && (newer == 0 || !self.rules.that_time_is_probed)
+        is_allowed && newer == 0
     }
 
     /// Two replicas may vouch for any value that was ever committed, or a cache may hold it.
     fn fetchable(&self, state: &State, reader: usize, key: usize) -> Vec<Option<Value>> {
         if !self.readers[reader][key] {
             return vec![None];
+        }
+        if state.readers[reader].open[key] {
+            return vec![Some(0)];
         }
         let known = state.ended & before(state.readers[reader].time);
         let subsets = (0..=known).filter(|subset| subset & !known == 0);
@@ -215,13 +224,14 @@ impl Ordering {
             return (locks | shard.applied) & heeded < 2 * seen;
         }
         (locks | shard.applied & !before(reader.time)) & heeded == 0
-            && self.value(key, shard.applied & heeded) == seen
+            && (reader.open[key] || self.value(key, shard.applied & heeded) == seen)
     }
 
-    fn rounds(&self, seen: [Option<Value>; KEYS]) -> u8 {
+    fn rounds(&self, reader: Reader, seen: [Option<Value>; KEYS]) -> u8 {
         let is_absent = |key| seen[key] == Some(0) && !self.is_counter(key);
-        let is_doubtful = seen.iter().flatten().count() > 1 && (0..KEYS).any(is_absent);
-        1 + u8::from(is_doubtful && self.rules.absences_are_checked_twice)
+        let is_doubtful = (0..KEYS).any(is_absent) && self.rules.absences_are_checked_twice
+            || reader.open.contains(&true) && self.rules.such_checks_are_repeated;
+        1 + u8::from(is_doubtful && seen.iter().flatten().count() > 1)
     }
 
     /// The round of checks that a reader is in. Each must be complete before the next begins.
@@ -240,7 +250,9 @@ impl Ordering {
         } else if seen == [None; KEYS] {
             let may_pin =
                 |key: &usize| !it.pinned[*key] && self.may_pin(state.shards[*key], *key, it.time);
-            steps.extend(keys.filter(may_pin).map(|key| Step::Pin { reader, key }));
+            steps.extend(keys.clone().filter(may_pin).map(|key| Step::Pin { reader, key }));
+            let may_leave = |key: &usize| self.rules.checks_read_counters && self.is_counter(*key);
+            steps.extend(keys.filter(may_leave).map(|key| Step::Leave { reader, key }));
             for x in self.fetchable(state, reader, 0) {
                 let ys = self.fetchable(state, reader, 1).into_iter();
                 steps.extend(ys.map(|y| Step::Fetch { reader, values: [x, y] }));
@@ -276,6 +288,7 @@ impl Ordering {
                 next.readers[reader].time = time;
             }
             Step::Pin { reader, key } => next.readers[reader].pinned[key] = true,
+            Step::Leave { reader, key } => next.readers[reader].open[key] = true,
             Step::Fetch { reader, values } => {
                 next.transactions[MOST_WRITERS + reader].seen = values
             }
@@ -284,8 +297,12 @@ impl Ordering {
                 if self.rules.checks_leave_marks {
                     next.shards[key].mark = state.shards[key].mark.max(state.readers[reader].time);
                 }
-                let seen = state.transactions[MOST_WRITERS + reader].seen;
-                if self.round(&next, reader) == self.rounds(seen) {
+                let seen = &mut next.transactions[MOST_WRITERS + reader].seen;
+                if state.readers[reader].open[key] {
+                    seen[key] = Some(self.value(key, state.shards[key].applied));
+                }
+                let rounds = self.rounds(state.readers[reader], *seen);
+                if self.round(&next, reader) == rounds {
                     next.ended |= only(MOST_WRITERS + reader);
                 }
             }

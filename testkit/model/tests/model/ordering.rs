@@ -19,7 +19,7 @@ const ON_COUNTER: &[Op] = &[Skip, Read, Add];
 /// Strict serializability is demanded, whatever the clocks say.
 fn ordering(rules: Rules, writers: &[[Op; 2]], readers: &[[bool; 2]]) -> Ordering {
     let (writers, readers) = (writers.to_vec(), readers.to_vec());
-    Ordering { rules, writers, readers, clocks_agree: false, strict: true }
+    Ordering { rules, writers, readers, clocks_agree: false }
 }
 
 /// Every list of so many writers.
@@ -32,19 +32,13 @@ fn every(count: usize, on_first: &[Op], on_second: &[Op]) -> Vec<Vec<[Op; 2]>> {
     })
 }
 
-/// All that is promised of a counter: see `docs/protocol.md`.
-fn holds_for_counters(writers: &[[Op; 2]], readers: &[[bool; 2]]) {
-    let quiet_only = Rules { counters_are_read_at_a_time: false, ..BUILT };
-    holds(ordering(quiet_only, writers, readers));
-    holds(Ordering { strict: false, ..ordering(BUILT, writers, readers) });
-    holds(Ordering { clocks_agree: true, ..ordering(BUILT, writers, readers) });
-}
-
 /// The first key comes and goes, and the second is written meanwhile.
 const COMES_AND_GOES: [[Op; 2]; 3] = [[Put, Put], [Delete, Skip], [Skip, Put]];
 
 /// A slow add that also writes a record, with a reader of that record before it and an add after.
 const SLOW_ADD: [[Op; 2]; 3] = [[Skip, Read], [Add, Put], [Add, Skip]];
+
+const ONE_ADD_EACH: [[Op; 2]; 2] = [[Add, Skip], [Skip, Add]];
 
 #[test]
 fn readers_of_records_are_strictly_serializable_whatever_the_clocks() {
@@ -56,12 +50,13 @@ fn readers_of_records_are_strictly_serializable_whatever_the_clocks() {
 }
 
 #[test]
-fn readers_of_counters_are_serializable_and_fresh_and_strict_if_clocks_agree() {
+fn so_are_readers_of_counters() {
     for writers in every(2, ON_COUNTER, ON_RECORD) {
-        holds_for_counters(&writers, &[BOTH]);
+        holds(ordering(BUILT, &writers, &[BOTH]));
     }
-    holds_for_counters(&SLOW_ADD, &[FIRST]);
-    holds_for_counters(&SLOW_ADD[1..], &[FIRST, SECOND]);
+    holds(ordering(BUILT, &SLOW_ADD, &[FIRST]));
+    holds(ordering(BUILT, &ONE_ADD_EACH, &[BOTH]));
+    holds(ordering(BUILT, &SLOW_ADD[1..], &[FIRST, SECOND]));
 }
 
 #[test]
@@ -71,7 +66,7 @@ fn so_they_are_among_any_three_writers() {
         holds(ordering(BUILT, &writers, &[BOTH]));
     }
     for writers in [ON_RECORD, ON_COUNTER].into_iter().flat_map(|it| every(3, ON_COUNTER, it)) {
-        holds_for_counters(&writers, &[BOTH]);
+        holds(ordering(BUILT, &writers, &[BOTH]));
     }
 }
 
@@ -83,7 +78,7 @@ fn so_they_are_beside_a_second_reader() {
             holds(ordering(BUILT, &writers, &[BOTH, second]));
         }
         for writers in every(2, ON_COUNTER, ON_RECORD) {
-            holds_for_counters(&writers, &[BOTH, second]);
+            holds(ordering(BUILT, &writers, &[BOTH, second]));
         }
     }
 }
@@ -106,8 +101,10 @@ fn an_absence_among_several_keys_must_be_checked_twice() {
 }
 
 #[test]
-fn the_time_of_a_read_cannot_come_from_the_readers_clock() {
-    fails(ordering(Rules { that_time_is_probed: false, ..BUILT }, &[[Add, Skip]], &[FIRST]), STALE);
+fn a_check_that_reads_a_counter_must_be_repeated_if_it_involves_another_shard() {
+    let once = Rules { such_checks_are_repeated: false, ..BUILT };
+    fails(ordering(once, &ONE_ADD_EACH, &[BOTH]), UNTIMELY);
+    fails(ordering(once, &[[Skip, Put], [Add, Skip], [Skip, Put]], &[BOTH]), UNTIMELY);
 }
 
 #[test]
@@ -117,9 +114,11 @@ fn records_cannot_be_read_at_a_time_since_stamps_do_not_follow_real_time() {
 }
 
 #[test]
-fn a_busy_counter_is_not_strict_beside_a_slow_clock_even_if_adds_are_voted_in_order() {
-    fails(ordering(BUILT, &[[Add, Skip], [Add, Skip]], &[FIRST]), UNTIMELY);
-    let in_order = Rules { adds_are_voted_in_order: true, ..BUILT };
+fn nor_can_counters_even_if_adds_are_voted_in_order() {
+    let at_a_time =
+        Rules { counters_are_read_at_a_time: true, checks_read_counters: false, ..BUILT };
+    fails(ordering(at_a_time, &[[Add, Skip], [Add, Skip]], &[FIRST]), UNTIMELY);
+    let in_order = Rules { adds_are_voted_in_order: true, ..at_a_time };
     holds(ordering(in_order, &[[Add, Skip], [Add, Skip]], &[FIRST]));
     fails(ordering(in_order, &SLOW_ADD, &[FIRST]), UNTIMELY);
 }

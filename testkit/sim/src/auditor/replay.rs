@@ -33,15 +33,6 @@ impl Case {
         self.parts.values().flat_map(|part| &part.items)
     }
 
-    /// A reader comes after every write of its keys that could be proved when it began.
-    fn check_seen_by(&self, Checked { check, began, .. }: &Checked) {
-        let is_read = |item: &Item| check.reads.iter().any(|read| read.key == item.key);
-        let is_due = self.decided.is_some_and(|(_, since)| since < *began)
-            && self.items().any(|item| item.write.is_some() && is_read(item));
-        let stamp = trace::stamp(self.header.stamp());
-        assert!(!is_due || self.header.ts() <= check.at, "a reader has missed {stamp}");
-    }
-
     /// The rules of the three tables that every world has, stated apart from the code's.
     fn check_authority(&self) {
         let (stamp, mut net) = (trace::stamp(self.header.stamp()), 0i128);
@@ -87,7 +78,18 @@ impl Auditor {
     }
 
     /// Keeps a check that has passed for [`replay`](Self::replay).
-    pub fn cleared(&mut self, check: Check, began: Timestamp, ended: Timestamp) {
+    pub fn cleared(
+        &mut self,
+        mut check: Check,
+        counters: &BTreeMap<Key, Entry>,
+        began: Timestamp,
+        ended: Timestamp,
+    ) {
+        for key in std::mem::take(&mut check.counters) {
+            let (target, entry) = (Target::Key(key.clone()), &counters[&key]);
+            self.answered(&Query { target, at: None }, &Answer::Entry(entry.clone()));
+            check.reads.push((key, entry.version()));
+        }
         self.observations.checked.push(Checked { check, began, ended });
     }
 
@@ -112,16 +114,14 @@ impl Auditor {
         let committed: Vec<&Case> = self.cases().filter(|case| case.is_committed()).collect();
         committed.iter().for_each(|case| case.check_authority());
         super::trade::check_trade(&committed);
-        let (pinned, strict): (Vec<_>, Vec<_>) = (1..)
-            .zip(&self.observations.checked)
-            .partition(|(_, checked)| checked.check.reads.iter().any(|read| read.pinned));
 
         // A reader comes after the writers of its own time.
         let writers = committed.iter().map(|case| (case.header.ts(), self.as_committed(case)));
-        let readers = strict.into_iter().map(|(id, Checked { check, began, ended })| {
-            let (start_us, end_us, reads) = (began.0, Some(ended.0), self.as_checked(check));
-            (check.at, Committed { id, start_us, end_us, reads, writes: Vec::new() })
-        });
+        let readers =
+            (1..).zip(&self.observations.checked).map(|(id, Checked { check, began, ended })| {
+                let (start_us, end_us, reads) = (began.0, Some(ended.0), self.as_checked(check));
+                (check.at, Committed { id, start_us, end_us, reads, writes: Vec::new() })
+            });
         let mut order: Vec<_> = writers.chain(readers).collect();
         order.sort_by_key(|(ts, _)| *ts);
         let (times, order): (Vec<Timestamp>, Vec<Committed>) = order.into_iter().unzip();
@@ -131,13 +131,7 @@ impl Auditor {
             after: times.partition_point(|ts| *ts < self.charter.end_of(*epoch)),
             reads: vec![as_read(target, answer)],
         });
-        // One that pinned a counter has an exact place, but need not fit into real time.
-        let pinned = pinned.into_iter().map(|(id, checked)| {
-            committed.iter().for_each(|case| case.check_seen_by(checked));
-            let after = times.partition_point(|ts| *ts <= checked.check.at);
-            Snapshot { id, after, reads: self.as_checked(&checked.check) }
-        });
-        let snapshots: Vec<Snapshot> = sealed.chain(pinned).collect();
+        let snapshots: Vec<Snapshot> = sealed.collect();
 
         if let Some(anomaly) = serial::check_serial(&order, &snapshots).first() {
             panic!("the history is not strictly serializable: {anomaly}");
@@ -165,7 +159,7 @@ impl Auditor {
     }
 
     fn as_checked(&self, check: &Check) -> Vec<Read> {
-        self.as_reads(check.reads.iter().map(|read| (&read.key, read.version)), check.scans.iter())
+        self.as_reads(check.reads.iter().map(|(key, version)| (key, *version)), check.scans.iter())
     }
 
     fn as_committed(&self, case: &Case) -> Committed {

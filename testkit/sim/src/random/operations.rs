@@ -51,11 +51,10 @@ pub struct Operation {
     attempt: u32,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
-    /// A reader's time, and when its latest check began.
+    /// A reader's time.
     at: Timestamp,
-    checked_at: Timestamp,
-    /// Whether that time is the replicas' word, so that it may pin counters.
-    pins: bool,
+    /// Whether it leaves its counters to its check.
+    pauses: bool,
     /// If it pays one, that makes its draft.
     bill: Option<Bill>,
 }
@@ -63,20 +62,8 @@ pub struct Operation {
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (at, checked_at, pins, bill) = Default::default();
-        Operation {
-            member,
-            kind,
-            to_read,
-            draft,
-            reading,
-            attempt,
-            unknown,
-            at,
-            checked_at,
-            pins,
-            bill,
-        }
+        let (at, pauses, bill) = Default::default();
+        Operation { member, kind, to_read, draft, reading, attempt, unknown, at, pauses, bill }
     }
 
     fn read(&mut self, key: &Key) {
@@ -296,9 +283,7 @@ impl Run {
         let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
         self.world.set_deadline(operation.member, if self.plan.is_fair { PROMISED } else { hasty });
         operation.draft.scans.clear();
-        if !operation.pins {
-            operation.at = operation.at.max(self.world.clock_of(operation.member));
-        }
+        operation.at = operation.at.max(self.world.clock_of(operation.member));
         for mut target in operation.to_read.clone() {
             if let Target::Counter { at, .. } = &mut target {
                 *at = operation.at;
@@ -328,12 +313,13 @@ impl Run {
         match operation.kind {
             Kind::Reader => {
                 let Draft { reads, scans, .. } = operation.draft.clone();
-                let is_pinned = |key: &&Key| operation.pins && key.as_str().starts_with("acct/");
-                let pinned = reads.keys().filter(is_pinned).cloned().collect();
-                let check = Check::new(operation.at, reads, scans, &pinned);
-                let earlier = std::mem::replace(&mut operation.checked_at, self.world.now());
-                let named = operation.pins.then_some(earlier);
-                self.tickets.insert(self.world.start_check(operation.member, check, named), index);
+                let is_busy = |key: &&Key| operation.pauses && key.as_str().starts_with("acct/");
+                let busy = Vec::from_iter(reads.keys().filter(is_busy).cloned());
+                let mut check = Check::new(operation.at, reads, scans);
+                if !busy.is_empty() {
+                    check = check.reading(busy, &self.plan.setup.timing);
+                }
+                self.tickets.insert(self.world.start_check(operation.member, check), index);
             }
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
@@ -375,14 +361,14 @@ impl Run {
                     self.submit(index);
                 }
             }
-            Done::Checked(Ok(())) if operation.pins => self.coverage.add(Path::PinnedCheckPassed),
-            Done::Checked(Ok(())) => self.coverage.add(Path::CheckPassed),
+            Done::Checked(Ok(_)) if operation.pauses => self.coverage.add(Path::PausedCheckPassed),
+            Done::Checked(Ok(_)) => self.coverage.add(Path::CheckPassed),
             Done::Checked(Err(Doubt::Stale { newest })) => {
                 self.coverage.add(Path::CheckStale);
                 let has_counter =
                     operation.to_read.iter().any(|it| matches!(it, Target::Counter { .. }));
                 operation.at = operation.at.max(newest.unwrap_or_default());
-                operation.pins = has_counter && newest.is_some();
+                operation.pauses = has_counter;
                 operation.attempt += 1;
                 if operation.attempt < ATTEMPTS {
                     self.attempt(index);

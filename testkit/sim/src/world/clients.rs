@@ -28,7 +28,7 @@ enum Asked {
     Settle(Header),
     Read(Query),
     /// With the time at which the transaction began, if that has to be earlier than the check.
-    Check(Check, Option<Timestamp>),
+    Check(Check),
 }
 
 struct Task {
@@ -154,14 +154,8 @@ impl World {
         })
     }
 
-    /// A check that pins counters answers for what was saved before the check that `named` its time.
-    pub fn start_check(
-        &mut self,
-        member: MemberId,
-        check: Check,
-        named: Option<Timestamp>,
-    ) -> Ticket {
-        self.begin(member, Asked::Check(check.clone(), named), |session, deadline| {
+    pub fn start_check(&mut self, member: MemberId, check: Check) -> Ticket {
+        self.begin(member, Asked::Check(check.clone()), |session, deadline| {
             session.check(check, deadline)
         })
     }
@@ -170,10 +164,10 @@ impl World {
     #[track_caller]
     pub fn check(&mut self, member: MemberId, draft: &Draft) -> Result<(), Doubt> {
         let Draft { reads, scans, .. } = draft.clone();
-        let check = Check::new(self.clock_of(member), reads, scans, &Default::default());
-        let ticket = self.start_check(member, check, None);
+        let check = Check::new(self.clock_of(member), reads, scans);
+        let ticket = self.start_check(member, check);
         match self.wait(ticket) {
-            Done::Checked(result) => result,
+            Done::Checked(result) => result.map(drop),
             other => panic!("a check ended in {other:?}"),
         }
     }
@@ -317,8 +311,8 @@ impl World {
                 Done::Read(Ok(Answer::Changes(page))),
             ) => self.auditor.paged(member, query, page),
             (Asked::Read(query), Done::Read(Ok(answer))) => self.auditor.answered(query, answer),
-            (Asked::Check(check, began), Done::Checked(Ok(()))) => {
-                self.auditor.cleared(check.clone(), began.unwrap_or(task.began), self.now);
+            (Asked::Check(check), Done::Checked(Ok(counters))) => {
+                self.auditor.cleared(check.clone(), counters, task.began, self.now);
             }
             _ => {}
         }

@@ -2,6 +2,7 @@
 //! machines that ship. `planted/voting.toml` removes each defence, and names the test that notices.
 
 mod budgets;
+mod busy_counters;
 mod cheating;
 mod crowds;
 mod desertion;

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_commit::{Breadth, Done, Doubt};
+use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::Version::{Absent, Written};
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, Key, KeyRange, Query, Reason, ReplicaId, Request, Scan, ShardId,
-    Stamp, Target, Timestamp, Write, scan_version,
+    Check, Draft, KeyRange, Reason, ReplicaId, Request, Scan, Stamp, Timestamp, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, Ticket, World, client, ms, raw};
@@ -19,11 +18,11 @@ fn is_stale(result: Result<(), Doubt>) -> bool {
 }
 
 fn check_at(at: Timestamp, reads: Draft) -> Check {
-    Check::new(at, reads.reads, reads.scans, &Default::default())
+    Check::new(at, reads.reads, reads.scans)
 }
 
 /// Writers get their proofs, and no replica hears an outcome from them or from a finisher.
-fn hold_outcomes(world: &mut World) -> Rule {
+pub fn hold_outcomes(world: &mut World) -> Rule {
     world.hold_if(|packet| {
         matches!(
             packet.request(),
@@ -43,7 +42,7 @@ fn a_reader_casts_no_vote_and_keeps_no_writer_waiting() {
 
     // This reader never hears back, so whatever it holds it holds for good.
     world.drop_if(|packet| packet.to == client(HONEST));
-    world.start_check(HONEST, check_at(world.now(), draft([(X, x)], [])), None);
+    world.start_check(HONEST, check_at(world.now(), draft([(X, x)], [])));
     world.run_for(ms(5));
     world.run(RIVAL, draft([(X, x)], [(X, put("new"))]));
     assert_eq!((total(&world, Event::ReaderCleared), total(&world, Event::Waited)), (10, 0));
@@ -130,7 +129,7 @@ fn attack_20_a_key_comes_and_goes_between_two_shards_checks() {
         packet.from == client(HONEST) && seats(0).into_iter().any(|replica| packet.is_to(replica))
     });
     let reads = draft([(X, Absent), (FAR, written_by(&first))], []);
-    let reader = world.start_check(HONEST, check_at(world.now(), reads), None);
+    let reader = world.start_check(HONEST, check_at(world.now(), reads));
     world.run_for(ms(5));
 
     // So x is absent only after y has changed, and the two never held together.
@@ -138,56 +137,6 @@ fn attack_20_a_key_comes_and_goes_between_two_shards_checks() {
     world.save(&backdated);
     world.lift(slow);
     assert!(matches!(world.wait(reader), Done::Checked(Err(Doubt::Stale { .. }))));
-    world.settle();
-}
-
-#[test]
-fn a_counter_is_read_while_adds_go_on_and_a_slow_clock_hides_none_that_were_saved() {
-    let (mut world, [.., liar]) = one_shard();
-    world.lie(liar, LiarKind::Stale);
-    world.set_member_clock(HONEST, -500);
-    let [payer, payee] = [RIVAL, HONEST].map(|member| world.account(member, ShardId(0)));
-    let pay = draft([], [(payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1))]);
-    (0..3).for_each(|_| drop(world.run(RIVAL, pay.clone())));
-    let paying = |world: &mut World, ticket| loop {
-        let payment = world.build(RIVAL, &pay);
-        world.start_commit(&payment);
-        world.run_for(ms(2));
-        if let Some(done) = world.done(ticket) {
-            return done.clone();
-        }
-    };
-    let mut read_at = |at, pinned: &[Key], named| {
-        let query = Query { target: Target::Counter { key: payee.clone(), at }, at: None };
-        let read = world.start_read(HONEST, query, Breadth::Wide);
-        let Done::Read(Ok(Answer::Entry(entry))) = paying(&mut world, read) else { panic!() };
-        let reads = [(payee.clone(), entry.version())].into();
-        let check = Check::new(at, reads, Vec::new(), &pinned.iter().cloned().collect());
-        let (began, check) = (world.now(), world.start_check(HONEST, check, named));
-        (entry, paying(&mut world, check), began)
-    };
-
-    let (_, done, began) = read_at(Timestamp::default(), &[], None);
-    let Done::Checked(Err(Doubt::Stale { newest: Some(at) })) = done else { panic!("{done:?}") };
-    let (entry, done, _) = read_at(at, std::slice::from_ref(&payee), Some(began));
-    assert_eq!(done, Done::Checked(Ok(())));
-    assert!(matches!(entry, Entry::Counter { total: 3.., .. }), "{entry:?}");
-    let refusals = |it| world.count(it, Event::VotedAbort) + world.count(it, Event::Waited);
-    assert_eq!(seats(0).map(refusals), [0; 6], "no add was refused, and none waited");
-    world.settle();
-}
-
-#[test]
-fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
-    let (mut world, _) = one_shard();
-    let [payer, payee] = [RIVAL, HONEST].map(|member| world.account(member, ShardId(0)));
-    hold_outcomes(&mut world);
-    world
-        .run(RIVAL, draft([], [(payer.as_str(), Write::Add(-1)), (payee.as_str(), Write::Add(1))]));
-    let reads = [(payee.clone(), Absent)].into();
-    let check = Check::new(world.now(), reads, Vec::new(), &[payee].into());
-    let reader = world.start_check(HONEST, check, None);
-    assert_eq!(world.wait(reader), Done::Checked(Err(Doubt::TooFew)));
     world.settle();
 }
 

@@ -1,0 +1,75 @@
+//! The adds that wait for a reader of their counter.
+//!
+//! A check is cleared only at a moment when no add to its counters is undecided. A busy counter has
+//! no such moment unless the later adds wait. [`Pause`] fixes when they do, and for how long at most.
+
+use std::collections::BTreeMap;
+
+use ledgerline_protocol::{Check, Key, MemberId, Part, Pause, Stamp, Timestamp};
+
+use super::limits::PAUSED_ITEMS;
+
+#[derive(Default)]
+struct Paused {
+    readers: usize,
+    held: Vec<Stamp>,
+}
+
+#[derive(Default)]
+pub(super) struct Pauses {
+    counters: BTreeMap<Pause, BTreeMap<Key, Paused>>,
+    items: BTreeMap<MemberId, usize>,
+    /// The counters that a reader has left. It may be back before anyone looks.
+    left: Vec<(Pause, Key)>,
+}
+
+fn items(check: &Check) -> usize {
+    check.key_count() + check.scans.len()
+}
+
+impl Pauses {
+    pub fn enter(&mut self, reader: MemberId, pause: Pause, check: &Check) -> bool {
+        let taken = self.items.entry(reader).or_default();
+        if *taken + items(check) > PAUSED_ITEMS {
+            return false;
+        }
+        *taken += items(check);
+        let counters = self.counters.entry(pause).or_default();
+        check.counters.iter().for_each(|key| counters.entry(key.clone()).or_default().readers += 1);
+        true
+    }
+
+    pub fn leave(&mut self, reader: MemberId, pause: Pause, check: &Check) {
+        *self.items.get_mut(&reader).expect("it has entered") -= items(check);
+        let counters = self.counters.get_mut(&pause).expect("it has entered");
+        for key in &check.counters {
+            counters.get_mut(key).expect("it has entered").readers -= 1;
+            self.left.push((pause, key.clone()));
+        }
+    }
+
+    /// Until when, at the latest, a part has to wait.
+    pub fn hold(&mut self, stamp: Stamp, part: &Part, clock: Timestamp) -> Option<Timestamp> {
+        let begun = self.counters.iter_mut().take_while(|(pause, _)| pause.begins < stamp.ts);
+        begun.filter(|(pause, _)| clock < pause.ends).find_map(|(pause, counters)| {
+            let (key, _) = part.writes().find(|(key, _)| counters.contains_key(*key))?;
+            counters.get_mut(key)?.held.push(stamp);
+            Some(pause.ends)
+        })
+    }
+
+    /// Ends the pause of each counter that has no reader left, and returns the parts that waited.
+    pub fn take_resumed(&mut self) -> Vec<Stamp> {
+        let mut resumed = Vec::new();
+        for (pause, key) in self.left.drain(..) {
+            let Some(counters) = self.counters.get_mut(&pause) else { continue };
+            if counters.get(&key).is_some_and(|paused| paused.readers == 0) {
+                resumed.extend(counters.remove(&key).into_iter().flat_map(|paused| paused.held));
+            }
+            if counters.is_empty() {
+                self.counters.remove(&pause);
+            }
+        }
+        resumed
+    }
+}

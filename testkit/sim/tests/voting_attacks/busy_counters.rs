@@ -1,0 +1,227 @@
+//! Readers of a counter that is being added to. When a world settles, its auditor holds each of them
+//! to real time.
+
+use std::sync::Arc;
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_commit::{Done, Doubt};
+use ledgerline_protocol::{
+    Check, Draft, Entry, Key, Pause, Reason, Refusal, Request, ShardId, Timestamp, Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, Ticket, World, client, ms, raw};
+
+use crate::readers::hold_outcomes;
+use crate::script::*;
+
+fn balance(world: &World, shard: u16) -> Key {
+    world.account(HONEST, ShardId(shard))
+}
+
+fn payment(world: &World, shard: u16, amount: i64) -> Draft {
+    let (payer, payee) = (world.account(RIVAL, ShardId(shard)), balance(world, shard));
+    draft([], [(payer.as_str(), Write::Add(-amount)), (payee.as_str(), Write::Add(amount))])
+}
+
+/// The next pause that may last for just so long, and that there is time to ask for.
+fn next_pause(world: &World, length_ms: u64) -> Pause {
+    let after = |time| Pause::next(world.charter().timing(), time + ms(20));
+    let mut pauses = std::iter::successors(Some(after(world.now())), |it| Some(after(it.begins)));
+    pauses.find(|it| it.ends.since(it.begins) == ms(length_ms)).unwrap()
+}
+
+fn start_reading(world: &mut World, at: Timestamp, counters: &[Key]) -> Ticket {
+    world.start_check(HONEST, Check { at, counters: counters.to_vec(), ..Check::default() })
+}
+
+fn run_to(world: &mut World, time: Timestamp) {
+    world.run_for(time.since(world.now()));
+}
+
+fn totals(done: Done) -> Result<Vec<i128>, Doubt> {
+    let Done::Checked(result) = done else { panic!("a check ended in {done:?}") };
+    let total = |entry| if let Entry::Counter { total, .. } = entry { total } else { 0 };
+    result.map(|counters| counters.into_values().map(total).collect())
+}
+
+fn is_stale(done: Done) -> bool {
+    matches!(totals(done), Err(Doubt::Stale { .. }))
+}
+
+#[test]
+fn a_counter_is_read_while_adds_go_on_and_they_wait_only_for_those_in_flight() {
+    for kind in [LiarKind::Stale, LiarKind::Forge, LiarKind::Silent] {
+        let (mut world, [honest @ .., liar]) = one_shard();
+        world.lie(liar, kind);
+        let (pay, counters) = (payment(&world, 0, 1), [balance(&world, 0)]);
+        (0..20).for_each(|_| drop(world.run(RIVAL, pay.clone())));
+        let at = next_pause(&world, 50).begins;
+        let reader = start_reading(&mut world, at, &counters);
+        let mut payments = Vec::new();
+        while world.now() < at + ms(20) {
+            let payment = world.build(RIVAL, &pay);
+            payments.push((payment.header.ts(), world.start_commit(&payment)));
+            world.run_for(ms(1));
+        }
+        world.run_for(ms(10));
+
+        let earlier = payments.iter().filter(|(ts, _)| *ts <= at).count() as i128;
+        assert_eq!(totals(world.wait(reader)), Ok(vec![20 + earlier]));
+        assert!(
+            payments.iter().all(|(_, it)| matches!(world.done(*it), Some(Done::Committed { .. })))
+        );
+        assert!(honest.iter().all(|it| world.count(*it, Event::HeldBack) > 0));
+        world.settle();
+    }
+}
+
+#[test]
+fn attack_20_a_slow_clock_puts_an_add_before_one_that_was_saved_first() {
+    let (mut world, [.., liar]) = one_shard();
+    world.lie(liar, LiarKind::Stale);
+    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let slow = world.hold_if(|packet| packet.from == client(HONEST));
+    run_to(&mut world, at);
+    let reader = start_reading(&mut world, at, &counters);
+    world.run_for(ms(1));
+
+    // As of the reader's time, the counter holds the second of these without the first.
+    world.run(RIVAL, payment(&world, 0, 1));
+    world.run_for(ms(5));
+    let backdated = world.build_at(RIVAL, &payment(&world, 0, 10), at - ms(1));
+    world.save(&backdated);
+    world.lift(slow);
+    let done = world.wait(reader);
+    world.settle();
+    assert!(is_stale(done));
+}
+
+#[test]
+fn attack_20_an_add_slips_in_before_a_counter_that_was_read() {
+    let (mut world, _) = one_shard();
+    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let reader = start_reading(&mut world, at, &counters);
+    assert_eq!(totals(world.wait(reader)), Ok(vec![0]));
+    let backdated = world.build_at(RIVAL, &payment(&world, 0, 10), at - ms(1));
+    assert_eq!(world.abort_reason(&backdated), Reason::Overtaken);
+    world.settle();
+}
+
+#[test]
+fn attack_20_two_shards_counters_are_read_at_different_moments() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (pause, counters) = (next_pause(&world, 50), [0, 1].map(|it| balance(&world, it)));
+    let slow = world.hold_if(|packet| {
+        packet.from == client(HONEST) && seats(1).into_iter().any(|replica| packet.is_to(replica))
+    });
+    run_to(&mut world, pause.ends - ms(3));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    world.run_for(ms(3));
+
+    // The first shard has answered without this, and the second would answer with the next.
+    world.run(RIVAL, payment(&world, 0, 1));
+    world.run_for(ms(3));
+    let backdated = world.build_at(RIVAL, &payment(&world, 1, 10), pause.begins - ms(1));
+    world.save(&backdated);
+    world.lift(slow);
+    let done = world.wait(reader);
+    world.settle();
+    assert!(is_stale(done));
+}
+
+#[test]
+fn two_shards_busy_counters_are_read_together() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (at, counters) = (next_pause(&world, 50).begins, [0, 1].map(|it| balance(&world, it)));
+    let reader = start_reading(&mut world, at, &counters);
+    while world.done(reader).is_none() {
+        for shard in 0..2 {
+            let payment = world.build_at(RIVAL, &payment(&world, shard, 1), world.now() + ms(2));
+            world.start_commit(&payment);
+        }
+        world.run_for(ms(1));
+    }
+    let read = totals(world.wait(reader)).unwrap();
+    assert!(read[0] > 0 && read[0] == read[1], "{read:?}");
+    world.settle();
+}
+
+#[test]
+fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
+    let (mut world, _) = one_shard();
+    hold_outcomes(&mut world);
+    world.run(RIVAL, payment(&world, 0, 1));
+    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let reader = start_reading(&mut world, at, &counters);
+    assert!(is_stale(world.wait(reader)));
+    world.settle();
+}
+
+#[test]
+fn an_add_whose_part_is_withheld_does_not_keep_a_counter_from_being_read() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    run_to(&mut world, pause.begins - ms(20));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    let payer = world.account(ATTACKER, ShardId(1));
+    let pay = draft([], [(payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1))]);
+    let withheld = world.build_at(ATTACKER, &pay, pause.begins);
+    seats(0).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&withheld)));
+    assert_eq!(totals(world.wait(reader)), Ok(vec![0]));
+    world.settle();
+}
+
+#[test]
+fn nor_does_one_that_is_hidden_from_two_replicas() {
+    let (mut world, [shown @ .., _, _]) = one_shard();
+    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    run_to(&mut world, at - ms(20));
+    let reader = start_reading(&mut world, at, &counters);
+    let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);
+    shown.into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&hidden)));
+    assert_eq!(totals(world.wait(reader)), Ok(vec![1]));
+    world.settle();
+}
+
+/// They ask for every pause, and for times in between, and never come back for their second round.
+#[test]
+fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
+    let (mut world, all) = one_shard();
+    let (pay, counters) = (payment(&world, 0, 1), vec![balance(&world, 0)]);
+    let start = next_pause(&world, 250).begins;
+    run_to(&mut world, start - ms(20));
+    for tag in 0..100 {
+        let check = Arc::new(Check {
+            at: start + ms(10 * tag),
+            counters: counters.clone(),
+            ..Check::default()
+        });
+        for to in all {
+            world.send(raw(HONEST), to, Request::Check { tag, round: 1, check: check.clone() });
+        }
+    }
+    run_to(&mut world, start);
+    let pay_once = |_| {
+        let payment = world.build_at(RIVAL, &pay, world.now() + ms(5));
+        let ticket = world.start_commit(&payment);
+        world.run_for(ms(10));
+        ticket
+    };
+    let payments = Vec::from_iter((0..100).map(pay_once));
+    world.run_for(ms(20));
+    let has_waited = |ticket: &&Ticket| match world.done(**ticket) {
+        Some(Done::Committed { held_up, fast: true, .. }) => *held_up,
+        other => panic!("a payment ended in {other:?}"),
+    };
+    assert_eq!(payments.iter().filter(has_waited).count(), 40);
+    world.settle();
+}
+
+#[test]
+fn only_a_counter_can_be_paused() {
+    let (mut world, [a, ..]) = one_shard();
+    let at = next_pause(&world, 50).begins;
+    let check = Arc::new(Check { at, counters: vec![X.into()], ..Check::default() });
+    let replies = world.ask(raw(ATTACKER), a, Request::Check { tag: 0, round: 1, check });
+    assert_eq!(refusal(&replies), Some(Refusal::Invalid));
+}
