@@ -3,7 +3,8 @@
 //! It is the client's whole answer to overload. An attempt takes a slot in a shard before it first
 //! reads from it or sends to it, and keeps its slots until it is decided. One that finds a shard full
 //! waits in line, and is shed if it waits too long. So only what was never sent is shed, and what is
-//! sent meets queues that are short enough for it to finish.
+//! sent meets queues that are short enough for it to finish. One that replicas keep waiting for a key
+//! is no load on them, so it gives up its slots.
 //!
 //! A limit follows its round trips. Each that is quicker than the target adds up to one slot,
 //! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
@@ -40,6 +41,12 @@ const SHORT_WAIT: Duration = Duration::from_millis(200);
 /// An attempt that is this old gives up its slots. It may be stuck in one shard, or in its closure,
 /// and must not close the others.
 const SLOT_LASTS: Duration = Duration::from_secs(1);
+
+/// An attempt is sent only with time for so many round trips as slow as the slowest of late. But no
+/// more is asked for than half of a call's usual time, and that fades by so much in each second.
+const RESERVED_ROUND_TRIPS: u32 = 8;
+const LONGEST_RESERVE: Duration = Duration::from_millis(2_500);
+const RESERVE_FADES_BY: u32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct ConcurrencyLimit(Arc<Mutex<State>>);
@@ -83,13 +90,15 @@ impl Scope {
 }
 
 /// Given out in order of admission.
-type Ticket = u64;
+pub(crate) type Ticket = u64;
 
 struct State {
     /// By [`Scope::place`].
     gates: Vec<Gate>,
     admitted: BTreeMap<Ticket, (Instant, BTreeSet<Scope>)>,
     last_ticket: Ticket,
+    /// The time that an attempt needs after it is sent, and when that was so.
+    reserve: (Duration, Instant),
 }
 
 /// The limit of one scope, and those who wait for it.
@@ -126,9 +135,19 @@ impl ConcurrencyLimit {
         Arc::new(Slots { limit: self.clone(), priority: Priority { rank, ticket: None }.into() })
     }
 
+    /// Gives an attempt's slots to others. It asks again for any that it goes on to need.
+    pub fn release(&self, ticket: Ticket) {
+        self.lock().release(ticket, Instant::now());
+    }
+
     /// Notes a round trip that no other transaction held up.
     pub fn observe(&self, scope: Scope, took: Duration) {
-        self.lock().gate(scope).observe(took, Instant::now());
+        self.lock().observe(scope, took, Instant::now());
+    }
+
+    /// How long an attempt that is sent now may take to be decided, for all that the queues show.
+    pub fn reserve(&self) -> Duration {
+        self.lock().reserve(Instant::now())
     }
 
     /// Lets quick reads raise the limits, or attempts that are slow in their closures would fill them
@@ -146,7 +165,7 @@ impl ConcurrencyLimit {
 
 impl Slots {
     /// Adds a slot in each of `shards` where it has none, waiting for no longer than `patience`.
-    pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
+    pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<Ticket, Outage> {
         let give_up = tokio::time::Instant::now() + patience;
         let mut priority = self.priority.lock().await;
         let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
@@ -164,14 +183,19 @@ impl Slots {
             },
         };
         *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
-        Ok(())
+        Ok(ticket)
+    }
+
+    /// Its ticket, unless it is waiting in line or has never had one.
+    pub fn ticket(&self) -> Option<Ticket> {
+        self.priority.try_lock().ok()?.ticket
     }
 }
 
 impl Drop for Slots {
     fn drop(&mut self) {
         if let Some(ticket) = self.priority.get_mut().ticket {
-            self.limit.lock().release(ticket, Instant::now());
+            self.limit.release(ticket);
         }
     }
 }
@@ -180,7 +204,21 @@ impl State {
     fn new(shards: usize) -> State {
         let whole = Gate { floor: WHOLE_FLOOR, ..Gate::default() };
         let gates = [whole].into_iter().chain((0..shards).map(|_| Gate::default())).collect();
-        State { gates, admitted: BTreeMap::new(), last_ticket: 0 }
+        let reserve = (Duration::ZERO, Instant::now());
+        State { gates, admitted: BTreeMap::new(), last_ticket: 0, reserve }
+    }
+
+    fn reserve(&self, now: Instant) -> Duration {
+        let (reserve, as_of) = self.reserve;
+        reserve.saturating_sub((now - as_of) / RESERVE_FADES_BY)
+    }
+
+    fn observe(&mut self, scope: Scope, took: Duration, now: Instant) {
+        let queued = self.gate(scope).observe(took, now);
+        if scope == Scope::Whole {
+            let needed = (queued * RESERVED_ROUND_TRIPS).min(LONGEST_RESERVE);
+            self.reserve = (self.reserve(now).max(needed), now);
+        }
     }
 
     fn gate(&mut self, scope: Scope) -> &mut Gate {
@@ -295,7 +333,8 @@ impl Gate {
         })
     }
 
-    fn observe(&mut self, took: Duration, now: Instant) {
+    /// Says how much of the round trip was spent in queues.
+    fn observe(&mut self, took: Duration, now: Instant) -> Duration {
         let (distance, as_of) = self.distance.unwrap_or((took, now));
         let distance = (distance + (now - as_of) / DISTANCE_DRIFT).min(took).min(FARTHEST);
         self.distance = Some((distance, now));
@@ -307,6 +346,7 @@ impl Gate {
         } else {
             self.raise(slack);
         }
+        took - distance
     }
 
     fn raise(&mut self, by: f64) {
@@ -336,7 +376,7 @@ mod tests {
     fn overloaded(now: Instant) -> (State, Ticket) {
         let mut state = State::new(2);
         for took in [ms(1), ms(1_000)] {
-            state.gates.iter_mut().for_each(|shard| shard.observe(took, now));
+            state.gates.iter_mut().for_each(|shard| _ = shard.observe(took, now));
         }
         let ticket = state.join(NEW, &[A], now).unwrap();
         (state, ticket)
@@ -408,9 +448,20 @@ mod tests {
     }
 
     #[test]
+    fn the_time_kept_for_an_outcome_follows_the_queues_and_not_the_distance() {
+        let (mut state, now) = (State::new(1), Instant::now());
+        let mut reserve_after = |took| {
+            state.observe(Scope::Whole, ms(took), now);
+            state.reserve(now).as_millis()
+        };
+        assert_eq!([250, 350, 250, 9_000].map(&mut reserve_after), [0, 800, 800, 2_500]);
+        assert_eq!(state.reserve(now + ms(10_000)), Duration::ZERO);
+    }
+
+    #[test]
     fn a_limit_that_is_not_used_does_not_grow() {
         let shard = &mut Gate::default();
-        (0..1_000).for_each(|_| shard.observe(ms(1), Instant::now()));
+        (0..1_000).for_each(|_| _ = shard.observe(ms(1), Instant::now()));
         assert_eq!(shard.limit, HEADROOM);
     }
 }

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use crate::chain::SharedChain;
 use crate::clock::Clock;
+use crate::concurrency::{ConcurrencyLimit, Ticket};
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -55,7 +56,13 @@ pub(crate) fn in_time(deadline: Timestamp) -> Result<(), Error> {
 }
 
 type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
-type Waiter = Box<dyn FnOnce(Result<Done, Error>) + Send>;
+
+/// Whoever has started a task.
+struct Waiter {
+    tell: Box<dyn FnOnce(Result<Done, Error>) + Send>,
+    /// For its slots, which go to others if the task has to wait for a key.
+    ticket: Option<Ticket>,
+}
 
 /// The way to a driver, which runs until every handle is dropped and its work is done.
 pub(crate) struct Handle {
@@ -67,27 +74,10 @@ impl Handle {
     pub fn spawn(
         chain: &Arc<SharedChain>,
         clock: &Arc<Clock>,
+        concurrency: &ConcurrencyLimit,
         key: &SecretKey,
     ) -> Result<Handle, Error> {
-        let charter = chain.newest();
-        let endpoint =
-            Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
-        // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
-        #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
-        let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
-            .map_err(|error| Error::Setup(error.to_string()))?;
-        let driver = Driver {
-            chain: chain.clone(),
-            clock: clock.clone(),
-            endpoint,
-            session: Session::new(charter.clone(), rand::random()),
-            verifier: Verifier::new(charter.clone(), rand::random()),
-            cadence: Cadence::new(LONGEST_ROUND),
-            waiters: HashMap::default(),
-            rejections: BTreeMap::new(),
-            events: Vec::new(),
-            verifications: Arc::default(),
-        };
+        let driver = Driver::new(chain, clock, concurrency, key)?;
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
         let verifications = driver.verifications.clone();
         tokio::spawn(driver.run(queue));
@@ -119,6 +109,7 @@ impl Handle {
     /// is left stalled. If the driver stops first, a started task's result is [`Outage::Stopped`].
     pub async fn run<T: Send + 'static>(
         &self,
+        ticket: Option<Ticket>,
         start: impl FnOnce(&mut Session, Timestamp) -> Result<(Tag, T), Error> + Send + 'static,
     ) -> Result<(Result<Done, Error>, T), Error> {
         let (sender, receiver) = oneshot::channel();
@@ -130,8 +121,8 @@ impl Handle {
             };
             match started {
                 Ok((tag, kept)) => {
-                    let waiter = move |done| drop(sender.send(Ok((done, kept))));
-                    driver.waiters.insert(tag, Box::new(waiter));
+                    let tell = Box::new(move |done| drop(sender.send(Ok((done, kept)))));
+                    driver.waiters.insert(tag, Waiter { tell, ticket });
                 }
                 Err(error) => drop(sender.send(Err(driver.explain(error)))),
             }
@@ -145,7 +136,7 @@ impl Handle {
         &self,
         start: impl FnOnce(&mut Session) -> Tag + Send + 'static,
     ) -> Result<Done, Error> {
-        self.run(|session, _| Ok((start(session), ()))).await?.0
+        self.run(None, |session, _| Ok((start(session), ()))).await?.0
     }
 
     /// A stopped driver drops the command, which its caller sees as a closed channel.
@@ -157,6 +148,7 @@ impl Handle {
 struct Driver {
     chain: Arc<SharedChain>,
     clock: Arc<Clock>,
+    concurrency: ConcurrencyLimit,
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,
@@ -169,10 +161,38 @@ struct Driver {
 }
 
 impl Driver {
+    fn new(
+        chain: &Arc<SharedChain>,
+        clock: &Arc<Clock>,
+        concurrency: &ConcurrencyLimit,
+        key: &SecretKey,
+    ) -> Result<Driver, Error> {
+        let charter = chain.newest();
+        let endpoint =
+            Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
+        // Its successor is `unsafe` only to insist that the descriptor stays open and the same.
+        #[expect(deprecated, reason = "an endpoint owns one descriptor for life")]
+        let endpoint = AsyncFd::with_interest(endpoint, Interest::READABLE)
+            .map_err(|error| Error::Setup(error.to_string()))?;
+        Ok(Driver {
+            chain: chain.clone(),
+            clock: clock.clone(),
+            concurrency: concurrency.clone(),
+            endpoint,
+            session: Session::new(charter.clone(), rand::random()),
+            verifier: Verifier::new(charter.clone(), rand::random()),
+            cadence: Cadence::new(LONGEST_ROUND),
+            waiters: HashMap::default(),
+            rejections: BTreeMap::new(),
+            events: Vec::new(),
+            verifications: Arc::default(),
+        })
+    }
+
     async fn run(mut self, mut queue: mpsc::Receiver<Command>) -> io::Result<()> {
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut commands = Vec::new();
-        let mut is_open = true;
+        let (mut is_open, mut is_behind) = (true, false);
         while is_open || !self.waiters.is_empty() {
             let wake = self.next_wake();
             let is_due = wake.is_some_and(|wake| wake <= Instant::now());
@@ -200,8 +220,9 @@ impl Driver {
             let next_round = self.cadence.next_round(began, messages);
             let rests = next_round >= began + SHORTEST_REST;
             let mut done = self.step(&mut queue, &mut commands);
-            if rests && !done.is_empty() {
-                // What the callers do next would otherwise wait out the whole rest.
+            // What the callers do next would otherwise wait out the whole rest. But a thread that is
+            // behind would keep our requests unsent for long, and then time them out unheard.
+            if rests && !done.is_empty() && !is_behind {
                 self.report(done);
                 tokio::task::yield_now().await;
                 done = self.step(&mut queue, &mut commands);
@@ -210,7 +231,9 @@ impl Driver {
             self.report(done);
             if rests {
                 timer.as_mut().reset(next_round.into());
+                let due = next_round.max(std::time::Instant::now());
                 timer.as_mut().await;
+                is_behind = due.elapsed() > 2 * LONGEST_ROUND;
             }
         }
         Ok(())
@@ -277,6 +300,8 @@ impl Driver {
             });
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
+        let held = step.held.iter().filter_map(|tag| self.waiters.get_mut(tag)?.ticket.take());
+        held.for_each(|ticket| self.concurrency.release(ticket));
         self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
         step.done
     }
@@ -294,7 +319,7 @@ impl Driver {
                     self.session.finish(header.clone(), Goal::Outcome, until);
                 }
             }
-            waiter(result);
+            (waiter.tell)(result);
         }
     }
 
@@ -318,6 +343,58 @@ impl Drop for Driver {
     fn drop(&mut self) {
         self.endpoint.get_mut().flush();
         self.endpoint.get_mut().flush_deferred(None);
-        self.waiters.drain().for_each(|(_, waiter)| waiter(Err(Outage::Stopped.into())));
+        self.waiters.drain().for_each(|(_, it)| (it.tell)(Err(Outage::Stopped.into())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+    use ledgerline_commit::Breadth;
+    use ledgerline_protocol::{Query, Reply, ShardId, Target};
+    use ledgerline_samples::{charter, key, payment, replica};
+
+    use super::*;
+    use crate::concurrency::Rank;
+
+    const LONG: Duration = Duration::from_secs(60);
+
+    /// Fills shard 0's limit, and has one attempt `start` a task that replicas say they are keeping.
+    async fn assert_makes_way(start: fn(&mut Session) -> Tag, kept: fn(Tag) -> Reply) {
+        let (chain, limit) =
+            (Arc::new(SharedChain::new(charter().clone())), ConcurrencyLimit::new(2));
+        let mut driver = Driver::new(&chain, &Arc::default(), &limit, &key("m0")).unwrap();
+        let attempts = [(); 9].map(|()| limit.slots(Rank::New));
+        for slots in &attempts[..8] {
+            slots.cover(&[ShardId(0)], LONG).await.unwrap();
+        }
+        let mut next = Box::pin(attempts[8].cover(&[ShardId(0)], LONG));
+        assert!(poll!(&mut next).is_pending());
+
+        let (tag, (_, mut queue)) = (start(&mut driver.session), mpsc::channel(1));
+        driver.waiters.insert(tag, Waiter { tell: Box::new(drop), ticket: attempts[0].ticket() });
+        driver.step(&mut queue, &mut Vec::new());
+        // The first may be a liar.
+        for seat in 0..6 {
+            driver.session.receive(replica(0, seat), kept(tag));
+            driver.step(&mut queue, &mut Vec::new());
+            assert!(seat > 0 || driver.waiters[&tag].ticket.is_some());
+        }
+        assert!(poll!(&mut next).is_ready());
+    }
+
+    #[tokio::test]
+    async fn a_read_that_waits_for_a_key_gives_its_slots_to_others() {
+        let read = |session: &mut Session| {
+            let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+            session.read(query, Breadth::Narrow, now() + LONG)
+        };
+        assert_makes_way(read, |tag| Reply::Parked { tag }).await;
+    }
+
+    #[tokio::test]
+    async fn a_commit_that_waits_for_a_key_gives_its_slots_to_others() {
+        let blocked = |_| Reply::Blocked { id: payment().header.id(), by: None };
+        assert_makes_way(|session| session.commit(payment(), now() + LONG), blocked).await;
     }
 }

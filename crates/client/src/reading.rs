@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use ledgerline_commit::{Breadth, Done, ReadError};
+use ledgerline_commit::{Breadth, Done, ReadError, Session};
 use ledgerline_protocol::{
     Answer, Entry, Epoch, Key, KeyRange, Query, Refusal, Row, Target, Timestamp, Value, Violation,
     limits,
 };
 
+use crate::concurrency::Ticket;
 use crate::driver::{in_time, now};
 use crate::{Client, Error, Expiry};
 
@@ -20,6 +21,8 @@ pub(crate) struct Reading {
     pub counters_as_of: Option<Timestamp>,
     pub deadline: Timestamp,
     pub recall: Recall,
+    /// For the slots that it is made under.
+    pub ticket: Option<Ticket>,
 }
 
 /// Which of the records that the client remembers will do in place of a read.
@@ -40,6 +43,7 @@ impl Reading {
             counters_as_of: None,
             deadline: now() + timeout,
             recall: Recall::Nothing,
+            ticket: None,
         }
     }
 }
@@ -82,10 +86,12 @@ impl Client {
     }
 
     pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
-        let Reading { breadth, at, deadline, .. } = reading;
+        let Reading { breadth, at, deadline, ticket, .. } = reading;
         in_time(deadline)?;
         let query = Query { target, at };
-        match self.driver().ask(move |session| session.read(query, breadth, deadline)).await? {
+        let start =
+            move |session: &mut Session, _| Ok((session.read(query, breadth, deadline), ()));
+        match self.driver().run(ticket, start).await?.0? {
             Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
                 Err(Error::Expired(Expiry::Snapshot))
             }

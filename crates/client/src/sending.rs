@@ -32,15 +32,19 @@ impl Client {
     }
 
     /// Has the driver `build` a transaction at the last moment, so that its timestamp is fresh.
+    /// It does not after `send_by`, however long the way to it has taken.
     /// The driver keeps the `slots` until the end, even if this future is dropped.
     pub(crate) async fn send(
         &self,
         slots: Arc<Slots>,
+        send_by: Timestamp,
         deadline: Timestamp,
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
     ) -> Result<Commit, Setback> {
-        in_time(deadline)?;
+        in_time(send_by)?;
+        let ticket = slots.ticket();
         let start = move |session: &mut Session, now| {
+            in_time(send_by).map_err(|_| Outage::Overloaded)?;
             let submission = build(session, now)?;
             let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
             match lost {
@@ -49,7 +53,7 @@ impl Client {
             }
         };
         let sent_at = Instant::now();
-        let (done, (submission, _slots)) = self.driver().run(start).await?;
+        let (done, (submission, _slots)) = self.driver().run(ticket, start).await?;
         self.adjust_limits(&submission, &done, sent_at.elapsed());
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {

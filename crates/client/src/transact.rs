@@ -154,7 +154,7 @@ impl Client {
     {
         let mut run = Run::new(self, &options);
         loop {
-            let transaction = run.begin();
+            let transaction = run.begin()?;
             let result = work(transaction.clone()).await;
             let mut rw_set = run.end(&transaction, result.is_ok());
             if result.is_ok() {
@@ -220,7 +220,9 @@ impl Client {
             let shards = submission.header.shards().filter(|it| self.charter().has_shard(*it));
             let slots = self.concurrency().slots(Rank::Begun);
             slots.cover(&Vec::from_iter(shards), sent_by.since(now())).await?;
-            let sent = self.send(slots, deadline, |_, _| Ok(submission)).await;
+            let sent = self
+                .send(slots, sent_by + QUORUM_AWAITED_FOR, deadline, |_, _| Ok(submission))
+                .await;
             match sent.map_err(|setback| setback.error) {
                 // Nothing was sent, and an idle client may not have noticed that the shard is back.
                 Err(Error::Unavailable(Outage::NoQuorum(shard)))

@@ -108,7 +108,7 @@ impl Transaction {
     /// they were before this transaction.
     pub async fn read_range(&self, range: KeyRange, limit: usize) -> Result<RangeRead, Error> {
         let target = Target::Range { range: range.clone().into(), limit: 1 };
-        let read = self.0.client.fetch_range(range, limit, self.0.reading);
+        let read = |reading| self.0.client.fetch_range(range, limit, reading);
         let found = self.limited(target, read).await?;
         let scan = Scan { range: found.range.clone(), version: scan_version(&found.rows) };
         let mut rw_set = self.rw_set();
@@ -175,7 +175,7 @@ impl Transaction {
             }
             None => {
                 let known = cache.stamp(&key);
-                let read = self.0.client.read_entry(key.clone(), self.0.reading);
+                let read = |reading| self.0.client.read_entry(key.clone(), reading);
                 let entry = self.limited(Target::Key(key.clone()), read).await?;
                 // An answer that our own write has overtaken does not show the cache to be stale.
                 if cache.stamp(&key) == known {
@@ -188,19 +188,20 @@ impl Transaction {
     }
 
     /// Makes a `read` of `target` under the concurrency limit.
-    async fn limited<T>(
+    async fn limited<T, Read: Future<Output = Result<T, Error>>>(
         &self,
         target: Target,
-        read: impl Future<Output = Result<T, Error>>,
+        read: impl FnOnce(Reading) -> Read,
     ) -> Result<T, Error> {
         let Shared { client, reading, slots, .. } = &*self.0;
         // A target that has no shard is denied by the read itself.
         let (Some(slots), Ok(shard)) = (slots.upgrade(), target.shard(client.charter())) else {
-            return self.note(read.await);
+            return self.note(read(*reading).await);
         };
-        self.note(slots.cover(&[shard], reading.deadline.since(now())).await.map_err(Error::from))?;
+        let covered = slots.cover(&[shard], reading.deadline.since(now())).await;
+        let ticket = Some(self.note(covered.map_err(Error::from))?);
         let asked_at = Instant::now();
-        let answer = self.note(read.await)?;
+        let answer = self.note(read(Reading { ticket, ..*reading }).await)?;
         client.concurrency().observe_read(shard, asked_at.elapsed());
         Ok(answer)
     }

@@ -117,7 +117,7 @@ impl Read {
     }
 
     /// Whether an honest replica is waiting for a write. Then the others would too, if asked.
-    fn is_held(&self) -> bool {
+    pub fn is_held(&self) -> bool {
         let is_parked = |exchange: &&Exchange| exchange.pending && exchange.parked;
         self.exchanges.iter().filter(is_parked).count() >= VOUCH
     }

@@ -36,6 +36,9 @@ pub struct Step {
     /// To be sent in this order, before `done` is acted on. Any of them may be lost.
     pub requests: Vec<(ReplicaId, Request)>,
     pub done: Vec<(Tag, Done)>,
+    /// Tasks that an honest replica is keeping until another transaction is decided. Each may be
+    /// named in many steps.
+    pub held: Vec<Tag>,
 }
 
 enum Machine {
@@ -61,6 +64,14 @@ impl Machine {
             Machine::Read(read) => read.advance(context).map(Done::Read),
             Machine::Check(checker) => checker.advance(context).map(Done::Checked),
             Machine::Lookup(lookup) => lookup.advance(context),
+        }
+    }
+
+    fn is_held(&self) -> bool {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.is_held(),
+            Machine::Read(read) => read.is_held(),
+            Machine::Check(_) | Machine::Lookup(_) => false,
         }
     }
 
@@ -399,7 +410,7 @@ impl Session {
     pub fn step(&mut self, now: Timestamp, verifier: &mut Verifier) -> Step {
         self.last_step = now;
         let requests = std::mem::take(&mut self.announcements.owed);
-        let mut step = Step { requests, done: std::mem::take(&mut self.rejected) };
+        let mut step = Step { requests, done: std::mem::take(&mut self.rejected), held: vec![] };
         step.requests.extend(self.follower.ask(now, &self.charter));
         if verifier.charter().version() < self.charter.version() {
             verifier.follow(self.charter.clone());
@@ -434,8 +445,11 @@ impl Session {
 
         for tag in self.stirred.drain(..) {
             let Some(task) = self.tasks.get_mut(&tag) else { continue };
-            let done = task.advance(tag, &mut self.timers, &mut context);
-            step.done.extend(done.map(|done| (tag, done)));
+            match task.advance(tag, &mut self.timers, &mut context) {
+                Some(done) => step.done.push((tag, done)),
+                None if task.machine.is_held() => step.held.push(tag),
+                None => {}
+            }
         }
         for replica in context.scores.probe(now) {
             context.send(replica, Request::Health { tag: PROBE });

@@ -483,6 +483,31 @@ async fn an_unknown_outcome_reaches_each_call_at_its_own_deadline_and_the_batch_
     assert_eq!((last.value, read(&client, HOT).await), (expected, Some(expected.to_string())));
 }
 
+#[tokio::test]
+async fn a_batch_is_not_sent_with_a_call_that_has_no_time_to_hear_the_outcome() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let line = Line::held(&client).await;
+    let timeout = Duration::from_secs(5);
+    let (nearly_over, has_run) = (Instant::now() + timeout.mul_f64(0.8), AtomicU32::new(0));
+    let brief = line.add(Options { timeout, ..batched() }, count).await;
+    let dawdle = move |transaction| {
+        let is_turn = has_run.fetch_add(1, Ordering::Relaxed) > 0;
+        async move {
+            if is_turn {
+                tokio::time::sleep_until(nearly_over.into()).await;
+            }
+            count(transaction).await
+        }
+    };
+    let patient = line.add(batched(), dawdle).await;
+    line.release();
+
+    let error = brief.await.unwrap().unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_) | Error::Conflict), "{error:?}");
+    assert_counted(&client, &all_saved([patient]).await).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn clients_that_race_with_batches_lose_no_update() {
     let cluster = start(1);

@@ -7,7 +7,7 @@ use ledgerline_client::{Error, Options, Outage, Transaction};
 use tokio::sync::Barrier;
 
 use crate::common::replica;
-use crate::{patient, put, read, run, start, write};
+use crate::{patient, put, read, run, start, until, write};
 
 fn key(number: usize) -> String {
     format!("rec/r0/g{number}/x")
@@ -64,4 +64,37 @@ async fn what_is_sent_to_a_slow_shard_is_finished_and_what_is_shed_has_no_effect
         assert!(result.as_ref().err().is_none_or(|error| *error == shed), "{result:?}");
         assert_eq!(read(client, &key(number)).await.is_some(), result.is_ok());
     }
+}
+
+/// The call is on its way to the driver when their thread stops for most of its time.
+#[tokio::test]
+async fn a_call_that_reaches_the_driver_late_is_not_sent() {
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    put(client, "rec/r0/g/first", "so that the clock has been checked").await;
+    let options = Options { timeout: Duration::from_secs(5), ..patient() };
+    let mut call = Box::pin(write(client, options, |it| it.put(key(0), "written")));
+    assert!(futures::poll!(&mut call).is_pending());
+    std::thread::sleep(Duration::from_millis(4_500));
+    assert_eq!(call.await.unwrap_err(), Outage::Overloaded.into());
+    assert_eq!(read(client, &key(0)).await, None);
+}
+
+#[tokio::test]
+async fn a_call_with_less_time_than_commits_have_lately_taken_is_not_sent() {
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    put(client, "rec/r0/g/first", "so that the distance is known").await;
+    // Only a commit that met no other trouble counts, and on a busy machine one may.
+    until("a brief call is shed", async || {
+        let mut slow = Box::pin(put(client, "rec/r0/g/slow", "its caller hears of it late"));
+        assert!(futures::poll!(&mut slow).is_pending());
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        slow.await;
+        let brief = Options { timeout: Duration::from_secs(1), ..patient() };
+        let result = write(client, brief, |it| it.put(key(0), "written")).await;
+        (result.err() == Some(Outage::Overloaded.into())).then_some(())
+    })
+    .await;
+    put(client, &key(1), "one with time enough is sent").await;
 }

@@ -21,7 +21,6 @@ use crate::{Client, Commit, Error, Options, Outage};
 /// A batch that has not been sent, with how its calls need it to be.
 pub(crate) struct Gathering {
     batch: Batch,
-    /// Of the call that has longest to live, so that an impatient one cannot cut the others short.
     deadlines: Deadlines,
     overtaken: u32,
 }
@@ -69,7 +68,7 @@ impl Run<'_> {
         // One that breaks a rule goes by itself. In a batch, two such could even mend each other.
         let bytes = self.weigh(call);
         self.room = if bytes.is_some() { self.room } else { 1 };
-        let (ticket, opened) = (self.tickets.first_mut()?, self.deadlines);
+        let (ticket, opened) = (self.tickets.first_mut()?, self.deadlines.in_batch());
         let open = ticket.take_gathering();
         let opens = open.is_none();
         let mut gathering =
@@ -84,7 +83,7 @@ impl Run<'_> {
             let setback = sent.map(|ticket| self.tickets.push(ticket));
             return Some(Err(setback.map_or_else(Setback::from, |()| Setback::sibling())));
         };
-        gathering.deadlines = gathering.deadlines.max(self.deadlines);
+        gathering.deadlines = gathering.deadlines.and(opened);
         gathering.overtaken = gathering.overtaken.max(self.overtaken);
         if opens {
             send_in_turn(self.client, ticket.key(), &gathering.batch);
@@ -109,6 +108,12 @@ impl Run<'_> {
         let charter = self.client.charter();
         match setback.error {
             Error::Unknown { .. } if call.writes.is_empty() => Error::from(Outage::TimedOut).into(),
+            // It was not sent, for want of another call's time.
+            Error::Unavailable(Outage::TimedOut | Outage::Overloaded)
+                if setback.source == Source::Other && now() < self.deadlines.sending =>
+            {
+                Setback::sibling()
+            }
             Error::Unavailable(Outage::NoQuorum(shard)) => {
                 let is_there = |key: &Key| charter.locate(key).is_ok_and(|it| it.shard == shard);
                 if self.batch_on.as_ref().is_some_and(is_there) {

@@ -114,11 +114,18 @@ impl<'a> Run<'a> {
             counters_as_of: self.counters_as_of(),
             deadline: self.deadlines.sending,
             recall,
+            ticket: None,
         }
     }
 
-    pub fn begin(&mut self) -> Transaction {
+    /// Sheds the call if it has time left, but too little for an outcome at the present pace.
+    pub fn begin(&mut self) -> Result<Transaction, Error> {
         (self.attempts, self.began) = (self.attempts + 1, now());
+        let had_time = self.began < self.deadlines.sending;
+        self.deadlines.keep(self.client.concurrency().reserve());
+        if had_time && self.began >= self.deadlines.sending {
+            return Err(Outage::Overloaded.into());
+        }
         let rank = if self.attempts == 1 { Rank::New } else { Rank::Begun };
         let slots = self.client.concurrency().slots(rank);
         let transaction =
@@ -133,7 +140,7 @@ impl<'a> Run<'a> {
         if let Some(idempotency) = &self.idempotency {
             transaction.create(&idempotency.record, []);
         }
-        transaction
+        Ok(transaction)
     }
 
     /// Takes what an attempt has read and written, and whether its closure `succeeded`.
@@ -274,7 +281,7 @@ impl<'a> Run<'a> {
             let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
             if is_given_up { Err(Error::Conflict) } else { Ok(submission) }
         };
-        match self.client.send(slots, self.deadlines.outcome, build).await {
+        match self.client.send(slots, self.deadlines.sending, self.deadlines.outcome, build).await {
             Err(Setback { error: Error::Unknown { .. }, .. }) if writes_nothing => {
                 Err(Error::from(Outage::TimedOut).into())
             }

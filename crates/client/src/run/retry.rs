@@ -40,9 +40,22 @@ impl Deadlines {
         Deadlines { sending: after(0.6), sending_after_outage: after(0.8), outcome: after(0.9) }
     }
 
-    /// Whichever ends later.
-    pub fn max(self, other: Deadlines) -> Deadlines {
-        if other.outcome > self.outcome { other } else { self }
+    /// Stops sending sooner if need be, so that `reserve` is left for the outcome.
+    pub fn keep(&mut self, reserve: Duration) {
+        self.sending = self.sending.min(self.outcome - reserve);
+    }
+
+    /// Those of a batch that this call has joined. It has a little longer to be sent, or a call that
+    /// had joined at its last moment would always have it given up.
+    pub fn in_batch(self) -> Deadlines {
+        Deadlines { sending: self.sending + self.outcome.since(self.sending) / 4, ..self }
+    }
+
+    /// Those of a batch with both. It is sent only while each has time to hear the outcome, and is
+    /// then pursued for as long as either waits.
+    pub fn and(self, other: Deadlines) -> Deadlines {
+        let (sending, outcome) = (self.sending.min(other.sending), self.outcome.max(other.outcome));
+        Deadlines { sending, outcome, ..self }
     }
 }
 

@@ -170,6 +170,12 @@ impl Coordinator {
         &self.header
     }
 
+    /// Whether an honest replica is keeping its vote until another transaction is decided.
+    pub fn is_held(&self) -> bool {
+        let waits = |heard: &&Heard| heard.blocked && heard.voted_at.is_none();
+        self.participants.iter().any(|it| it.seats.iter().filter(waits).count() >= VOUCH)
+    }
+
     pub fn receive(&mut self, from: ReplicaId, reply: Reply, context: &mut Context) {
         let Some(place) = self.header.shards().position(|shard| shard == from.shard) else {
             return;

@@ -295,3 +295,14 @@ fn a_cancelled_task_is_never_heard_of_again() {
     script.run(2 * TIMEOUT_MS);
     assert_eq!((script.sent.len(), script.done.len(), script.session.in_flight()), (0, 0, 0));
 }
+
+#[test]
+fn busy_replicas_are_not_given_a_second_round_for_a_fifth_vote_that_is_no_later_than_usual() {
+    let mut script = Script::author();
+    script.run(90);
+    (0..2).for_each(|shard| script.commits(shard, &FOUR));
+    script.run(90);
+    (0..2).for_each(|shard| script.commits(shard, &[4]));
+    script.step();
+    assert_eq!((script.logged(), script.saved().1), (None, true));
+}
