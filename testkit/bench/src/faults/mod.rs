@@ -156,7 +156,7 @@ impl<'a> Injector<'a> {
                 return self.switch_for_a_while(fault, cut.name()).await;
             }
             FaultKind::SlowEach => return self.switch_for_a_while(fault, severable::SLOW).await,
-            FaultKind::Kill | FaultKind::KillEach => {
+            FaultKind::Kill | FaultKind::KillEach | FaultKind::LoseEach => {
                 kill()?;
                 sleep(fault.length).await;
             }

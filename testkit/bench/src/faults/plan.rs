@@ -1,6 +1,7 @@
 //! Drawing a run's faults from its seed.
 
 use std::fmt;
+use std::mem::replace;
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -39,6 +40,8 @@ pub enum FaultKind {
     LoseRegion,
     /// Kill one replica in every shard at once, and start them again.
     KillEach,
+    /// Like `kill-each`, but once, from a tenth of the way through the run until half way.
+    LoseEach,
     /// Freeze one replica in every shard at once, for a while.
     PauseEach,
     /// Delay by 200 ms all that one replica in every shard sends, for a while.
@@ -56,7 +59,8 @@ impl FaultKind {
     }
 
     pub(crate) fn strikes_one_of_each_shard(self) -> bool {
-        matches!(self, FaultKind::KillEach | FaultKind::PauseEach | FaultKind::SlowEach)
+        use FaultKind::*;
+        matches!(self, KillEach | LoseEach | PauseEach | SlowEach)
     }
 
     pub(crate) fn costs_a_quorum(self) -> bool {
@@ -117,6 +121,9 @@ pub(crate) fn plan(
         if kind == FaultKind::LoseRegion {
             due_us = duration_us / REGION_LOST_AFTER;
             length = Duration::from_micros(duration_us - due_us);
+        } else if kind == FaultKind::LoseEach {
+            due_us = first_us;
+            length = Duration::from_micros(duration_us / 2 - due_us);
         }
         Fault {
             kind,
@@ -128,6 +135,8 @@ pub(crate) fn plan(
     };
     let mut faults = Vec::from_iter(turns.map(fault));
     faults.sort_by_key(|fault| fault.due_us);
+    let mut has_lost_each = false;
+    faults.retain(|it| it.kind != FaultKind::LoseEach || !replace(&mut has_lost_each, true));
     faults
 }
 
