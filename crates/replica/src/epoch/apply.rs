@@ -24,9 +24,13 @@ const SLICE_BYTES: usize = 2 << 20;
 /// least two, so however long ticks get, the store is filled faster than transactions arrive.
 const MESSAGES_PER_SLICE: usize = SLICE_TRANSACTIONS;
 
-/// An epoch's slices are spread over this share of an epoch, unless the store is behind. Every
-/// replica seals at the same moment, and a burst of work would show in every commit of that moment.
+/// An epoch's slices are spread over this share of an epoch. Every replica seals at the same moment,
+/// and a burst of work would show in every commit of that moment.
 const SPREAD_OVER: f64 = 0.7;
+
+/// The same while the next epoch's seal is waiting. Seals that were held up for many epochs must gain
+/// on the clock, but applied all at once they would starve the voting.
+const SPREAD_WHEN_LATE: f64 = 0.3;
 
 /// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
 /// waiting for this one to be applied, a tick applies at least this many.
@@ -38,6 +42,10 @@ pub(super) struct Applying {
     /// Where the next slice begins. What aborted stays to the end, and must not be passed every time.
     rest: Range<Stamp>,
     next_slice_at: Timestamp,
+}
+
+fn is_late(cx: &Context) -> bool {
+    cx.closed() > cx.ledger.applied() + 1
 }
 
 fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> Vec<Stamp> {
@@ -92,12 +100,10 @@ impl Epochs {
         messages: usize,
     ) -> bool {
         let mut has_applied = false;
-        let is_late = cx.closed() > cx.ledger.applied() + 1;
-        let least = if is_late { SLICES_WHEN_LATE } else { 1 };
+        let least = if is_late(cx) { SLICES_WHEN_LATE } else { 1 };
         for _ in 0..least + messages / MESSAGES_PER_SLICE {
             if let Some(applying) = &self.applying
                 && cx.now < applying.next_slice_at
-                && !is_late
             {
                 cx.wake_by(applying.next_slice_at);
                 break;
@@ -143,7 +149,8 @@ impl Epochs {
             applying.next_row += 1;
             if slice.len() == SLICE_TRANSACTIONS {
                 let share = slice.len() as f64 / f64::from(applying.seal.report.count);
-                let pause = cx.charter.timing().epoch().mul_f64(SPREAD_OVER * share);
+                let spread = if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER };
+                let pause = cx.charter.timing().epoch().mul_f64(spread * share);
                 applying.next_slice_at = applying.next_slice_at + pause;
             }
             self.applying = Some(applying);
