@@ -57,7 +57,7 @@ impl Arguments {
         })
     }
 
-    /// Runs an honest replica, and returns only with the reason that it had to stop.
+    /// Runs an honest replica, until it has been told to stop or cannot go on.
     pub fn run(self) -> anyhow::Result<()> {
         Ok(crate::run(self.config()?, ())?)
     }

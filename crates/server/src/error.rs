@@ -27,6 +27,8 @@ pub enum ServerError {
     Store(StoreError),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
+    #[error("cannot listen for the signal to stop: {0}")]
+    Signal(io::Error),
     #[error("cannot serve metrics on {0}: {1}")]
     Monitor(String, io::Error),
     #[error("cannot use the read log {0}: {1}")]

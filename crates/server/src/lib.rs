@@ -1,8 +1,8 @@
 //! The replica process: it drives the replica's state machine with a real network, a real disk and a
 //! real clock. `pipeline.rs` shows how a batch of messages passes through it.
 //!
-//! There is no orderly shutdown. A replica must survive losing power at any moment, so it is
-//! stopped by killing it, and the path that a crash takes is the one that every start exercises.
+//! A replica that is told to stop warns its peers first, but puts nothing in order on its disk. It must
+//! survive losing power at any moment, so the path that a crash takes is the one that every start exercises.
 
 mod arguments;
 mod clock;
@@ -18,6 +18,7 @@ mod pipeline;
 pub mod process;
 mod read_log;
 mod server;
+mod stop;
 
 pub use arguments::Arguments;
 pub use config::Config;

@@ -16,6 +16,7 @@ use crate::metrics::Metrics;
 use crate::network::Network;
 use crate::pipeline::Pipeline;
 use crate::read_log::ReadLog;
+use crate::stop::StopSignal;
 use crate::{Config, Intercept, ServerError};
 
 /// Timeouts run on the monotonic clock, so this is also how soon a step of the wall clock shows.
@@ -33,7 +34,7 @@ const BUSY_FROM: usize = 64;
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
-/// Runs a replica on this thread. It returns only with the reason that the replica had to stop.
+/// Runs a replica on this thread. It returns after a planned stop, or with the reason that it had to stop.
 pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
     let consortium = config.charter.consortium();
     if let Some(replica) = config.replica() {
@@ -63,16 +64,18 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         disk,
         metrics,
         read_log,
+        stop: StopSignal::listen().map_err(ServerError::Signal)?,
         cadence: Cadence::new(LONGEST_TICK),
         step_takes: Duration::ZERO,
     };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
-            Restart::ClockSteppedBack(by) => {
+            Ending::Stopped => return Ok(()),
+            Ending::ClockSteppedBack(by) => {
                 tracing::warn!(?by, "the clock has stepped back; restarting from the disk");
             }
-            Restart::StoreDamaged(damage) => server.disk.discard_store(&damage)?,
+            Ending::StoreDamaged(damage) => server.disk.discard_store(&damage)?,
         }
         std::thread::sleep(LEAST_TIME_BETWEEN_STARTS.saturating_sub(began.elapsed()));
     }
@@ -85,6 +88,7 @@ struct Server {
     disk: Disk,
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
+    stop: StopSignal,
     cadence: Cadence,
     /// How long steps have lately taken.
     step_takes: Duration,
@@ -97,25 +101,36 @@ struct Life {
     clock: Clock,
 }
 
-/// Why the replica must be started again from its disk.
-enum Restart {
+/// Why a life has ended. Unless it was stopped, the replica is started again from its disk.
+enum Ending {
+    Stopped,
     ClockSteppedBack(Duration),
     StoreDamaged(String),
 }
 
 impl Server {
-    fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Restart, ServerError> {
+    fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
         let mut life = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
         let mut logged: Option<Phase> = None;
         loop {
-            if let Some(restart) = self.round(network, &mut life)? {
-                return Ok(restart);
+            if let Some(ending) = self.round(network, &mut life)? {
+                return Ok(ending);
             }
             if logged != Some(life.replica.phase()) {
                 let Health { phase, closed, applied, .. } = life.replica.health();
                 tracing::info!(?phase, %closed, %applied, "entered a new phase");
                 logged = Some(phase);
+                if phase == Phase::Serving {
+                    self.stop.arm();
+                }
+            }
+            if self.stop.has_come() {
+                life.replica.announce_stop();
+            }
+            if life.replica.may_stop() {
+                tracing::info!("stopping, as it was told to");
+                return Ok(Ending::Stopped);
             }
         }
     }
@@ -140,7 +155,7 @@ impl Server {
         &mut self,
         network: &mut Network<impl Intercept>,
         Life { replica, pipeline, clock }: &mut Life,
-    ) -> Result<Option<Restart>, ServerError> {
+    ) -> Result<Option<Ending>, ServerError> {
         if !pipeline.is_running() || network.arrived() < BUSY_FROM {
             pipeline.drain(network, clock.now())?;
             let before = clock.now();
@@ -148,7 +163,7 @@ impl Server {
         }
         let (began, now, arrived) = (Instant::now(), clock.now(), network.arrived());
         if let Some(by) = clock.stepped_back() {
-            return Ok(Some(Restart::ClockSteppedBack(by)));
+            return Ok(Some(Ending::ClockSteppedBack(by)));
         }
         // Having the last seal is not enough: a liar may have completed it for us alone.
         if replica.is_retired() && network.is_turned_away() {
@@ -171,7 +186,7 @@ impl Server {
             false => pipeline.in_turn(network, now, step),
         };
         if let Err(ServerError::Store(StoreError::Damaged(damage))) = ticked {
-            return Ok(Some(Restart::StoreDamaged(damage)));
+            return Ok(Some(Ending::StoreDamaged(damage)));
         }
         ticked?;
         if let Some(metrics) = &mut self.metrics {

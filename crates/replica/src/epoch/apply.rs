@@ -4,8 +4,9 @@
 //! `apply_next` until nothing is left.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use ledgerline_protocol::{Key, Seal, Stamp, Timestamp, Write};
+use ledgerline_protocol::{Key, Seal, Stamp, Write};
 
 use super::Epochs;
 use crate::context::Context;
@@ -30,7 +31,7 @@ const SPREAD_OVER: f64 = 0.7;
 
 /// The same while the next epoch's seal is waiting. Seals that were held up for many epochs must gain
 /// on the clock, but applied all at once they would starve the voting.
-const SPREAD_WHEN_LATE: f64 = 0.3;
+const SPREAD_WHEN_LATE: f64 = 0.4;
 
 /// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
 /// waiting for this one to be applied, a tick applies at least this many.
@@ -41,11 +42,16 @@ pub(super) struct Applying {
     next_row: u32,
     /// Where the next slice begins. What aborted stays to the end, and must not be passed every time.
     rest: Range<Stamp>,
-    next_slice_at: Timestamp,
+    /// What may be left on disk of the next epoch's commits, which its report will need all at once.
+    spilled: Range<Stamp>,
 }
 
 fn is_late(cx: &Context) -> bool {
     cx.closed() > cx.ledger.applied() + 1
+}
+
+fn spread(cx: &Context) -> Duration {
+    cx.charter.timing().epoch().mul_f64(if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER })
 }
 
 fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> Vec<Stamp> {
@@ -102,10 +108,8 @@ impl Epochs {
         let mut has_applied = false;
         let least = if is_late(cx) { SLICES_WHEN_LATE } else { 1 };
         for _ in 0..least + messages / MESSAGES_PER_SLICE {
-            if let Some(applying) = &self.applying
-                && cx.now < applying.next_slice_at
-            {
-                cx.wake_by(applying.next_slice_at);
+            if self.applying.is_some() && cx.now < self.next_slice_at {
+                cx.wake_by(self.next_slice_at);
                 break;
             }
             if cx.poll_store_is_behind() || !self.apply_next(cx, txns) {
@@ -149,10 +153,9 @@ impl Epochs {
             applying.next_row += 1;
             if slice.len() == SLICE_TRANSACTIONS {
                 let share = slice.len() as f64 / f64::from(applying.seal.report.count);
-                let spread = if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER };
-                let pause = cx.charter.timing().epoch().mul_f64(spread * share);
-                applying.next_slice_at = applying.next_slice_at + pause;
+                self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
             }
+            txns.restore_some_commits(cx, &mut applying.spilled);
             self.applying = Some(applying);
         } else {
             cx.events.note(Event::EpochApplied);
@@ -186,8 +189,11 @@ impl Epochs {
         let seal = seal.clone();
         self.archive.remember(seal.clone(), ids);
         cx.ledger.begin_applying(&seal);
-        let rest = cx.stamps(epoch, epoch);
-        self.applying = Some(Applying { seal, next_row: 1, rest, next_slice_at: cx.now });
+        let (rest, spilled) = (cx.stamps(epoch, epoch), cx.stamps(epoch + 1, epoch + 1));
+        self.applying = Some(Applying { seal, next_row: 1, rest, spilled });
+        // The time that a late seal took to gather counts, or long ticks would never gain on the clock.
+        let earliest = if is_late(cx) { cx.now - spread(cx) } else { cx.now };
+        self.next_slice_at = self.next_slice_at.clamp(earliest, cx.now);
     }
 
     /// The store now holds exactly the state at `seal`, whether we applied it or copied it from peers.

@@ -7,7 +7,7 @@ mod seal;
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{Epoch, Seal};
+use ledgerline_protocol::{Epoch, Seal, Timestamp};
 
 use crate::context::Context;
 pub(crate) use archive::{on_find_header, send_header};
@@ -19,7 +19,9 @@ pub(crate) struct Epochs {
     seals: BTreeMap<Epoch, Seal>,
     reports: seal::Reports,
     announced: beacon::Announced,
+    absences: beacon::Absences,
     applying: Option<apply::Applying>,
+    next_slice_at: Timestamp,
     archive: archive::Archive,
 }
 

@@ -17,7 +17,7 @@ use super::seal_rules;
 use super::tenure::Tenure;
 
 /// A replica that is catching up goes on serving while it is no more than this many epochs behind.
-const TOLERATED_LAG_EPOCHS: u64 = 4;
+pub(crate) const TOLERATED_LAG_EPOCHS: u64 = 4;
 
 /// A lease mostly lapses because ticks are long. For this long afterwards a replica goes on taking
 /// in parts and outcomes, since having to fetch or copy them all would only add to its load.

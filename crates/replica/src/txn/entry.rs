@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
     Address, Decision, Header, Justification, Justified, Listed, Part, Poll, ReplicaId, ShardId,
-    Statement, Stranded, Strength, VoteKind,
+    Stamp, Statement, Stranded, Strength, VoteKind,
 };
 use smallvec::SmallVec;
 
@@ -60,8 +60,8 @@ pub(super) struct Pending {
     pub is_held_back: bool,
     /// Whether its author has asked for an abort vote.
     pub is_withdrawn: bool,
-    /// Whether we have asked our peers for a version that it read.
-    pub waited_for_version: bool,
+    /// The last writer of a version that it read for which we have asked our peers.
+    pub awaited_writer: Option<Stamp>,
     /// Whether it has waited so long that all which are before it are being finished.
     pub has_hastened_all: bool,
     /// Whether its author has asked for a slow vote.

@@ -41,6 +41,14 @@ pub(super) fn freshness(cx: &Context, part: &Part) -> Freshness {
     keys.chain(ranges).max().unwrap_or(Freshness::Current)
 }
 
+/// Whether to ask for a version that we lack, having last `awaited` another writer's. An abort vote
+/// that comes only from our being behind would, with the liar's, justify an abort.
+fn may_await(cx: &Context, header: &Header, writer: Stamp, awaited: Option<Stamp>) -> bool {
+    writer < header.stamp()
+        && cx.epoch_of(writer) > cx.ledger.applied_or_applying()
+        && awaited.is_none_or(|last| last != writer && !cx.is_past_grace(header))
+}
+
 /// Rule 6, for first votes only: each debit is within its account's credit limit.
 fn is_covered(cx: &Context, header: &Header, part: &Part) -> bool {
     part.covers(&cx.charter, header).all(|cover| cx.ledger.covers(header.stamp(), &cover))
@@ -239,7 +247,7 @@ impl Transactions {
                 cx.events.note(Event::Behind);
                 // The version may be made up, so no one is kept queueing behind it meanwhile.
                 self.set_lock(cx, stamp, Lock::None);
-                self.load_or_add(cx, header).pending.waited_for_version = true;
+                self.load_or_add(cx, header).pending.awaited_writer = Some(writer);
                 self.waiters.insert((writer, stamp));
                 cx.timers.set(stamp, Timer::Vote, cx.now + VERSION_PATIENCE);
                 let before = self.restored_bytes();
@@ -288,13 +296,13 @@ impl Transactions {
         cx.policy.check(author, cx.now)?;
         cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;
 
-        let has_fetched = pending.waited_for_version;
-        let may_fetch =
-            |writer| writer < stamp && cx.epoch_of(writer) > cx.sealed() && !has_fetched;
+        let awaited = pending.awaited_writer;
         let mut rivals = Rivals::of(cx, stamp, part);
         rivals.obstacle = rivals.obstacle.max(appealed.map(Obstacle::Earlier));
         match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
-            Ruling::Behind(writer) if !may_fetch(writer) => abort(Reason::StaleRead),
+            Ruling::Behind(writer) if !may_await(cx, header, writer, awaited) => {
+                abort(Reason::StaleRead)
+            }
             Ruling::Cast(ballot)
                 if !matches!(ballot.vote(), Vote::Abort(_)) && !is_covered(cx, header, part) =>
             {

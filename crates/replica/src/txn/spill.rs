@@ -210,6 +210,15 @@ impl Transactions {
         self.take_spilled_commits(cx, stamps, Self::bring_back);
     }
 
+    /// Brings back one batch of the commits in `rest`, and takes them off it.
+    pub fn restore_some_commits(&mut self, cx: &mut Context, rest: &mut Range<Stamp>) {
+        let commits = self.spilled_commits(cx, rest.clone());
+        rest.start = commits.last().map_or(rest.end, |last| last.header.stamp().next());
+        if !commits.is_empty() {
+            self.bring_back(cx, commits);
+        }
+    }
+
     /// Hands `take` a batch at a time. It does not look again where they were, which a store does slowly.
     fn take_spilled_commits(
         &mut self,

@@ -81,6 +81,11 @@ impl World {
         self.crash(replica);
     }
 
+    /// Tells it to stop. It runs on until the script crashes it.
+    pub fn announce_stop(&mut self, replica: ReplicaId) {
+        self.node_mut(replica).process.as_mut().expect("it is running").replica.announce_stop();
+    }
+
     pub fn restart(&mut self, replica: ReplicaId) {
         self.crash(replica);
         self.start(replica);

@@ -3,6 +3,7 @@
 //! Beside what a script asserts, the world panics if an honest replica ever contradicts itself, or
 //! if two outcomes or two seals could be assembled with the liar's help.
 
+mod absences;
 mod beacons;
 mod empty_epochs;
 mod evidence;

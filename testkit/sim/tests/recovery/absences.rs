@@ -1,0 +1,128 @@
+//! An honest replica that goes, or comes back, beside a silent liar.
+
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::{Draft, MemberId, Phase, ReplicaId, Version, VoteKind, Write};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms};
+
+use crate::script::*;
+
+/// Leaves a transaction with R and two others, so that it is tied if R goes and their votes are fast.
+fn desert(world: &mut World) {
+    let [_, r, a, b, ..] = cast();
+    let key = format!("rec/r0/g/{}", world.now().0);
+    let member = MemberId((world.now().0 / 100_000 % 6) as u16);
+    let deserted = world.put(member, &key, "deserted");
+    world.prepare(&deserted, [r, a, b]);
+    world.run_for(ms(100));
+}
+
+fn seals_go_on(world: &mut World, at: ReplicaId) -> bool {
+    let epoch = world.charter().epoch_of(world.now());
+    world.run_within(ms(6_000), |world| world.health(at).applied >= epoch)
+}
+
+#[test]
+fn a_planned_stop_leaves_no_tie_where_a_crash_does() {
+    for is_planned in [false, true] {
+        let mut world = World::new(Setup::default());
+        let [l, r, a, b, ..] = cast();
+        world.isolate(l);
+        (0..10).for_each(|_| desert(&mut world));
+        let told = world.now();
+        if is_planned {
+            world.announce_stop(r);
+            while !world.instance(r).may_stop() {
+                desert(&mut world);
+                assert!(world.now().since(told) < ms(4_000));
+            }
+        }
+        // These two hold it, and the other two will vote abort.
+        let last = world.put(AUTHOR, KEY, "deserted");
+        world.prepare(&last, [a, b]);
+        world.crash(r);
+        assert_eq!(seals_go_on(&mut world, a), is_planned);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_planned_stop_does_not_wait_long_for_seals_that_are_held_up() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [_, r, ..] = cast();
+    hold_up_seals(&mut world);
+    world.announce_stop(r);
+    assert!(!world.run_within(ms(3_000), |world| world.instance(r).may_stop()));
+    assert!(world.run_within(ms(3_000), |world| world.instance(r).may_stop()));
+    world.settle();
+}
+
+#[test]
+fn no_one_counts_on_a_replica_that_is_back_until_it_has_the_epochs_that_it_missed() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, ..] = cast();
+    world.isolate(l);
+    let seals = stop_seals(&mut world);
+    world.crash(r);
+    world.run_for(ms(1_000));
+    save(&mut world, KEY, "missed");
+    world.run_for(ms(8_000));
+    world.start(r);
+    world.run_until(|world| world.phase(r) == Some(Phase::Serving));
+    let vote_of_a = |world: &mut World| {
+        world.run_for(ms(500));
+        let submission = world.put(AUTHOR, KEY, "saved");
+        world.prepare(&submission, [a]);
+        world.vote_kinds(a, &submission.header)
+    };
+    assert_eq!(vote_of_a(&mut world), [VoteKind::Slow]);
+
+    world.lift(seals);
+    assert!(seals_go_on(&mut world, r));
+    assert_eq!(vote_of_a(&mut world), [VoteKind::Fast]);
+    world.settle();
+}
+
+#[test]
+fn a_replica_that_is_back_fetches_every_version_that_it_missed_before_it_votes() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    stop_seals(&mut world);
+    world.crash(r);
+    let mut draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Draft::default() };
+    for key in ["rec/r0/g/1", "rec/r0/g/2", "rec/r0/g/3"] {
+        let missed = world.put(AUTHOR, key, "missed");
+        assert_saved(&world.commit(&missed));
+        draft.reads.insert(key.into(), Version::Written(missed.header.stamp()));
+    }
+    world.run_for(ms(100));
+    start_and_await(&mut world, r);
+    let reader = world.build(AUTHOR, &draft);
+    world.prepare(&reader, [r]);
+    world.run_for(ms(100));
+    assert_eq!((world.vote(r, &reader.header), world.count(r, Event::Behind)), (Some(Commit), 3));
+    world.settle();
+}
+
+#[test]
+fn epochs_whose_seals_were_held_up_are_applied_at_a_pace_that_gains_on_the_clock() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let seals = stop_seals(&mut world);
+    let first = world.charter().epoch_of(world.now()) + 1;
+    while world.charter().epoch_of(world.now()) < first + 6 {
+        for member in 0..8 {
+            let submission =
+                world.put(MemberId(member), &format!("rec/r0/{member}/{}", world.now().0), "");
+            world.start_commit(&submission);
+        }
+        world.run_for(ms(10));
+    }
+    world.run_for(ms(3_000));
+    world.lift(seals);
+    let lifted = world.now();
+    world.run_until(|world| world.health(r).applied >= first + 5);
+    let took = world.now().since(lifted);
+    assert!((ms(1_000)..ms(3_000)).contains(&took), "{took:?}");
+    world.settle();
+}
