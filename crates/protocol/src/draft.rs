@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 
 use crate::table::{Consequences, Records, Writer};
 use crate::{
@@ -46,12 +47,15 @@ impl Draft {
     /// The shards that it would be sent to. Reading a table that is kept everywhere adds none, unless
     /// there would be no other.
     pub fn shards(&self, charter: &Charter) -> Result<BTreeSet<ShardId>, Violation> {
+        self.shards_of(&self.uses(charter, charter)?, charter)
+    }
+
+    fn shards_of(&self, uses: &[Use], charter: &Charter) -> Result<BTreeSet<ShardId>, Violation> {
         let (mut shards, mut fallback) = (BTreeSet::new(), None);
-        for key in self.reads.keys().chain(self.writes.keys()) {
-            let location = charter.locate(key)?;
+        for Use { location, write, .. } in uses {
             match location.table.everywhere {
                 false => _ = shards.insert(location.shard),
-                true if self.writes.contains_key(key) => shards.extend(charter.shards()),
+                true if write.is_some() => shards.extend(charter.shards()),
                 true => fallback = Some(location.shard),
             }
         }
@@ -65,33 +69,54 @@ impl Draft {
     /// Records that the tables' rules consult, and that it has yet to read. What they hold may lead
     /// the rules to others.
     pub fn unread(&self, charter: &Charter, author: MemberId, now: Timestamp) -> BTreeSet<Key> {
-        self.rehearse(charter, author, now).unread.into_inner()
+        self.rehearse(charter, author, now).map(|it| it.unread.into_inner()).unwrap_or_default()
+    }
+
+    /// Each of its keys in order, located once. A table that only the `newest` charter has is for the
+    /// replicas to deny.
+    fn uses<'a>(
+        &'a self,
+        governing: &'a Charter,
+        newest: &'a Charter,
+    ) -> Result<Vec<Use<'a>>, Violation> {
+        let (mut reads, mut writes) = (self.reads.iter().peekable(), self.writes.iter().peekable());
+        let mut uses = Vec::<Use>::with_capacity(reads.len() + writes.len());
+        while let Some(key) =
+            reads.peek().map(|it| it.0).into_iter().chain(writes.peek().map(|it| it.0)).min()
+        {
+            let near = governing.locate_near(key.as_str(), uses.last().map(|it| &it.location));
+            uses.push(Use {
+                key,
+                location: near.or_else(|_| newest.locate(key))?,
+                read: reads.next_if(|it| it.0 == key).map(|it| it.1),
+                write: writes.next_if(|it| it.0 == key).map(|it| it.1),
+                consulted_by: RefCell::default(),
+            });
+        }
+        Ok(uses)
     }
 
     /// Applies the rules as each shard will. A broken rule is passed over, for the replicas to find.
     fn rehearse<'a>(
         &'a self,
-        charter: &'a Charter,
+        newest: &'a Charter,
         author: MemberId,
         ts: Timestamp,
-    ) -> Rehearsal<'a> {
-        let charter = charter.at(ts);
-        let (consulted, unread, consequences) = Default::default();
-        let mut rehearsal =
-            Rehearsal { draft: self, charter, shard: ShardId(0), consulted, unread, consequences };
-        let Some(author) = charter.in_good_standing(author) else { return rehearsal };
+    ) -> Result<Rehearsal<'a>, Violation> {
+        let charter = newest.at(ts);
+        let (uses, (unread, consequences)) = (self.uses(charter, newest)?, Default::default());
+        let mut rehearsal = Rehearsal { draft: self, charter, uses, unread, consequences };
+        let Some(author) = charter.in_good_standing(author) else { return Ok(rehearsal) };
         let (writer, mut consequences) = (Writer { charter, author, ts }, BTreeMap::new());
-        for (key, write) in &self.writes {
-            let Some(location) = charter.locate(key).ok().filter(Location::has_rules) else {
-                continue;
-            };
+        for Use { key, location, write, .. } in &rehearsal.uses {
+            let Some(write) = write.filter(|_| location.has_rules()) else { continue };
             for shard in charter.shards().filter(|shard| location.is_in(*shard)) {
-                rehearsal.shard = shard;
                 let here = consequences.entry(shard).or_default();
-                _ = writer.apply((key, write), &location, &rehearsal, here);
+                _ = writer.apply((key, write), location, &(&rehearsal, shard), here);
             }
         }
-        Rehearsal { consequences, ..rehearsal }
+        rehearsal.consequences = consequences;
+        Ok(rehearsal)
     }
 
     /// Splits the draft by shard, and adds the quotes and the writes that the tables' rules call for.
@@ -112,22 +137,41 @@ impl Draft {
         let salt = |shard: Option<ShardId>| -> Salt {
             Hasher::new("salt").with(&(entropy, shard)).finish().0.as_chunks().0[0]
         };
-        let rehearsal = self.rehearse(charter, author, ts);
-        let shared = Shared { salt: salt(None), ..rehearsal.shared(charter)? };
-        let mut contents = rehearsal.items(charter)?;
-        let part = |shard: ShardId| {
+        let rehearsal = self.rehearse(charter, author, ts)?;
+        let shared = Shared { salt: salt(None), ..rehearsal.shared()? };
+        let shards = self.shards_of(&rehearsal.uses, charter)?;
+        let part = |&shard: &ShardId| {
             let is_here =
                 |scan: &&Scan| charter.locate_range(&scan.range).is_ok_and(|it| it.shard == shard);
-            let items = contents.remove(&shard).unwrap_or_default().into_values().collect();
+            let items = rehearsal.items(shard, shards.first() == Some(&shard));
             let scans = self.scans.iter().filter(is_here).cloned().collect();
             let contents =
                 Contents { salt: salt(Some(shard)), items, scans, shared: shared.clone() };
             (shard, Arc::new(Part::new(contents)))
         };
-        let parts: Vec<_> = self.shards(charter)?.into_iter().map(part).collect();
+        let parts: Vec<_> = shards.iter().map(part).collect();
         let digests = parts.iter().map(|(shard, part)| (*shard, part.digest())).collect();
         let header = Header::new(charter.name_at(ts), author, ts, digests, shared.digest());
         Ok(Submission { header, parts })
+    }
+}
+
+/// All that a draft does with one key.
+struct Use<'a> {
+    key: &'a Key,
+    location: Location<'a>,
+    read: Option<&'a Version>,
+    write: Option<&'a Write>,
+    /// The shards whose rules rely on a quote of it.
+    consulted_by: RefCell<SmallVec<[ShardId; 4]>>,
+}
+
+impl Use<'_> {
+    fn note_consulted(&self, shard: ShardId) {
+        let mut shards = self.consulted_by.borrow_mut();
+        if !shards.contains(&shard) {
+            shards.push(shard);
+        }
     }
 }
 
@@ -135,115 +179,121 @@ impl Draft {
 struct Rehearsal<'a> {
     draft: &'a Draft,
     charter: &'a Charter,
-    /// The one whose rules are being applied.
-    shard: ShardId,
-    /// Each record that the rules of a shard looked at.
-    consulted: RefCell<BTreeSet<(Key, ShardId)>>,
+    uses: Vec<Use<'a>>,
     unread: RefCell<BTreeSet<Key>>,
     consequences: BTreeMap<ShardId, Consequences>,
 }
 
-impl Records for Rehearsal<'_> {
+/// The records as the rules of one shard see them.
+impl Records for (&Rehearsal<'_>, ShardId) {
     fn before(&self, key: &str) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
-        let key = &Key::from(key);
-        let found =
-            self.found(key).inspect_err(|_| _ = self.unread.borrow_mut().insert(key.clone()))?;
-        self.consulted.borrow_mut().insert((key.clone(), self.shard));
-        Ok(found)
+        let (rehearsal, shard) = *self;
+        let used = rehearsal.use_of(key).ok_or(Violation::Unquoted);
+        let found = used.and_then(|it| rehearsal.found(it).inspect(|_| it.note_consulted(shard)));
+        found.inspect_err(|_| _ = rehearsal.unread.borrow_mut().insert(key.into()))
     }
 
     fn after(&self, key: &str) -> Result<Option<Fields<'_>>, Violation> {
-        let Ok(location) = self.charter.locate_text(key) else { return Ok(None) };
-        let Some(write) = self.draft.writes.get(key) else {
-            return Ok(self.before(key)?.map(|(_, fields)| fields));
-        };
-        if !location.is_in(self.shard) {
-            self.consulted.borrow_mut().insert((key.into(), self.shard));
+        let (rehearsal, shard) = *self;
+        match rehearsal.use_of(key) {
+            Some(used) if used.write.is_some() => {
+                if !used.location.is_in(shard) {
+                    used.note_consulted(shard);
+                }
+                rehearsal.left(used)
+            }
+            // No record can have such a key.
+            None if rehearsal.charter.locate_text(key).is_err() => Ok(None),
+            _ => Ok(self.before(key)?.map(|(_, fields)| fields)),
         }
-        let Write::Put(value) = write else { return Ok(None) };
-        location.fields_of(value).map(Some).ok_or(Violation::Fields)
     }
 }
 
-impl Rehearsal<'_> {
-    fn found(&self, key: &Key) -> Result<Option<(Timestamp, Fields<'_>)>, Violation> {
-        match (self.draft.reads.get(key), self.draft.held.get(key)) {
+impl<'a> Rehearsal<'a> {
+    fn use_of(&self, key: &str) -> Option<&Use<'a>> {
+        self.uses.binary_search_by(|it| it.key.as_str().cmp(key)).ok().map(|it| &self.uses[it])
+    }
+
+    /// A record as the draft read it, with the time at which it was written.
+    fn found(&self, used: &Use) -> Result<Option<(Timestamp, Fields<'a>)>, Violation> {
+        match (used.read, self.draft.held.get(used.key)) {
             (Some(Version::Absent), _) => Ok(None),
             (Some(Version::Written(stamp)), Some(value)) => {
-                let fields = self.charter.locate(key)?.fields_of(value);
-                Ok(Some((stamp.ts, fields.ok_or(Violation::Fields)?)))
+                Ok(Some((stamp.ts, used.location.fields_of(value).ok_or(Violation::Fields)?)))
             }
             _ => Err(Violation::Unquoted),
         }
     }
 
-    fn shared(&self, charter: &Charter) -> Result<Shared, Violation> {
+    /// A record as the draft leaves it.
+    fn left(&self, used: &Use<'a>) -> Result<Option<Fields<'a>>, Violation> {
+        match used.write {
+            Some(Write::Put(value)) => {
+                used.location.fields_of(value).map(Some).ok_or(Violation::Fields)
+            }
+            Some(_) => Ok(None),
+            None => Ok(self.found(used)?.map(|(_, fields)| fields)),
+        }
+    }
+
+    fn shared(&self) -> Result<Shared, Violation> {
         let (mut shared, mut nets) = (Shared::default(), BTreeMap::<_, i64>::new());
-        for (key, write) in &self.draft.writes {
-            let location = charter.locate(key)?;
-            if let (Write::Add(amount), Kind::ZeroSum) = (write, location.kind()) {
+        for used @ Use { key, location, write, .. } in &self.uses {
+            if let (Some(Write::Add(amount)), Kind::ZeroSum) = (write, location.kind()) {
                 let net = nets.entry((location.table_id, location.shard)).or_default();
                 *net = net.saturating_add(*amount);
             }
-            if location.table.everywhere {
-                shared.copies.push((key.clone(), write.as_copy()));
+            if let Some(write) = write.filter(|_| location.table.everywhere) {
+                shared.copies.push((Key::clone(key), write.as_copy()));
+            }
+            if used.consulted_by.borrow().iter().any(|shard| !location.is_in(*shard)) {
+                shared
+                    .quotes
+                    .push((Key::clone(key), self.left(used)?.map(|it| it.as_str().into())));
             }
         }
         let nets = nets.into_iter().filter(|(_, amount)| *amount != 0);
         shared.nets = nets.map(|((table, shard), amount)| Net { table, shard, amount }).collect();
 
         for (shard, Consequences { transfers, .. }) in &self.consequences {
-            for ((from, to), amount) in transfers.clone() {
-                let amount = amount.try_into().map_err(|_| Violation::Amount)?;
+            for ((from, to), amount) in transfers {
+                let amount = (*amount).try_into().map_err(|_| Violation::Amount)?;
+                let (from, to) = (from.clone(), to.clone());
                 shared.transfers.push(Transfer { shard: *shard, from, to, amount });
             }
         }
-        let consulted = self.consulted.borrow().clone();
-        for (key, shard) in consulted {
-            if !charter.locate(&key)?.is_in(shard) {
-                let fields = self.after(key.as_str())?.map(|fields| fields.as_str().into());
-                shared.quotes.push((key, fields));
-            }
-        }
-        shared.quotes.dedup();
         Ok(shared)
     }
 
-    fn items(
-        &self,
-        charter: &Charter,
-    ) -> Result<BTreeMap<ShardId, BTreeMap<Key, Item>>, Violation> {
-        let Draft { reads, writes, .. } = self.draft;
-        let (consulted, mut contents) =
-            (self.consulted.borrow(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        for key in reads.keys().chain(writes.keys().filter(|key| !reads.contains_key(*key))) {
-            let location = charter.locate(key)?;
-            let by = consulted.range((key.clone(), ShardId(0))..=(key.clone(), ShardId(u16::MAX)));
-            let by: Vec<ShardId> = by.map(|(_, shard)| *shard).collect();
-            let mut item = Item::new(key, reads.get(key).copied(), writes.get(key).cloned());
-            if location.has_fields() && !by.is_empty() {
-                item.quote =
-                    self.found(key).ok().flatten().map(|(_, fields)| fields.as_str().into());
-            }
-            let shards = match (location.table.everywhere, &item.write) {
-                (false, _) => vec![location.shard],
-                (true, Some(_)) => charter.shards().collect(),
-                (true, None) if by.is_empty() => {
-                    self.draft.shards(charter)?.into_iter().take(1).collect()
-                }
-                (true, None) => by,
-            };
-            for shard in shards {
-                contents.entry(shard).or_default().insert(key.clone(), item.clone());
-            }
-        }
-        for (shard, consequences) in &self.consequences {
-            for (key, write) in &consequences.writes {
-                let item = contents.entry(*shard).or_default().entry(key.clone());
-                item.or_insert_with(|| Item::new(key, None, None)).write = Some(write.clone());
+    /// A record that is kept everywhere, and is only read, is checked by the shards that consult it, or
+    /// else by the one that `is_first`.
+    fn items(&self, shard: ShardId, is_first: bool) -> Vec<Item> {
+        let is_here = |used: &&Use| match (used.write, &used.consulted_by.borrow()[..]) {
+            _ if !used.location.table.everywhere => used.location.shard == shard,
+            (Some(_), _) => true,
+            (None, []) => is_first,
+            (None, by) => by.contains(&shard),
+        };
+        let item = |used: &Use| {
+            let is_quoted = used.location.has_fields() && !used.consulted_by.borrow().is_empty();
+            let found = is_quoted.then(|| self.found(used).ok()?).flatten();
+            let quote = found.map(|(_, fields)| fields.as_str().into());
+            Item { quote, ..Item::new(used.key, used.read.copied(), used.write.cloned()) }
+        };
+        let derived = self.consequences.get(&shard).map_or(&[][..], |it| &it.writes);
+        let mut items =
+            Vec::with_capacity(self.uses.iter().filter(is_here).count() + derived.len());
+        items.extend(self.uses.iter().filter(is_here).map(item));
+
+        let listed = items.len();
+        for (key, write) in derived {
+            match items[..listed].binary_search_by(|item| item.key.cmp(key)) {
+                Ok(place) => items[place].write = Some(write.clone()),
+                Err(_) => items.push(Item::new(key, None, Some(write.clone()))),
             }
         }
-        Ok(contents)
+        items.sort_unstable_by(|a, b| a.key.cmp(&b.key));
+        items
     }
 }
 
