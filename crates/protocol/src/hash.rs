@@ -1,25 +1,24 @@
 //! Domain-separated SHA-256 over canonical encodings.
 
 use std::cmp::Ordering;
-use std::fmt;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-#[derive(
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, Serialize, Deserialize)]
+// Or inside a `Result` it would lie at an odd address, and be copied in odd pieces.
+#[repr(align(8))]
 pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
+
+impl BorshDeserialize for Digest {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut digest = Digest::default();
+        reader.read_exact(&mut digest.0).map(|()| digest)
+    }
+}
 
 /// The order of the bytes, without a call to `memcmp`.
 impl Ord for Digest {
@@ -79,18 +78,18 @@ impl Hasher {
     }
 }
 
-impl std::io::Write for Hasher {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+impl io::Write for Hasher {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_all(bytes).map(|()| bytes.len())
     }
 
     #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.0.update(bytes);
         Ok(())
     }
 
-    fn flush(&mut self) -> std::io::Result<()> {
+    fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
 }

@@ -38,7 +38,7 @@ struct Pair {
 }
 
 fn mac(key: &MacKey, statement: &Digest) -> Mac {
-    Mac(SipHasher24::new_with_key(key).hash(&statement.0).as_bytes())
+    Mac(SipHasher24::new_with_key(key).hash(&statement.0).as_u128().to_le_bytes())
 }
 
 /// The keys that one replica shares with each other one. They come from X25519 between the
@@ -98,13 +98,13 @@ impl MacKeys {
     /// A MAC on `statement` for each of the header's [`replicas`](Header::replicas), in order.
     /// The header must have passed [`Header::check`].
     pub fn macs(&self, header: &Header, statement: &Statement) -> Vec<Mac> {
-        let digest = statement.digest();
-        let mut macs = Vec::with_capacity(header.shards().len() * REPLICAS);
-        macs.extend(
-            header
-                .replicas()
-                .map(|replica| mac(&self.pair(replica, header.ts()).outgoing, &digest)),
-        );
+        self.macs_on(header, &statement.digest())
+    }
+
+    /// The same, for the statement with this `digest`.
+    pub fn macs_on(&self, header: &Header, digest: &Digest) -> Vec<Mac> {
+        let (mut macs, ts) = (Vec::with_capacity(header.shards().len() * REPLICAS), header.ts());
+        header.replicas().for_each(|to| macs.push(mac(&self.pair(to, ts).outgoing, digest)));
         macs
     }
 
@@ -136,7 +136,9 @@ fn decode_macs(reader: &mut impl Read) -> io::Result<Vec<(ReplicaId, Mac)>> {
     let count = u32::deserialize_reader(reader)? as usize;
     let mut macs = Vec::with_capacity(count.min(4 * REPLICAS));
     for _ in 0..count {
-        let [low, high, seat, mac @ ..] = <[u8; 19]>::deserialize_reader(reader)?;
+        let mut entry = [0; 19];
+        reader.read_exact(&mut entry)?;
+        let [low, high, seat, mac @ ..] = entry;
         let shard = ShardId(u16::from_le_bytes([low, high]));
         macs.push((shard.replica(Seat::decoded(seat)?), Mac(mac)));
     }

@@ -49,28 +49,31 @@ impl Signer {
         Signer { consortium, replica, pair: key.signing_pair() }
     }
 
-    /// Signs all the `statements` at the price of one, and returns them in the same order.
-    pub fn sign(&self, statements: Vec<Statement>) -> Vec<Signed> {
-        if statements.is_empty() {
-            return Vec::new();
-        }
-        let digests: Vec<Digest> = statements.iter().map(Statement::digest).collect();
+    /// Signs the statements with these `digests` at the price of one, and gives their signatures in the
+    /// same order.
+    pub fn sign_digests(&self, digests: &[Digest]) -> impl Iterator<Item = Signature> {
         // Equal leaves would give one statement two paths, and a proof a byte that can change.
-        let mut leaves = digests.clone();
+        let mut leaves = digests.to_vec();
         leaves.sort_unstable();
         leaves.dedup();
         let tree = Tree::new(leaves);
 
         let mut batch = SignedRoot { root: tree.root(), count: tree.count(), ed25519: [0; 64] };
-        let message = batch.message(self.consortium, self.replica);
-        batch.ed25519.copy_from_slice(self.pair.sign(&message.0).as_ref());
+        if !digests.is_empty() {
+            let message = batch.message(self.consortium, self.replica);
+            batch.ed25519.copy_from_slice(self.pair.sign(&message.0).as_ref());
+        }
+        digests.iter().map(move |digest| {
+            let index = tree.leaves().binary_search(digest).expect("every statement is a leaf");
+            Signature { seat: self.replica.seat, batch, path: tree.path(index) }
+        })
+    }
 
-        let sign = |(statement, digest)| {
-            let index = tree.leaves().binary_search(&digest).expect("every statement is a leaf");
-            let signature = Signature { seat: self.replica.seat, batch, path: tree.path(index) };
-            Signed { statement, signature }
-        };
-        statements.into_iter().zip(digests).map(sign).collect()
+    /// The same, for the statements themselves.
+    pub fn sign(&self, statements: Vec<Statement>) -> Vec<Signed> {
+        let digests = Vec::from_iter(statements.iter().map(Statement::digest));
+        let signed = statements.into_iter().zip(self.sign_digests(&digests));
+        signed.map(|(statement, signature)| Signed { statement, signature }).collect()
     }
 
     /// Signs a batch of one.

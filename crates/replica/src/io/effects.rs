@@ -83,7 +83,9 @@ impl Effects {
                 log.prune(epoch)?;
             }
         }
-        durable.unsigned.extend(self.immediate);
+        // These are the many, and have room behind them for what is to be signed.
+        let few = std::mem::replace(&mut durable.unsigned, self.immediate);
+        durable.unsigned.splice(..0, few);
         Ok(durable)
     }
 
@@ -176,12 +178,16 @@ impl Durable {
     pub fn sign(self, signer: &Signer) -> Vec<(Address, Message)> {
         let mut messages = self.unsigned;
         messages.reserve(self.statements.len());
-        let statements = self.statements.iter().map(|(statement, _)| *statement).collect();
-        for (signed, (_, envelope)) in signer.sign(statements).into_iter().zip(self.statements) {
+        let digests = Vec::from_iter(self.statements.iter().map(|(it, _)| it.digest()));
+        let signatures = signer.sign_digests(&digests).zip(&digests);
+        for ((statement, envelope), (signature, digest)) in
+            self.statements.into_iter().zip(signatures)
+        {
+            let signed = Signed { statement, signature };
             match envelope {
                 Envelope::Reply { to, header, reason } => {
                     let keys = self.mac_keys.as_ref().filter(|_| signed.statement.is_relayed());
-                    let macs = keys.map_or(Vec::new(), |it| it.macs(&header, &signed.statement));
+                    let macs = keys.map_or(Vec::new(), |it| it.macs_on(&header, digest));
                     messages.push((to, Reply::Signed { signed, reason, macs }.into()));
                 }
                 Envelope::Peers(telling) => telling(signed, &mut messages),
