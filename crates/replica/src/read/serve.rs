@@ -90,7 +90,7 @@ pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Re
 }
 
 fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
-    cx.ledger.locks().writes(key).next().map(|(stamp, _)| *stamp)
+    cx.ledger.locks().writes(key).next().map(|(stamp, _)| stamp)
 }
 
 /// The key, and the last of the undecided transactions that could change the answer about it.

@@ -2,102 +2,24 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp, Write};
-use smallvec::SmallVec;
 
-use super::key_map::{Handle, KeyMap};
+use super::holders::{Handle, Holders, OnKey};
+use super::key_map::KeyMap;
 use super::unsealed::Unsealed;
 use crate::safety::vote_rules::{Lock, Obstacle, obstacle};
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
 const LOCK_WORK_BYTES: usize = 16;
 
-const ACCESSES: [Access; 3] = [Access::Read, Access::Add, Access::Write];
-
-/// The locks of one kind on one key. Keeping the kinds apart is what lets thousands of adds, or
-/// of reads, share a key without ever looking at each other.
-#[derive(Default)]
-struct Holders {
-    newest_committed: Option<Stamp>,
-    undecided: Vec<(Stamp, Lock)>,
-}
-
-impl Holders {
-    fn all(&self) -> impl Iterator<Item = (Stamp, Lock)> {
-        let committed = self.newest_committed.map(|stamp| (stamp, Lock::Committed));
-        self.undecided.iter().copied().chain(committed)
-    }
-
-    fn change(&mut self, stamp: Stamp, before: Lock, after: Lock) {
-        match before {
-            Lock::None => {}
-            Lock::Queued | Lock::Prepared => self.undecided.retain(|(other, _)| *other != stamp),
-            Lock::Committed => drop(self.newest_committed.take_if(|newest| *newest == stamp)),
-        }
-        match after {
-            Lock::None => {}
-            Lock::Queued | Lock::Prepared => self.undecided.push((stamp, after)),
-            Lock::Committed => self.newest_committed = self.newest_committed.max(Some(stamp)),
-        }
-    }
-}
-
-/// All the locks on one key. Nearly every key has just one.
-#[derive(Default)]
-enum OnKey {
-    #[default]
-    None,
-    One(Stamp, Access, Lock),
-    Many(Box<[Holders; 3]>),
-}
-
-impl OnKey {
-    fn change(&mut self, stamp: Stamp, access: Access, before: Lock, after: Lock) {
-        match *self {
-            OnKey::One(other, theirs, lock) if other != stamp => {
-                let mut many = Box::<[Holders; 3]>::default();
-                many[theirs as usize].change(other, Lock::None, lock);
-                *self = OnKey::Many(many);
-                self.change(stamp, access, before, after);
-            }
-            OnKey::None | OnKey::One(..) => *self = OnKey::One(stamp, access, after),
-            OnKey::Many(ref mut many) => many[access as usize].change(stamp, before, after),
-        }
-    }
-
-    fn conflicts(&self, mine: Access, visit: &mut impl FnMut(Stamp, Access, Lock)) {
-        match self {
-            OnKey::One(other, theirs, lock) if mine.conflicts_with(*theirs) => {
-                visit(*other, *theirs, *lock);
-            }
-            OnKey::Many(many) => {
-                for theirs in ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs)) {
-                    many[theirs as usize]
-                        .all()
-                        .for_each(|(other, lock)| visit(other, theirs, lock));
-                }
-            }
-            _ => {}
-        }
-    }
-}
-
-#[derive(Default)]
-struct InUse {
-    locks: OnKey,
-    writes: Unsealed,
-}
-
-/// Where a part's keys are among the [`Locks`], in its order, while it has a lock on them.
-#[derive(Default)]
-pub(crate) struct Handles(SmallVec<[Handle; 4]>);
-
 /// A committed lock may be given up once its epoch is closed, because rule 2 then refuses
 /// everything that it would have.
 #[derive(Default)]
 pub(crate) struct Locks {
-    keys: KeyMap<InUse>,
+    holders: Holders,
+    keys: KeyMap<Holders>,
     /// By their prefix.
     ranges: BTreeMap<Key, Vec<(KeyRange, Stamp, Lock)>>,
     work_bytes: Cell<usize>,
@@ -108,25 +30,14 @@ impl Locks {
     pub fn change(
         &mut self,
         stamp: Stamp,
-        part: &Part,
-        handles: &mut Handles,
+        part: &Arc<Part>,
+        handle: &mut Handle,
         before: Lock,
         after: Lock,
     ) {
-        if before == Lock::None {
-            handles.0.extend(part.items.iter().map(|item| self.keys.enter(&item.key)));
-        }
-        for (item, handle) in part.items.iter().zip(&handles.0) {
-            let InUse { locks, writes } = self.keys.at(handle);
-            locks.change(stamp, item.access(), before, after);
-            match (&item.write, before, after) {
-                (Some(_), Lock::Committed, _) => writes.remove(stamp),
-                (Some(write), _, Lock::Committed) => writes.insert(stamp, write.clone()),
-                _ => {}
-            }
-        }
-        if after == Lock::None {
-            handles.0.drain(..).for_each(|handle| self.keys.leave(handle));
+        match before {
+            Lock::None => *handle = self.holders.enter(&mut self.keys, (stamp, part), after),
+            _ => self.holders.change(&mut self.keys, handle, after),
         }
         for scan in &part.scans {
             let locks = self.ranges.entry(scan.range.prefix.clone()).or_default();
@@ -139,18 +50,18 @@ impl Locks {
         }
     }
 
-    fn on(&self, key: &Key) -> Option<&OnKey> {
-        self.keys.get(key).map(|in_use| &in_use.locks)
+    fn on(&self, key: &Key) -> Option<OnKey<'_>> {
+        self.keys.get(&self.holders, key).map(|place| self.holders.at(place))
     }
 
     /// The committed writes to `key` that are in memory, newest first.
-    pub fn writes(&self, key: &Key) -> impl Iterator<Item = &(Stamp, Write)> {
-        self.keys.get(key).into_iter().flat_map(|in_use| in_use.writes.newest_first())
+    pub fn writes(&self, key: &Key) -> impl Iterator<Item = (Stamp, &Write)> {
+        self.on(key).into_iter().flat_map(OnKey::writes)
     }
 
     /// The keys in a range that anyone has a lock on, in order.
-    pub fn keys_in(&self, range: &KeyRange) -> impl Iterator<Item = &Key> {
-        self.keys.keys_in(range)
+    pub fn keys_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
+        self.keys.keys_in(&self.holders, range)
     }
 
     /// Visits every undecided lock that conflicts with a part, its own included, and the newest
@@ -162,7 +73,7 @@ impl Locks {
         for scan in &part.scans {
             // Adding its lock, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
-            let within = self.keys.keys_in(&scan.range).inspect(|_| self.pass(1));
+            let within = self.keys_in(&scan.range).inspect(|_| self.pass(1));
             within
                 .filter_map(|key| self.on(key))
                 .for_each(|on| on.conflicts(Access::Read, &mut visit));
@@ -193,49 +104,107 @@ impl Locks {
 
     /// A prepared transaction that would change `key` in this way.
     pub fn prepared(&self, key: &Key, access: Access) -> Option<Stamp> {
-        match self.on(key)? {
-            OnKey::One(stamp, theirs, Lock::Prepared) if *theirs == access => Some(*stamp),
-            OnKey::Many(many) => {
-                let mut undecided = many[access as usize].undecided.iter();
-                undecided.find(|(_, lock)| *lock == Lock::Prepared).map(|(stamp, _)| *stamp)
-            }
-            _ => None,
-        }
+        let mut undecided = self.on(key)?.undecided(access);
+        undecided.find(|(_, lock)| *lock == Lock::Prepared).map(|(stamp, _)| stamp)
     }
 
     /// The undecided transactions that would change `key`, and the newest that has.
-    pub fn changes(&self, key: &Key) -> impl Iterator<Item = (Stamp, Lock)> {
-        let (one, many) = match self.on(key) {
-            Some(OnKey::One(_, Access::Read, _) | OnKey::One(.., Lock::None)) => (None, None),
-            Some(OnKey::One(stamp, _, lock)) => (Some((*stamp, *lock)), None),
-            Some(OnKey::Many(many)) => (None, Some(many)),
-            Some(OnKey::None) | None => (None, None),
+    pub fn changes<'a>(&'a self, key: &Key) -> impl Iterator<Item = (Stamp, Lock)> {
+        let on_key = |on: OnKey<'a>| {
+            let committed = on.writes().next().map(|(stamp, _)| (stamp, Lock::Committed));
+            on.undecided(Access::Add).chain(on.undecided(Access::Write)).chain(committed)
         };
-        let undecided = many.into_iter().flat_map(|many| {
-            [Access::Add, Access::Write].into_iter().flat_map(|it| &many[it as usize].undecided)
-        });
-        let committed = self.writes(key).next().map(|(stamp, _)| (*stamp, Lock::Committed));
         self.pass(1);
-        undecided.copied().chain(one.or(committed)).inspect(|_| self.pass(1))
+        self.on(key).map(on_key).into_iter().flatten().inspect(|_| self.pass(1))
     }
 
+    /// Only a key that several parts use has one.
     pub(super) fn unsealed(&self, key: &Key) -> Option<&Unsealed> {
-        self.keys.get(key).map(|in_use| &in_use.writes)
+        self.on(key)?.unsealed()
     }
 
     /// The last in line of the undecided transactions that would write `key`.
     pub fn last_writer(&self, key: &Key) -> Option<Stamp> {
-        match self.on(key)? {
-            OnKey::One(stamp, Access::Write, Lock::Queued | Lock::Prepared) => Some(*stamp),
-            OnKey::Many(many) => {
-                many[Access::Write as usize].undecided.iter().map(|(stamp, _)| *stamp).max()
-            }
-            _ => None,
-        }
+        self.on(key)?.undecided(Access::Write).map(|(stamp, _)| stamp).max()
     }
 
     /// See [`KeyMap::rest`].
     pub fn rest(&mut self) {
         self.keys.rest();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hash::BuildHasher;
+
+    use foldhash::quality::FixedState;
+    use ledgerline_protocol::{Contents, Item, Timestamp, Version};
+
+    use super::*;
+
+    const KEYS: [&str; 8] = ["a/0", "a/1", "a/2", "a/3", "a/4", "a/5", "a/6", "a/7"];
+
+    fn part(draw: u64) -> Arc<Part> {
+        let item = |(key, place): (&str, u64)| match draw >> (4 * place) & 15 {
+            0 => Some(Item::new(key, Some(Version::Absent), None)),
+            1 => Some(Item::new(key, None, Some(Write::Add(draw as i64)))),
+            2 => Some(Item::new(key, None, Some(Write::Put(draw.to_le_bytes().into())))),
+            _ => None,
+        };
+        let items = KEYS.into_iter().zip(0..).filter_map(item).collect();
+        Arc::new(Part::new(Contents { items, ..Contents::default() }))
+    }
+
+    /// Few parts are held at once, so keys keep passing between no user, one and several.
+    #[test]
+    fn every_answer_is_what_a_look_at_each_part_would_give() {
+        let (mut locks, mut held) = (Locks::default(), Vec::<(_, _, Handle, _)>::new());
+        for step in 0..50_000_u64 {
+            let draw = |what: u8| FixedState::default().hash_one((step, what));
+            let place = (draw(0) as usize % 6).min(held.len());
+            if place == held.len() {
+                let stamp = Stamp { ts: Timestamp(step), ..Stamp::default() };
+                held.push((stamp, part(draw(1)), Handle::default(), Lock::None));
+            }
+            let (stamp, part, handle, lock) = &mut held[place];
+            let later: &[_] = match lock {
+                Lock::None => &[Lock::Queued, Lock::Prepared, Lock::Committed],
+                Lock::Queued => &[Lock::None, Lock::Prepared, Lock::Committed],
+                Lock::Prepared => &[Lock::None, Lock::Committed],
+                // Commits are applied oldest first.
+                Lock::Committed if place > 0 => continue,
+                Lock::Committed => &[Lock::None],
+            };
+            let after = later[draw(2) as usize % later.len()];
+            locks.change(*stamp, part, handle, std::mem::replace(lock, after), after);
+            held.retain(|(.., lock)| *lock != Lock::None);
+
+            let uses = |key: &str| {
+                let key = Key::from(key);
+                held.iter().filter_map(move |it| Some((it.0, it.1.item(&key)?, it.3)))
+            };
+            for key in KEYS {
+                let committed = uses(key).rev().filter(|(.., lock)| *lock == Lock::Committed);
+                let writes = committed.filter_map(|it| Some((it.0, it.1.write.as_ref()?)));
+                assert!(locks.writes(&key.into()).eq(writes), "at step {step}");
+                let writers = uses(key).filter(|(_, item, lock)| {
+                    item.access() == Access::Write && *lock != Lock::Committed
+                });
+                assert_eq!(locks.last_writer(&key.into()), writers.map(|it| it.0).max());
+            }
+            let used = KEYS.into_iter().filter(|key| uses(key).next().is_some());
+            assert!(locks.keys_in(&KeyRange::prefix("a/")).map(Key::as_str).eq(used));
+
+            let mine =
+                Stamp { ts: Timestamp(step.saturating_sub(draw(3) % 20)), ..Stamp::default() };
+            let part = self::part(draw(4));
+            let obstacles = part.items.iter().flat_map(|item| {
+                let rivals = uses(item.key.as_str());
+                let rivals = rivals.filter(|it| it.1.access().conflicts_with(item.access()));
+                rivals.map(|(other, _, lock)| obstacle(mine, other, lock))
+            });
+            assert_eq!(locks.obstacle(mine, &part), obstacles.max().flatten(), "at step {step}");
+        }
     }
 }

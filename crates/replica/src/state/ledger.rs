@@ -468,7 +468,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             writes.push((stamp, write));
             if earlier_ones_count { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        let _ = self.locks.writes(key).try_for_each(|(stamp, write)| take(*stamp, write.clone()));
+        let _ = self.locks.writes(key).try_for_each(|(stamp, write)| take(stamp, write.clone()));
         if self.spilled_keys.may_hold(key) {
             let from = schema::keyed(schema::SPILLED_WRITES, key.as_str());
             let before = schema::after_keyed(schema::SPILLED_WRITES, key.as_str());

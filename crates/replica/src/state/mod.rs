@@ -3,6 +3,7 @@
 mod bloom;
 mod conflicts;
 mod debits;
+mod holders;
 mod key_map;
 mod ledger;
 pub(crate) mod page_format;
@@ -10,5 +11,6 @@ mod row_cache;
 pub(crate) mod schema;
 mod unsealed;
 
-pub(crate) use conflicts::{Handles, Locks};
+pub(crate) use conflicts::Locks;
+pub(crate) use holders::Handle;
 pub(crate) use ledger::{KEY_WORK_BYTES, Ledger};

@@ -11,7 +11,7 @@ use super::schema::Stored;
 /// A subtotal is kept this far behind the time that was asked for, where few adds are undecided.
 const SUBTOTAL_LAG: Duration = Duration::from_millis(250);
 
-/// In serial order. Nearly every key has just one, which then needs no memory of its own.
+/// In serial order. Most keys have just one, which then needs no memory of its own.
 #[derive(Default)]
 pub(crate) struct Unsealed {
     newest: Option<(Stamp, Write)>,

@@ -21,7 +21,7 @@ use crate::io::{BySeat, Event, Timer};
 use crate::policy::Work;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle, Vote};
-use crate::state::{Handles, Locks};
+use crate::state::{Handle, Locks};
 
 /// The most writers that a peer names at once.
 const WRITERS: usize = 256;
@@ -43,7 +43,7 @@ struct Case {
     askers: Askers,
     opened_at: Timestamp,
     /// Its entry in `keys`, once we have its part.
-    entry: Option<(Arc<Part>, Handles)>,
+    entry: Option<(Arc<Part>, Handle)>,
     /// The peers that we have asked for the writers of what it read, and from where on.
     asked_before: BySeat<Option<Stamp>>,
     ask_at: Timestamp,
@@ -75,8 +75,8 @@ impl Appeals {
     }
 
     pub fn end(&mut self, stamp: Stamp) {
-        if let Some(Case { entry: Some((part, mut handles)), .. }) = self.open.remove(&stamp) {
-            self.keys.change(stamp, &part, &mut handles, Lock::Prepared, Lock::None);
+        if let Some(Case { entry: Some((part, mut handle)), .. }) = self.open.remove(&stamp) {
+            self.keys.change(stamp, &part, &mut handle, Lock::Prepared, Lock::None);
             self.keys.rest();
         }
     }
@@ -186,8 +186,8 @@ impl Transactions {
         let may_vote = owes_vote && !case.is_hopeless;
         let is_new = case.entry.is_none();
         if is_new {
-            let (_, handles) = case.entry.insert((part.clone(), Handles::default()));
-            self.appeals.keys.change(stamp, &part, handles, Lock::None, Lock::Prepared);
+            let (_, handle) = case.entry.insert((part.clone(), Handle::default()));
+            self.appeals.keys.change(stamp, &part, handle, Lock::None, Lock::Prepared);
             self.wake_waiters(stamp);
         }
         if may_vote {
@@ -206,7 +206,7 @@ impl Transactions {
         }
     }
 
-    fn vote_late(&mut self, cx: &mut Context, header: &Header, part: &Part) {
+    fn vote_late(&mut self, cx: &mut Context, header: &Header, part: &Arc<Part>) {
         let (stamp, hard) = (header.stamp(), cx.gate.hard_state());
         let voters = &self.appeals.open[&stamp].voters;
         let admitted =
@@ -249,10 +249,10 @@ impl Transactions {
 
     /// Rule 4, for the commits whose locks went when they were spilled. It reads all that came later,
     /// but only while seals are held up, and once for each late vote.
-    fn is_overtaken_by_spilled(&self, cx: &Context, stamp: Stamp, part: &Part) -> bool {
+    fn is_overtaken_by_spilled(&self, cx: &Context, stamp: Stamp, part: &Arc<Part>) -> bool {
         let mut later = stamp.next()..Stamp { ts: Timestamp::NEVER, ..stamp };
         let mut own = Locks::default();
-        own.change(stamp, part, &mut Handles::default(), Lock::None, Lock::Prepared);
+        own.change(stamp, part, &mut Handle::default(), Lock::None, Lock::Prepared);
         loop {
             let commits = self.spilled_commits(cx, later.clone());
             let Some(last) = commits.last() else { return false };

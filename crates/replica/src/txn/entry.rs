@@ -15,7 +15,7 @@ use crate::io::BySeat;
 use crate::policy::{Tab, weight};
 use crate::safety::txn_state::TxnState;
 use crate::safety::vote_rules::{Lock, Verdict};
-use crate::state::Handles;
+use crate::state::Handle;
 
 /// The most connections that wait for one answer. Anyone beyond them asks again.
 const ASKERS: usize = 8;
@@ -39,7 +39,7 @@ pub(crate) struct Transaction {
     #[borsh(skip)]
     pub(super) lock: Lock,
     #[borsh(skip)]
-    pub(super) handles: Handles,
+    pub(super) handle: Handle,
     #[borsh(skip)]
     pub(super) pending: Pending,
 }
@@ -86,7 +86,7 @@ impl Transaction {
             weight: 0,
             known_to: BySeat::default(),
             lock: Lock::None,
-            handles: Handles::default(),
+            handle: Handle::default(),
             pending: Pending::default(),
         }
     }

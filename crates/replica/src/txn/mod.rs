@@ -244,7 +244,7 @@ impl Transactions {
         let transaction = self.table.get_mut(&stamp).expect("only a known one has a lock");
         let before = std::mem::replace(&mut transaction.lock, lock);
         let Some(part) = transaction.part.as_ref().filter(|_| before != lock) else { return };
-        cx.ledger.locks_mut().change(stamp, part, &mut transaction.handles, before, lock);
+        cx.ledger.locks_mut().change(stamp, part, &mut transaction.handle, before, lock);
         let epoch = cx.epoch_of(stamp);
         cx.ledger.debits_mut().note_lock((stamp.ts, epoch), part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);
