@@ -2,7 +2,7 @@ use ledgerline_protocol::{Address, Message, Timestamp};
 
 /// Sits between the transport and the honest replica, which is how tests make a replica lie or cut
 /// it off without a line of that in the replica itself. `()` lets everything through.
-pub trait Intercept {
+pub trait Intercept: Send {
     /// What the replica is to get instead of `message`, if anything.
     fn inbound(&mut self, now: Timestamp, from: Address, message: Message) -> Option<Message>;
 

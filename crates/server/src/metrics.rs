@@ -31,7 +31,7 @@ const PHASES: [(Phase, &str); 5] = [
 /// The tick thread's end. A scrape never waits for a tick, nor a tick for a scrape's network.
 pub(crate) struct Metrics {
     ticks: Histogram,
-    syncs: Histogram,
+    pub syncs: Histogram,
     latest: Latest,
     next_sample: Instant,
 }
@@ -65,15 +65,9 @@ impl Metrics {
         Ok(Some(Metrics { ticks, syncs, latest, next_sample: Instant::now() }))
     }
 
-    pub fn tick_ended(
-        &mut self,
-        began: Instant,
-        sync: Option<Duration>,
-        health: impl FnOnce() -> Health,
-    ) {
+    pub fn tick_ended(&mut self, began: Instant, health: impl FnOnce() -> Health) {
         let now = Instant::now();
         self.ticks.observe((now - began).as_secs_f64());
-        sync.inspect(|sync| self.syncs.observe(sync.as_secs_f64()));
         if now >= self.next_sample {
             self.next_sample = now + SAMPLE_EVERY;
             let sample = Some((now, Arc::new(health())));

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
-use ledgerline_replica::{Screen, Screened};
 use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
 
 use crate::{Config, Intercept};
@@ -19,8 +18,6 @@ pub(crate) struct Network<I> {
     intercept: I,
     /// One poll's worth, after what the replica sent itself in the tick before.
     arrived: Vec<Event>,
-    /// At most one tick's worth, which is not even encoded yet.
-    outgoing: Vec<Messages>,
     /// The peers that did not know our key when we last met.
     strangers: BTreeSet<ReplicaId>,
 }
@@ -31,8 +28,8 @@ impl<I: Intercept> Network<I> {
         let address = config.listen.as_ref().unwrap_or(&config.own_terms(me).address);
         let address = endpoint.listen(address)?;
         tracing::info!(replica = %me, %address, "listening");
-        let (arrived, outgoing, strangers) = Default::default();
-        Ok(Network { me, endpoint, intercept, arrived, outgoing, strangers })
+        let (arrived, strangers) = Default::default();
+        Ok(Network { me, endpoint, intercept, arrived, strangers })
     }
 
     /// Waits until something arrives, or until `wake` at the latest.
@@ -42,6 +39,17 @@ impl<I: Intercept> Network<I> {
             false => Duration::ZERO,
         };
         Ok(self.endpoint.poll(Some(timeout), &mut self.arrived)?)
+    }
+
+    /// Adds what has arrived since, as far as the last wait left anyone a share.
+    pub fn read_on(&mut self) -> Result<(), TransportError> {
+        Ok(self.endpoint.read_on(&mut self.arrived)?)
+    }
+
+    /// Takes back `messages` that were delivered and not acted on, ahead of any others.
+    pub fn put_back(&mut self, messages: Messages) {
+        let events = messages.into_iter().map(|(from, message)| Event::Message(from, message));
+        self.arrived.splice(..0, events);
     }
 
     /// Makes sure that all that is delivered next comes from keys that count `now`.
@@ -89,35 +97,9 @@ impl<I: Intercept> Network<I> {
         let mut messages = self.intercept.outbound(now, messages);
         let own = messages.extract_if(.., |(to, _)| *to == Address::Replica(self.me));
         self.arrived.extend(own.map(|(me, message)| Event::Message(me, message)));
-        self.outgoing.push(messages);
+        messages.iter().for_each(|(to, message)| self.endpoint.send(*to, message));
+        self.endpoint.flush();
     }
-
-    pub fn flush(&mut self) {
-        write(&mut self.endpoint, &mut self.outgoing);
-    }
-
-    /// A job that another thread can do: flushing, and then reading and screening what has arrived.
-    pub fn exchange(
-        &mut self,
-        screen: Screen,
-    ) -> impl FnOnce() -> Result<Screened, TransportError> + Send {
-        let Network { endpoint, arrived, outgoing, .. } = self;
-        move || {
-            write(endpoint, outgoing);
-            endpoint.poll(Some(Duration::ZERO), arrived)?;
-            Ok(screen.check(arrived.iter().filter_map(|event| match event {
-                Event::Message(from, message) => Some((*from, message)),
-                _ => None,
-            })))
-        }
-    }
-}
-
-fn write(endpoint: &mut Endpoint, outgoing: &mut Vec<Messages>) {
-    for messages in outgoing.drain(..) {
-        messages.iter().for_each(|(to, message)| endpoint.send(*to, message));
-    }
-    endpoint.flush();
 }
 
 #[cfg(test)]
@@ -128,7 +110,7 @@ impl Network<()> {
     ) -> (Self, std::net::SocketAddr) {
         let mut endpoint = Endpoint::new(ledgerline_samples::charter().clone(), key).unwrap();
         let address = endpoint.listen("127.0.0.1:0").unwrap();
-        let (arrived, outgoing, strangers) = Default::default();
-        (Network { me, endpoint, intercept: (), arrived, outgoing, strangers }, address)
+        let (arrived, strangers) = Default::default();
+        (Network { me, endpoint, intercept: (), arrived, strangers }, address)
     }
 }

@@ -1,5 +1,6 @@
 //! The tick loop, and what it does when it cannot go on.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,7 @@ use crate::disk::{Disk, longest_chain};
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
 use crate::network::Network;
-use crate::pipeline::Pipeline;
+use crate::pipeline::{Batch, LogStage, Stages, side_by_side};
 use crate::read_log::ReadLog;
 use crate::stop::StopSignal;
 use crate::{Config, Intercept, ServerError};
@@ -28,8 +29,14 @@ const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// A shorter one would cost a wake-up, and gather nothing.
 const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
-/// From this many messages in a tick, running the stages side by side saves more than it costs.
-const BUSY_FROM: usize = 64;
+/// The stages part from this many messages a second, if the [`Cadence::pressure`] is below this. They
+/// join again at half of the rate, or at twice the pressure.
+const BUSY_FROM: f64 = 8_000.0;
+const SPARE_BELOW: f64 = 0.45;
+
+/// The least time from one tick to the next while the stages run side by side. Each costs a sync, a
+/// signature for clients to verify, and a packet for each of them.
+const SHORTEST_BEAT: Duration = Duration::from_millis(4);
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
@@ -58,16 +65,9 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     });
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
-    let mut server = Server {
-        config,
-        mac_keys,
-        disk,
-        metrics,
-        read_log,
-        stop: StopSignal::listen().map_err(ServerError::Signal)?,
-        cadence: Cadence::new(LONGEST_TICK),
-        step_takes: Duration::ZERO,
-    };
+    let (stop, cadence) =
+        (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
+    let mut server = Server { config, mac_keys, disk, metrics, read_log, stop, cadence };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -90,15 +90,29 @@ struct Server {
     read_log: Option<ReadLog>,
     stop: StopSignal,
     cadence: Cadence,
-    /// How long steps have lately taken.
-    step_takes: Duration,
 }
 
 /// What lasts from one start of the replica to the next.
 struct Life {
     replica: Replica<RocksStore>,
-    pipeline: Pipeline,
     clock: Clock,
+    /// The phase that was last reported.
+    phase: Option<Phase>,
+}
+
+impl Life {
+    /// The versions of the charter that connections go by: for members, for replicas, and the newest.
+    fn versions(&self, now: Timestamp) -> [u32; 3] {
+        let chain = self.replica.charter();
+        [chain.at(now).version(), self.replica.seats().version(), chain.version()]
+    }
+}
+
+fn rest_until(then: Instant) {
+    let rest = then.saturating_duration_since(Instant::now());
+    if rest > NEGLIGIBLE_REST {
+        std::thread::sleep(rest);
+    }
 }
 
 /// Why a life has ended. Unless it was stopped, the replica is started again from its disk.
@@ -110,32 +124,21 @@ enum Ending {
 
 impl Server {
     fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
-        let mut life = self.recover()?;
+        let (mut life, mut log) = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
-        let mut logged: Option<Phase> = None;
         loop {
-            if let Some(ending) = self.round(network, &mut life)? {
-                return Ok(ending);
-            }
-            if logged != Some(life.replica.phase()) {
-                let Health { phase, closed, applied, .. } = life.replica.health();
-                tracing::info!(?phase, %closed, %applied, "entered a new phase");
-                logged = Some(phase);
-                if phase == Phase::Serving {
-                    self.stop.arm();
+            match self.round(network, &mut log, &mut life) {
+                Ok(None) => {}
+                Ok(Some(ending)) => return Ok(ending),
+                Err(ServerError::Store(StoreError::Damaged(damage))) => {
+                    return Ok(Ending::StoreDamaged(damage));
                 }
-            }
-            if self.stop.has_come() {
-                life.replica.announce_stop();
-            }
-            if life.replica.may_stop() {
-                tracing::info!("stopping, as it was told to");
-                return Ok(Ending::Stopped);
+                Err(error) => return Err(error),
             }
         }
     }
 
-    fn recover(&self) -> Result<Life, ServerError> {
+    fn recover(&self) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let mut recovery =
             Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
@@ -146,22 +149,24 @@ impl Server {
         let log = self.disk.replay_log(&mut recovery)?;
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
-        let (pipeline, mut clock) = (Pipeline::new(log, signer)?, Clock::default());
-        Ok(Life { replica: recovery.start(clock.now()), pipeline, clock })
+        let (syncs, mut clock) =
+            (self.metrics.as_ref().map(|it| it.syncs.clone()), Clock::default());
+        let life = Life { replica: recovery.start(clock.now()), clock, phase: None };
+        Ok((life, LogStage { log, signer, syncs }))
     }
 
-    /// One tick for all that has arrived. Then it rests, if the cadence lets messages gather.
+    /// One tick for all that has arrived, and a rest if the cadence lets messages gather. Or, if the
+    /// replica is busy, all the ticks until that changes.
     fn round(
         &mut self,
         network: &mut Network<impl Intercept>,
-        Life { replica, pipeline, clock }: &mut Life,
+        log: &mut LogStage,
+        life: &mut Life,
     ) -> Result<Option<Ending>, ServerError> {
-        if !pipeline.is_running() || network.arrived() < BUSY_FROM {
-            pipeline.drain(network, clock.now())?;
-            let before = clock.now();
-            network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
-        }
-        let (began, now, arrived) = (Instant::now(), clock.now(), network.arrived());
+        let Life { replica, clock, .. } = life;
+        let before = clock.now();
+        network.wait(before, replica.next_wake().min(before + LONGEST_WAIT))?;
+        let (began, now) = (Instant::now(), clock.now());
         if let Some(by) = clock.stepped_back() {
             return Ok(Some(Ending::ClockSteppedBack(by)));
         }
@@ -170,46 +175,86 @@ impl Server {
             return Err(ServerError::Retired(replica.charter().at(now).version()));
         }
         network.govern(replica.charter(), now, replica.seats())?;
-        network.deliver(now, |from, message| replica.receive(from, message));
+        let governed = life.versions(now);
+        let next_round = self.cadence.next_round(began, network.arrived());
+        network.deliver(now, |from, message| life.replica.receive(from, message));
+        network.send(now, log.commit(self.step(life, now)?)?);
+        self.tick_ended(began, life);
 
-        let next_round = self.cadence.next_round(began, arrived);
-        // Side by side, a batch takes three beats. That pays only if one thread cannot keep up,
-        // and the step is about half of its work.
-        let is_behind = arrived >= BUSY_FROM && 2 * self.step_takes > next_round - began;
-        let side_by_side = is_behind && self.cadence.has_processors();
-        let screen = replica.screen();
-        let step = || self.step(replica, now);
-        let ticked = match side_by_side {
-            true => {
-                pipeline.beat(network, screen, now, step).map(|it| replica.receive_screened(it))
-            }
-            false => pipeline.in_turn(network, now, step),
-        };
-        if let Err(ServerError::Store(StoreError::Damaged(damage))) = ticked {
-            return Ok(Some(Ending::StoreDamaged(damage)));
+        if self.stop.has_come() {
+            life.replica.announce_stop();
         }
-        ticked?;
-        if let Some(metrics) = &mut self.metrics {
-            metrics.tick_ended(began, pipeline.take_sync_time(), || replica.health());
+        if life.replica.may_stop() {
+            tracing::info!("stopping, as it was told to");
+            return Ok(Some(Ending::Stopped));
         }
-        let rest = next_round.saturating_duration_since(Instant::now());
-        if rest > NEGLIGIBLE_REST && !pipeline.is_running() {
-            std::thread::sleep(rest);
+        if self.is_busy(1.0) && !life.replica.is_retired() && !self.stop.has_come() {
+            side_by_side(network, log, life.replica.screen(), |stages| {
+                self.vote(stages, life, governed)
+            })?;
+        } else {
+            rest_until(next_round);
         }
         Ok(None)
     }
 
-    fn step(
+    /// Ticks while other threads do the rest. It leaves to [`Self::round`] whatever is out of the
+    /// ordinary, such as a change from the versions of the charter that are `governed` by.
+    fn vote(
         &mut self,
-        replica: &mut Replica<RocksStore>,
-        now: Timestamp,
-    ) -> Result<Effects, ServerError> {
-        let began = Instant::now();
-        let effects = replica.step(now).map_err(ServerError::Store)?;
-        self.step_takes = (7 * self.step_takes + began.elapsed()) / 8;
-        self.keep_charter(replica.charter())?;
-        self.log_reads(now, replica);
+        stages: Stages,
+        life: &mut Life,
+        governed: [u32; 3],
+    ) -> Result<(), ServerError> {
+        let mut batch = Batch::default();
+        loop {
+            let (began, now) = (Instant::now(), life.clock.now());
+            if !self.is_busy(2.0)
+                || self.stop.has_come()
+                || life.clock.stepped_back().is_some()
+                || life.versions(now) != governed
+            {
+                return Ok(());
+            }
+            stages.collect(&mut batch);
+            self.cadence.next_round(began, batch.messages.len());
+            batch
+                .messages
+                .drain(..)
+                .for_each(|(from, message)| life.replica.receive(from, message));
+            life.replica.receive_screened(mem::take(&mut batch.screened));
+            if !stages.commit(self.step(life, now)?) {
+                return Ok(());
+            }
+            self.tick_ended(began, life);
+            rest_until(began + SHORTEST_BEAT);
+        }
+    }
+
+    /// Whether the stages should run side by side, by limits that are so many times as lax.
+    fn is_busy(&self, slack: f64) -> bool {
+        self.cadence.messages_per_s() * slack >= BUSY_FROM
+            && self.cadence.pressure() < SPARE_BELOW * slack
+    }
+
+    fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
+        let effects = life.replica.step(now).map_err(ServerError::Store)?;
+        self.keep_charter(life.replica.charter())?;
+        self.log_reads(now, &mut life.replica);
         Ok(effects)
+    }
+
+    fn tick_ended(&mut self, began: Instant, Life { replica, phase, .. }: &mut Life) {
+        if let Some(metrics) = &mut self.metrics {
+            metrics.tick_ended(began, || replica.health());
+        }
+        if phase.replace(replica.phase()) != Some(replica.phase()) {
+            let Health { phase, closed, applied, .. } = replica.health();
+            tracing::info!(?phase, %closed, %applied, "entered a new phase");
+            if phase == Phase::Serving {
+                self.stop.arm();
+            }
+        }
     }
 
     fn keep_charter(&mut self, charter: &Arc<Charter>) -> Result<(), ServerError> {

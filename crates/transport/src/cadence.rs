@@ -19,9 +19,6 @@ const FREE_WAIT: Duration = Duration::from_micros(80);
 /// The usual wait for a processor at which the period reaches its longest.
 const SATURATED_WAIT: Duration = Duration::from_micros(300);
 
-/// A period no longer than this, for the wait alone, shows that processors are to spare.
-const SPARE_BELOW: Duration = Duration::from_millis(2);
-
 /// With few messages there is nothing to gather, so the period is at most this for each message
 /// that arrives in a second.
 const PERIOD_PER_RATE: Duration = Duration::from_micros(5);
@@ -109,9 +106,13 @@ impl Cadence {
         self.by_wait
     }
 
-    /// Whether a further thread would find a processor.
-    pub fn has_processors(&self) -> bool {
-        self.by_wait <= SPARE_BELOW
+    /// How short the machine is of processors, from 0 to 1.
+    pub fn pressure(&self) -> f64 {
+        self.by_wait.div_duration_f64(self.longest)
+    }
+
+    pub fn messages_per_s(&self) -> f64 {
+        self.by_rate.div_duration_f64(PERIOD_PER_RATE)
     }
 }
 

@@ -74,8 +74,11 @@ pub struct Endpoint {
 
     /// Counts polls.
     round: u64,
-    /// The sum of a member's shares of all the polls so far.
+    /// The sum of a member's shares of all earlier polls.
     offered: usize,
+    /// A member's share of this poll, and what all members have spent of theirs.
+    member_share: usize,
+    spent: usize,
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
     staging: Staging,
@@ -109,6 +112,8 @@ impl Endpoint {
             may_be_overfull: false,
             round: 0,
             offered: 0,
+            member_share: 0,
+            spent: 0,
             readable: Vec::new(),
             staging: Staging::default(),
             deferred: BinaryHeap::new(),
@@ -239,11 +244,22 @@ impl Endpoint {
     /// with nothing. Each party gets a bounded share of one poll, so none can starve the others.
     pub fn poll(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) -> io::Result<()> {
         let own = self.next_wake().map(|wake| wake.saturating_duration_since(Instant::now()));
-        match self.poll.poll(&mut self.readiness, timeout.into_iter().chain(own).min()) {
+        self.offered += mem::take(&mut self.member_share);
+        (self.round, self.spent) = (self.round + 1, 0);
+        self.gather(timeout.into_iter().chain(own).min(), events)
+    }
+
+    /// Goes on with the last [`poll`](Self::poll), without waiting. However often it is called, no
+    /// party gets more than that poll could have given it.
+    pub fn read_on(&mut self, events: &mut Vec<Event>) -> io::Result<()> {
+        self.gather(Some(Duration::ZERO), events)
+    }
+
+    fn gather(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) -> io::Result<()> {
+        match self.poll.poll(&mut self.readiness, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
-        self.round += 1;
         // It borrows the caller's list, because events are too large to copy once more.
         events.append(&mut self.events);
         mem::swap(events, &mut self.events);

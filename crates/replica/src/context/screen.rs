@@ -47,7 +47,7 @@ impl Screened {
         self.0.is_empty()
     }
 
-    pub(crate) fn join(&mut self, other: Screened) {
+    pub fn join(&mut self, other: Screened) {
         self.0.extend(other.0);
     }
 

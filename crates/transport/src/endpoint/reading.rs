@@ -30,19 +30,19 @@ enum Turn {
 
 impl Endpoint {
     pub(super) fn read_fairly(&mut self) {
-        let (mut member_share, mut spent) = (LEAST_SHARE_BYTES, 0);
-        while member_share <= SHARE_BYTES && spent < POLL_BYTES && !self.readable.is_empty() {
-            self.take_turns(member_share, &mut spent);
+        let mut member_share = LEAST_SHARE_BYTES;
+        self.take_turns(member_share);
+        while member_share < SHARE_BYTES && self.spent < POLL_BYTES && !self.readable.is_empty() {
             member_share *= 2;
+            self.take_turns(member_share);
         }
-        self.offered += member_share / 2;
+        self.member_share = self.member_share.max(member_share);
     }
 
-    /// Adds what members have spent of their shares to `spent`.
-    fn take_turns(&mut self, member_share: usize, spent: &mut usize) {
+    fn take_turns(&mut self, member_share: usize) {
         let mut turns = mem::take(&mut self.readable);
         let mut cut_short = Vec::new();
-        turns.retain(|id| match self.take_turn(*id, member_share, spent) {
+        turns.retain(|id| match self.take_turn(*id, member_share) {
             Ok(Turn::Missed) => true,
             Ok(Turn::CutShort) => {
                 cut_short.push(*id);
@@ -60,12 +60,7 @@ impl Endpoint {
         self.readable = turns;
     }
 
-    fn take_turn(
-        &mut self,
-        id: ConnectionId,
-        member_share: usize,
-        spent: &mut usize,
-    ) -> Result<Turn, Fault> {
+    fn take_turn(&mut self, id: ConnectionId, member_share: usize) -> Result<Turn, Fault> {
         let (mut turn, is_client) = (Turn::Missed, self.is_client());
         while let Some(connection) = self.connections.get_mut(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
@@ -89,7 +84,7 @@ impl Endpoint {
             let for_fields = mem::take(&mut connection.inbox.extra_fields) * FIELD_CHARGE_BYTES;
             if is_member {
                 account.owe(self.offered, for_fields);
-                *spent += charge + for_fields;
+                self.spent += charge + for_fields;
             }
             let count = *read.as_ref().unwrap_or(&0);
             // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
