@@ -52,6 +52,8 @@ pub enum Traffic {
     Even,
     /// One member sends half of all, and one account is in half of all payments.
     Skewed,
+    /// One member sends all.
+    OneMember,
     /// Nine in ten only read.
     ReadMostly,
     /// Half read one record, which is updated twice a second.
@@ -191,7 +193,7 @@ impl Drawing {
     }
 
     fn author(&mut self) -> u32 {
-        if self.traffic == Traffic::OneRecord || self.is_skewed() {
+        if matches!(self.traffic, Traffic::OneRecord | Traffic::OneMember) || self.is_skewed() {
             0
         } else {
             self.random.random_range(0..self.honest)
