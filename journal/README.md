@@ -77,6 +77,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
 - [Reading and writing X12](x12.md)
+- [A mirror that is of one moment](sql-mirror.md)
 - [FHIR Claims on Harbor's records, and over HTTP](fhir.md)
 - [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md)
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)

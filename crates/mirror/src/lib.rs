@@ -27,7 +27,7 @@ use rows::Rows;
 const FEED_EPOCHS: u64 = 64;
 
 /// How many claims are read at once, and how many are written by one statement.
-const CONCURRENT_READS: usize = 32;
+const CONCURRENT_READS: usize = 128;
 const STATEMENT_CLAIMS: usize = 256;
 
 /// So that one slow answer does not undo a whole step.
