@@ -82,7 +82,9 @@ impl<S: Store> Replica<S> {
             (Address::Replica(_), Message::Reply(Reply::NewestSeal { seal: Some(seal), .. })) => {
                 self.epochs.on_foreign_seal(&mut self.cx, *seal);
             }
-            (Address::Replica(sender), Message::Reply(reply)) => self.txns.on_reply(sender, reply),
+            (Address::Replica(sender), Message::Reply(reply)) => {
+                self.txns.on_reply(&self.cx, sender, reply)
+            }
             (Address::Replica(peer), Message::Peer(message)) if peer.shard == self.cx.me.shard => {
                 self.meter_peer(peer, *message);
             }

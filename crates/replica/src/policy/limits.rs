@@ -68,7 +68,8 @@ pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
 /// What each of a part's keys and ranges takes, with its lock, however short it is on the wire.
 pub(super) const ITEM_BYTES: usize = 400;
 
-/// The room that is each member's own, and the room that all share.
+/// The room that is each member's own, and the room that all share. What has not committed may take
+/// only a third of that, since anyone can make up any amount of it.
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
 pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 

@@ -22,7 +22,7 @@ mod window;
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
     Check, Decision, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId, Stamp,
     Timestamp, Timing,
@@ -33,8 +33,8 @@ use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, FINISHER_GRACES, FINISHERS, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
-    PAUSE_NOTICE_GRACES, UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
-    WAIT_GRACES,
+    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -59,6 +59,13 @@ pub(crate) enum Ending {
     Abandoned,
 }
 
+/// What a transaction takes of its author's room.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Charge {
+    pub bytes: usize,
+    pub is_committed: bool,
+}
+
 /// What the policy keeps about one transaction until it is decided.
 #[derive(Default)]
 pub(crate) struct Tab {
@@ -67,10 +74,8 @@ pub(crate) struct Tab {
     prepared_at: Option<Timestamp>,
     /// Whether anyone has had to wait for it.
     is_in_the_way: bool,
-    /// The replicas which told our finisher that its part has not come.
+    /// The replicas that still lacked its part when it had held its keys for a stall.
     lacked_by: Vec<ReplicaId>,
-    /// Those that still lacked it when its grace was over.
-    abandoned_by: Vec<ReplicaId>,
     is_stuck: bool,
 }
 
@@ -84,13 +89,6 @@ impl Tab {
         self.prepared_at = Some(now);
     }
 
-    pub fn lacked_by(&mut self, witness: ReplicaId, past_grace: bool) {
-        let witnesses = if past_grace { &mut self.abandoned_by } else { &mut self.lacked_by };
-        if !witnesses.contains(&witness) {
-            witnesses.push(witness);
-        }
-    }
-
     pub fn is_in_the_way(&self) -> bool {
         self.is_in_the_way
     }
@@ -100,14 +98,15 @@ impl Tab {
         self.is_stuck
     }
 
+    fn holds_keys_since(&self) -> Option<Timestamp> {
+        self.queued_at.or(self.prepared_at)
+    }
+
     /// Whether so many replicas of a shard lacked its part that no one could commit it. Fewer prove
-    /// nothing within the grace: one may be lying, and until then an honest author passes one over.
+    /// nothing: one may be lying, and an honest author passes one over.
     fn was_withheld(&self) -> bool {
-        let most = |all: &[ReplicaId]| {
-            let of_shard = |one: &ReplicaId| all.iter().filter(|it| it.shard == one.shard).count();
-            all.iter().map(of_shard).max().unwrap_or(0)
-        };
-        REPLICAS - most(&self.lacked_by) < OVERLAP || most(&self.abandoned_by) >= VOUCH
+        let lacking = |shard| self.lacked_by.iter().filter(|it| it.shard == shard).count();
+        self.lacked_by.iter().any(|it| REPLICAS - lacking(it.shard) < OVERLAP)
     }
 }
 
@@ -119,7 +118,8 @@ pub(crate) struct Policy {
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
     pauses: pauses::Pauses,
-    room: room::Room,
+    room: room::Room<SHARED_ROOM_BYTES>,
+    room_before_commit: room::Room<{ SHARED_ROOM_BYTES / 3 }>,
     buckets: buckets::Buckets,
 }
 
@@ -134,6 +134,7 @@ impl Policy {
             reservations,
             pauses: pauses::Pauses::default(),
             room,
+            room_before_commit: Default::default(),
             buckets,
         }
     }
@@ -301,7 +302,10 @@ impl Policy {
     ) -> bool {
         let author = header.author();
         // Headers are unsigned, so only a part that came from its author is certainly its doing.
-        let stalled_since = self.stalled_since(tab, now).filter(|_| tab.slots.are_taken());
+        let is_at_fault = tab.was_withheld() || ending == Ending::Abandoned;
+        let has_stalled =
+            tab.slots.are_taken() && tab.is_in_the_way && is_at_fault && !tab.is_stuck;
+        let stalled_since = tab.holds_keys_since().filter(|_| has_stalled);
         if let Some(since) = stalled_since {
             self.lock_time.charge(author, since, self.grace, now);
         }
@@ -315,12 +319,13 @@ impl Policy {
         stalled_since.is_some()
     }
 
-    /// Since when a transaction has held its keys, if it has kept others waiting for a part that it
-    /// withheld. No other delay is charged: finishers cut short what else an author can cause.
-    fn stalled_since(&self, tab: &Tab, now: Timestamp) -> Option<Timestamp> {
-        let since = tab.queued_at.or(tab.prepared_at)?;
-        let is_stall = tab.is_in_the_way && tab.was_withheld() && now.since(since) > self.stall();
-        (is_stall && !tab.is_stuck).then_some(since)
+    /// A replica has told our finisher that it lacks a part. Any part may be a little late, so that
+    /// counts only once the transaction has held its keys for a stall.
+    pub fn note_lack(&self, tab: &mut Tab, witness: ReplicaId, now: Timestamp) {
+        let is_overdue = tab.holds_keys_since().is_some_and(|it| now.since(it) > self.stall());
+        if is_overdue && !tab.lacked_by.contains(&witness) {
+            tab.lacked_by.push(witness);
+        }
     }
 
     /// Gives back all that is on a tab.
@@ -365,12 +370,14 @@ impl Policy {
     // Memory.
 
     pub fn has_room(&self, member: MemberId, weight: usize) -> bool {
-        self.room.fits(member, weight)
+        self.room.fits(member, weight) && self.room_before_commit.fits(member, weight)
     }
 
-    /// One of a member's transactions has changed its [`weight`].
-    pub fn reweigh(&mut self, member: MemberId, from: usize, to: usize) {
-        self.room.reweigh(member, from, to);
+    /// One of a member's transactions has changed its [`weight`], or has committed.
+    pub fn reweigh(&mut self, member: MemberId, from: Charge, to: Charge) {
+        let uncommitted = |it: Charge| if it.is_committed { 0 } else { it.bytes };
+        self.room.reweigh(member, from.bytes, to.bytes);
+        self.room_before_commit.reweigh(member, uncommitted(from), uncommitted(to));
     }
 
     pub fn held_bytes(&self) -> usize {

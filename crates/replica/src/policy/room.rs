@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use ledgerline_protocol::{MemberId, Part};
 
-use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, SHARED_ROOM_BYTES, TRANSACTION_BYTES};
+use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, TRANSACTION_BYTES};
 
 /// What a transaction takes in memory, with its part if we hold that.
 pub(crate) fn weight(part: Option<&Part>) -> usize {
@@ -14,7 +14,7 @@ pub(crate) fn weight(part: Option<&Part>) -> usize {
 /// Each member has some room of its own, which no one can take from it. Beyond that it may hold as
 /// much of the shared room as it leaves free.
 #[derive(Default)]
-pub(super) struct Room {
+pub(super) struct Room<const SHARED_BYTES: usize> {
     by_member: HashMap<MemberId, usize>,
     total: usize,
     shared: usize,
@@ -24,11 +24,11 @@ fn beyond_own(bytes: usize) -> usize {
     bytes.saturating_sub(OWN_ROOM_BYTES)
 }
 
-impl Room {
+impl<const SHARED_BYTES: usize> Room<SHARED_BYTES> {
     pub fn fits(&self, member: MemberId, bytes: usize) -> bool {
         let held = self.by_member.get(&member).copied().unwrap_or(0);
         let (before, after) = (beyond_own(held), beyond_own(held + bytes));
-        after <= SHARED_ROOM_BYTES.saturating_sub(self.shared - before + after)
+        after <= SHARED_BYTES.saturating_sub(self.shared - before + after)
     }
 
     /// One of the member's transactions has changed its weight.
@@ -49,9 +49,10 @@ mod tests {
     use ledgerline_protocol::limits::VALUE_BYTES;
 
     use super::*;
+    use crate::policy::limits::SHARED_ROOM_BYTES;
 
     /// Takes all that it can, and says how much that was.
-    fn grab(room: &mut Room, member: MemberId) -> usize {
+    fn grab(room: &mut Room<SHARED_ROOM_BYTES>, member: MemberId) -> usize {
         for bytes in (10..30).rev().map(|power| 1 << power) {
             while room.fits(member, bytes) {
                 room.reweigh(member, 0, bytes);

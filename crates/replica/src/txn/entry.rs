@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::io::BySeat;
-use crate::policy::{Tab, weight};
+use crate::policy::{Charge, Tab, weight};
 use crate::safety::txn_state::TxnState;
 use crate::safety::vote_rules::{Lock, Verdict};
 use crate::state::Handle;
@@ -32,7 +32,7 @@ pub(crate) struct Transaction {
     pub(super) state: TxnState,
     /// What it takes of its author's room. Nothing, if anyone could have made it up.
     #[borsh(skip)]
-    pub(super) weight: usize,
+    pub(super) charge: Charge,
     /// The peers that have told us the outcome, and so need no help in reaching it.
     #[borsh(skip)]
     pub(super) known_to: BySeat<bool>,
@@ -83,7 +83,7 @@ impl Transaction {
             part: None,
             part_logged: false,
             state: TxnState::default(),
-            weight: 0,
+            charge: Charge::default(),
             known_to: BySeat::default(),
             lock: Lock::None,
             handle: Handle::default(),
@@ -134,8 +134,13 @@ impl Transaction {
 
     /// Charges its author for what it now takes in memory.
     pub(super) fn weigh(&mut self, cx: &mut Context) {
-        let before = std::mem::replace(&mut self.weight, weight(self.part.as_deref()));
-        cx.policy.reweigh(self.header.author(), before, self.weight);
+        let charge =
+            Charge { bytes: weight(self.part.as_deref()), is_committed: self.is_committed() };
+        cx.policy.reweigh(
+            self.header.author(),
+            std::mem::replace(&mut self.charge, charge),
+            charge,
+        );
     }
 
     /// Frees the room of a part that holds no key. Should it commit after all, peers have it.

@@ -87,19 +87,19 @@ impl Transactions {
     }
 
     /// Another replica's answer to one of our finishers.
-    pub fn on_reply(&mut self, from: ReplicaId, reply: Reply) {
+    pub fn on_reply(&mut self, cx: &Context, from: ReplicaId, reply: Reply) {
         match &reply {
             Reply::Refused { subject: Subject::Transaction(id), refusal: Refusal::NotKept } => {
                 let stamp = self.finishers.tags.keys().find(|stamp| stamp.id == *id).copied();
                 if let Some(pending) = self.being_finished(stamp, from) {
-                    pending.tab.lacked_by(from, false);
+                    cx.policy.note_lack(&mut pending.tab, from, cx.now);
                 }
             }
             Reply::Signed { signed: Signed { statement, .. }, reason, .. } => {
                 if let Some(pending) = self.being_finished(statement.stamp(), from) {
                     pending.votes_heard.extend(statement.vote_kind().map(|kind| (from, kind)));
                     if *reason == Some(Reason::Abandoned) {
-                        pending.tab.lacked_by(from, true);
+                        cx.policy.note_lack(&mut pending.tab, from, cx.now);
                     }
                 }
             }

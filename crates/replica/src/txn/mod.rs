@@ -25,6 +25,7 @@ use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Strand
 
 use crate::context::Context;
 use crate::io::{Event, Name, Timer, WalRecord};
+use crate::policy::Charge;
 use crate::safety::seal_rules;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
@@ -227,6 +228,9 @@ impl Transactions {
         let stamp = header.stamp();
         let transaction = self.load_or_add(cx, header);
         transaction.state.absorb(fact);
+        if fact.is_commit() && transaction.part.is_some() {
+            transaction.weigh(cx);
+        }
         let lock = transaction.due_lock();
         if lock == Lock::Prepared || transaction.lacks_committed_part() {
             self.unsettled.insert(stamp);
@@ -268,7 +272,7 @@ impl Transactions {
         self.appeals.end(stamp);
         let mut transaction = self.table.remove(&stamp).expect("only a known one is evicted");
         cx.policy.close_tab(&transaction.header, &mut transaction.pending.tab);
-        cx.policy.reweigh(transaction.header.author(), transaction.weight, 0);
+        cx.policy.reweigh(transaction.header.author(), transaction.charge, Charge::default());
         transaction
     }
 

@@ -368,7 +368,7 @@ impl Transactions {
         let lost_race = matches!(vote, Vote::Abort(Reason::Overtaken | Reason::StaleRead));
         match transaction.lock {
             Lock::Prepared => self.watch(cx, header.stamp()),
-            Lock::None if !lost_race || transaction.weight > SPARE_PART_BYTES => {
+            Lock::None if !lost_race || transaction.charge.bytes > SPARE_PART_BYTES => {
                 transaction.drop_part(cx);
             }
             _ => {}

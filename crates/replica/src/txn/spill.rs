@@ -191,7 +191,7 @@ impl Transactions {
             self.make_room_to_restore(cx);
             self.bring_back(cx, vec![transaction]);
             self.spill.restored.push_back((stamp, self.spill.restored_bytes));
-            self.spill.restored_bytes += self.table[&stamp].weight.max(TRANSACTION_BYTES);
+            self.spill.restored_bytes += self.table[&stamp].charge.bytes.max(TRANSACTION_BYTES);
         }
     }
 

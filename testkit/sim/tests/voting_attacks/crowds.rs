@@ -292,6 +292,31 @@ fn attack_43_junk_fills_the_room_for_parts() {
 }
 
 #[test]
+fn attack_43_junk_that_is_dated_ahead_takes_the_room_of_what_commits() {
+    let mut world = World::new(Setup { members: 340, ..Setup::default() });
+    let (ts, mut members) = (world.now() + ms(450), (238..340).map(MemberId));
+    // Each size is sent until it is refused, and the smallest is just over a member's own room.
+    for count in [100_000, 40_000, 20_000, 14_000, 11_000] {
+        let refused = world.count(seats(0)[0], Event::PartRefused);
+        for member in members.by_ref() {
+            let request = junk(&mut world, member, count, ts);
+            seats(0)[..3].iter().for_each(|to| world.send(raw(member), *to, request.clone()));
+            world.run_for(ms(5));
+            if world.count(seats(0)[0], Event::PartRefused) > refused {
+                break;
+            }
+        }
+    }
+    assert_eq!(world.count(seats(0)[0], Event::PartRefused), 5);
+    let largest = Write::Put(vec![0; limits::VALUE_BYTES].into());
+    for number in 0..12 {
+        world.run(HONEST, draft([], [(&format!("rec/r0/g/{number}"), largest.clone())]));
+    }
+    assert!(world.now() < ts, "the junk is still there");
+    world.settle();
+}
+
+#[test]
 fn attack_43_junk_stays_in_memory_until_its_seal() {
     let (mut world, [replica, ..]) = one_shard();
     // Together they are more than all the room.

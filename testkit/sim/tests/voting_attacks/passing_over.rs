@@ -3,7 +3,7 @@
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Message, Refusal, ReplicaId, Reply, Request, Statement, Subject};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, World, client, ms};
+use ledgerline_sim::{Fate, World, client, ms, raw};
 
 use crate::script::*;
 
@@ -70,4 +70,42 @@ fn a_liar_and_a_replica_that_was_passed_over_do_not_prove_that_a_part_was_withhe
     world.run_for(ms(10));
     assert_eq!(seats(0).map(|replica| world.count(replica, Event::Stalled)), [0; 6]);
     world.settle();
+}
+
+/// The second case is a replica that was passed over, and is not sent its part within the grace.
+#[test]
+fn attack_27_a_liar_joins_two_replicas_whose_parts_are_a_little_late() {
+    for late_by in [[ms(20), ms(20)], [ms(20), ms(400)]] {
+        let (mut world, [first, second, holders @ .., liar]) = one_shard();
+        world.corrupt(liar);
+        world.rule(move |packet| {
+            if let Some(Statement::Vote { stamp, .. }) = packet.statement()
+                && packet.is_from(liar)
+            {
+                let subject = Subject::Transaction(stamp.id);
+                packet.message =
+                    Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
+            }
+            let late = [first, second].iter().position(|it| packet.is_to(*it));
+            match (packet.request(), late) {
+                (Some(Request::Log { .. } | Request::LogRelayed { .. }), _) => Fate::Delay(ms(250)),
+                (Some(Request::Prepare { .. }), Some(late)) => Fate::Delay(late_by[late]),
+                _ => Fate::Pass,
+            }
+        });
+        let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
+        let ticket = world.start_commit(&genuine);
+        world.run_for(ms(2));
+        // It is only there to wait.
+        let rival = world.put(ATTACKER, X, "rival");
+        holders.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&rival)));
+        // Without this vote it needs the log shard, which is slow.
+        world.drop_if(move |packet| {
+            matches!(packet.statement(), Some(Statement::Vote { .. })) && packet.is_from(second)
+        });
+        assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+        assert!(world.now().since(began) > ms(100), "it was slow enough to be charged");
+        world.run_for(ms(10));
+        assert_eq!(holders.map(|replica| world.count(replica, Event::Stalled)), [0; 3]);
+    }
 }
