@@ -1,5 +1,6 @@
 #!/bin/sh
-# Installs whatever this machine lacks to build Ledgerline, or with --test, to run its tests too.
+# Installs whatever this machine lacks to build Ledgerline, with --dist to pack it too, and with
+# --test to run its tests as well.
 # It changes nothing, and takes no time, when nothing is missing.
 set -eu
 cd "$(dirname "$0")/.."
@@ -50,22 +51,31 @@ has_new_enough_rust() {
 
 [ "$(uname -s)" = Linux ] || fail "Ledgerline runs on Linux. Use a container or a virtual machine."
 
-testing=false
-[ "${1:-}" = --test ] && testing=true
+testing=false packing=false
+[ "${1:-}" = --test ] && testing=true packing=true
+[ "${1:-}" = --dist ] && packing=true
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 
 set --
 has c++ || set -- "$@" build-essential
 has_libclang || set -- "$@" libclang-dev
 ! $testing || has go || set -- "$@" golang-go
-for program in curl jq openssl sqlite3; do
+for program in curl npm openssl sqlite3; do
     ! $testing || has $program || set -- "$@" $program
 done
 ! $testing || has_postgresql || set -- "$@" postgresql
 ! $testing || has "${CHROMIUM:-chromium}" || set -- "$@" chromium fonts-liberation
-! $testing || python3 -c 'import ensurepip' 2>/dev/null || set -- "$@" python3-venv
+! $packing || has jq || set -- "$@" jq
+! $packing || has dpkg-shlibdeps || set -- "$@" dpkg-dev
+! $packing || python3 -c 'import ensurepip' 2>/dev/null || set -- "$@" python3-venv
 has rustc || has rustup || set -- "$@" rustup
 [ $# = 0 ] || install_packages ca-certificates "$@"
+
+# test-tools.sh unpacks Debian's Prometheus, which takes the lists of packages.
+if $testing && ! has promtool && [ ! -e target/prometheus/installed ]; then
+    has apt-get || fail "please install prometheus and promtool"
+    apt-cache show prometheus >/dev/null 2>&1 || as_root apt-get update -qq
+fi
 
 if ! has_new_enough_rust; then
     has rustup || fail "Rust $rust_version or later is needed: see https://rustup.rs"

@@ -8,12 +8,16 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ledgerline_client::{Client, read_charter, read_key};
-use ledgerline_gateway::{Application, Gateway, Token};
+use ledgerline_gateway::{
+    Access, AccessLog, Application, Gateway, Issuer, IssuerSettings, Tls, Token,
+};
 use ledgerline_harbor::Directory;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+
+const TOKEN_FILE: &str = "gateway.token";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -21,21 +25,102 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE", env = "LEDGERLINE_CHARTER")]
     charter: PathBuf,
 
-    /// The member's secret key. Whoever has the token acts as this member.
+    /// The member's secret key. Whoever has a token acts as this member.
     #[arg(long, value_name = "FILE", env = "LEDGERLINE_KEY")]
     key: PathBuf,
 
-    /// The file that holds the token. If there is none, one is made.
-    #[arg(long, value_name = "FILE", default_value = "gateway.token")]
-    token_file: PathBuf,
-
-    /// It speaks plain HTTP, so put a TLS proxy in front of any address but loopback.
+    /// Any address but loopback needs --tls-certificate or --behind-proxy.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7600")]
     listen: SocketAddr,
 
     /// What the references in your FHIR Claims mean on the exchange. See docs/fhir.md.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
+
+    /// Append a line here, in JSON, for who did what. It holds no patient's data.
+    #[arg(long, value_name = "FILE")]
+    access_log: Option<PathBuf>,
+
+    #[command(flatten)]
+    transport: Transport,
+
+    #[command(flatten)]
+    tokens: Tokens,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "TLS")]
+struct Transport {
+    /// The gateway's certificate in PEM, followed by any intermediate ones.
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+
+    /// Its private key, in PEM.
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+
+    /// Speak plain HTTP beyond loopback, because a proxy sees to TLS.
+    #[arg(long, conflicts_with = "tls_certificate")]
+    behind_proxy: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Tokens")]
+struct Tokens {
+    /// The file of a token that has every scope. If there is none, one is made
+    /// [default: gateway.token, but none with --oidc-issuer]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+
+    /// Take the access tokens of this OpenID Connect issuer. See docs/access.md.
+    #[arg(long, value_name = "URL", requires_all = ["oidc_audience", "access_log"])]
+    oidc_issuer: Option<String>,
+
+    /// What their `aud` must include. Give each member's gateways a name of their own.
+    #[arg(long, value_name = "NAME", requires = "oidc_issuer")]
+    #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    oidc_audience: Option<String>,
+
+    /// The claim that lists their scopes. Some issuers call it `scp` or `roles`.
+    #[arg(long, value_name = "NAME", default_value = "scope", requires = "oidc_issuer")]
+    oidc_scope_claim: String,
+
+    /// The authorities, in PEM, that may vouch for the issuer's certificate [default: the system's]
+    #[arg(long, value_name = "FILE", requires = "oidc_issuer")]
+    oidc_ca: Option<PathBuf>,
+}
+
+impl Transport {
+    fn tls(&self, listen: SocketAddr) -> anyhow::Result<Option<Tls>> {
+        if let (Some(chain), Some(key)) = (&self.tls_certificate, &self.tls_key) {
+            return Ok(Some(Tls::read(chain, key)?));
+        }
+        ensure!(
+            listen.ip().is_loopback() || self.behind_proxy,
+            "on {listen}, tokens and patients' records would cross the network in the clear: give \
+             --tls-certificate and --tls-key, or --behind-proxy"
+        );
+        Ok(None)
+    }
+}
+
+impl Tokens {
+    /// With a sentence that says which they are.
+    async fn access(self) -> anyhow::Result<(Access, String)> {
+        let (mut access, mut sources) = (Access { token: None, issuer: None }, Vec::new());
+        if let Some((url, audience)) = self.oidc_issuer.zip(self.oidc_audience) {
+            sources.push(format!("tokens from {url} for {audience}"));
+            let (scope_claim, authorities) = (self.oidc_scope_claim, self.oidc_ca);
+            let settings = IssuerSettings { url, audience, scope_claim, authorities };
+            access.issuer = Some(Issuer::discover(settings).await?);
+        }
+        let by_default = access.issuer.is_none().then(|| TOKEN_FILE.into());
+        if let Some(path) = self.token_file.or(by_default) {
+            sources.push(format!("the token in {}", path.display()));
+            access.token = Some(Token::read_or_create(&path)?);
+        }
+        Ok((access, format!("It takes {}.", sources.join(", and "))))
+    }
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -43,38 +128,40 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 async fn serve(arguments: Arguments) -> anyhow::Result<()> {
-    let Arguments { charter, key, token_file, listen, directory } = arguments;
+    let Arguments { charter, key, listen, directory, access_log, transport, tokens } = arguments;
+    let tls = transport.tls(listen)?;
     let directory = directory.map(|path| crate::shell::read_file(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
     let client = Client::connect(Arc::new(read_charter(charter)?), &read_key(key)?).await?;
-    let token = Token::read_or_create(&token_file)?;
+    let (access, it_takes) = tokens.access().await?;
+    let access_log = access_log.as_deref().map(AccessLog::open).transpose()?;
     let listener = bind(listen).await?;
-    if !listen.ip().is_loopback() {
-        tracing::warn!("beyond loopback, the token and the data are safe only behind a TLS proxy");
-    }
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async move {
         tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
     };
-    println!("The gateway of {} is at http://{}", client.name(), listener.local_addr()?);
-    println!("Its token is in {}. Press Ctrl-C to stop it.", token_file.display());
-    gateway(client, token, directory).serve(listener, stop).await;
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    println!("The gateway of {} is at {scheme}://{}", client.name(), listener.local_addr()?);
+    println!("{it_takes} Press Ctrl-C to stop it.");
+    let gateway = gateway(client, access, directory).with_tls(tls).with_access_log(access_log);
+    gateway.serve(listener, stop).await;
     Ok(())
 }
 
 /// With routes for claims, and claims in its console, if the consortium has any.
-pub fn gateway(client: Client, token: Token, directory: Directory) -> Gateway {
+pub fn gateway(client: Client, access: Access, directory: Directory) -> Gateway {
     let tables = &client.charter().terms().tables;
     let runs_harbor = ledgerline_harbor::tables()
         .iter()
         .all(|ours| tables.iter().any(|table| table.pattern == ours.pattern));
-    let gateway = Gateway::new(client.clone(), token);
+    let gateway = Gateway::new(client.clone(), access);
     if !runs_harbor {
         return gateway;
     }
     let routes = harbor::routes(client.clone()).merge(fhir::routes(client.clone(), directory));
-    let application = Application { routes, open: fhir::open_routes(), wrap: fhir::with_outcomes };
+    let open = harbor::open_routes(&routes).merge(fhir::open_routes());
+    let application = Application { routes, open, wrap: fhir::with_outcomes };
     gateway.with_application(application).with_panel(claims::panel(client))
 }
 

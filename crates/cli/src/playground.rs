@@ -14,7 +14,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ledgerline_adversary::LiarKind;
 use ledgerline_cluster::Cluster;
-use ledgerline_gateway::{Body, Panel, Problem, ProblemType, Token};
+use ledgerline_gateway::{Body, Panel, Problem, ProblemType, Routes, Scope, Token};
 use ledgerline_protocol::{Charter, ReplicaId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -91,7 +91,7 @@ impl Playground {
         let (sender, orders) = mpsc::channel(WAITING_ORDERS);
         let charter = cluster.charter().clone();
         let controls = Controls { charter, orders: sender, settings: settings.clone() };
-        let gateway = gateway(exchange.insurer.clone(), token, Default::default())
+        let gateway = gateway(exchange.insurer.clone(), token.into(), Default::default())
             .with_panel(panel(controls));
 
         let mut tasks = JoinSet::new();
@@ -150,6 +150,7 @@ fn panel(controls: Controls) -> Panel {
         .route("/playground/traffic", post(switch_traffic))
         .route("/playground/replica", post(give_order))
         .with_state(controls);
+    let routes = Routes::default().needing(Scope::Write, routes);
     Panel { name: "playground", script: include_str!("playground/controls.js"), routes }
 }
 

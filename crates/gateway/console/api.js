@@ -50,7 +50,7 @@ export async function follow(prefix, show) {
         if (event === "change") show(JSON.parse(data));
       }
     } catch (error) {
-      if (error.kind === "denied") return;
+      if (["denied", "out-of-scope", "unauthorized"].includes(error.kind)) return;
       if (error.kind === "not-kept") cursor = undefined;
     }
     await pause(POLL_MS);

@@ -14,7 +14,7 @@ use crate::forms::{self, Base64, Contents, Scanned, Whole};
 use crate::proofs::Committed;
 use crate::reads::scanned;
 use crate::server::State;
-use crate::{Body, Problem, ProblemType};
+use crate::{Body, Problem, ProblemType, note_transaction};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -150,6 +150,7 @@ pub async fn commit(
         Ok(saved) => {
             let (proof, parts) =
                 saved.commit.as_ref().map(|it| (&it.proof, &it.submission)).unzip();
+            proof.inspect(|proof| note_transaction(&proof.header));
             Ok(Json(Saved { repeated: false, ..Saved::new(charter, proof, parts) }))
         }
         Err(Failure::Ledger(Error::AlreadySaved { proof })) => {

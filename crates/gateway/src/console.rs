@@ -4,6 +4,8 @@ use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY};
 use axum::routing::{MethodRouter, get};
 
+use crate::Routes;
+
 /// Other members write much of what the page shows. Were any of it ever taken for markup, it still
 /// could neither run nor send anything elsewhere.
 const POLICY: &str =
@@ -28,8 +30,8 @@ pub struct Panel {
     pub name: &'static str,
     /// A JavaScript module, run once the page has a token. It may import the console's own.
     pub script: &'static str,
-    /// What the script calls. These need the token, as the API does.
-    pub routes: Router,
+    /// What the script calls.
+    pub routes: Routes,
 }
 
 pub(crate) fn routes(panels: &[Panel]) -> Router {

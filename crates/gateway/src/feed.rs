@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
 use futures::Stream;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
+use crate::access::{Caller, Rejection};
 use crate::extract::single;
 use crate::forms::{self, Contents};
 use crate::server::State;
@@ -82,13 +84,14 @@ pub struct Position {
 ///
 /// The events are `change` (a `Changed`), `position` (a `Position`: at the start, on catching up,
 /// and every 10 idle seconds) and `problem` (a `Problem`, which ends the stream). Resuming from the
-/// id of the last event handled misses nothing and repeats nothing.
+/// id of the last event handled misses nothing and repeats nothing. It ends when the token expires.
 #[utoipa::path(get, path = "/v1/feed", tag = "Feed",
     params(Subscription, ("Last-Event-ID" = Option<String>, Header, nullable = false,
         description = "Resume just after the event with this id")),
     responses((status = OK, description = "Server-sent events", content_type = "text/event-stream")))]
 pub async fn feed(
     shared: State,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     Parameters(subscription): Parameters<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
@@ -103,6 +106,7 @@ pub async fn feed(
     let subscriber = Subscriber {
         feed: shared.client.feed(&subscription.prefix, start).await?,
         client: shared.client.clone(),
+        caller,
         once: subscription.once,
         stage: Stage::Opening,
         _permit,
@@ -116,6 +120,7 @@ pub async fn feed(
 struct Subscriber {
     feed: Feed,
     client: Client,
+    caller: Caller,
     once: bool,
     stage: Stage,
     _permit: OwnedSemaphorePermit,
@@ -132,6 +137,10 @@ impl Subscriber {
     async fn next_event(&mut self) -> Option<Result<Event, axum::Error>> {
         let next = match self.stage {
             Stage::Ended => return None,
+            _ if self.caller.has_expired() => {
+                self.stage = Stage::Ended;
+                return Some(self.event("problem", Problem::from(Rejection::Expired)));
+            }
             Stage::Opening => {
                 self.stage = Stage::CatchingUp;
                 return Some(self.event("position", Position { caught_up: false }));

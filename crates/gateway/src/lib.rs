@@ -4,6 +4,8 @@
 //! promises and adds none. It keeps nothing between requests but measurements: a read returns
 //! versions, and a commit names the versions that it rests on.
 
+mod access;
+mod access_log;
 mod commit;
 mod connections;
 mod console;
@@ -11,23 +13,31 @@ mod extract;
 mod feed;
 mod forms;
 mod guard;
+mod issuer;
 mod meter;
 mod metrics;
 mod openapi;
 mod problem;
 mod proofs;
 mod reads;
+mod routes;
 mod server;
 mod status;
 mod survey;
+mod tls;
 mod token;
 
+pub use access::{Access, Scope};
+pub use access_log::{AccessLog, AccessLogError, note_transaction};
 pub use commit::idempotency_key;
 pub use console::Panel;
 pub use extract::{Body, Parameters};
+pub use issuer::{Issuer, IssuerError, IssuerSettings};
 pub use meter::Meter;
 pub use problem::{Problem, ProblemType};
+pub use routes::Routes;
 pub use server::{Application, Gateway};
+pub use tls::{Tls, TlsError};
 pub use token::{Token, TokenError};
 
 /// The forms of its JSON, which the shell's commands share.

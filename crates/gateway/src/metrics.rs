@@ -27,6 +27,8 @@ pub(crate) struct Metrics {
     serving: ShardGauge,
     liars: ShardGauge,
     seal_lag: ShardGauge,
+    keys_age: Gauge<f64, AtomicU64>,
+    pub unlogged: Counter,
 }
 
 impl Metrics {
@@ -45,7 +47,11 @@ impl Metrics {
         let serving = gauge("shard_serving", "Replicas that say they are serving");
         let liars = gauge("shard_liars", "Replicas that are proved to have lied");
         let seal_lag = gauge("shard_seal_lag_seconds", "The age of the newest seal");
-        Metrics { registry, requests, durations, serving, liars, seal_lag }
+        let (keys_age, unlogged) = (Gauge::default(), Counter::default());
+        let help = "How long ago the issuer's keys were fetched";
+        registry.register("issuer_keys_age_seconds", help, keys_age.clone());
+        registry.register("access_log_lost", "Lines that could not be written", unlogged.clone());
+        Metrics { registry, requests, durations, serving, liars, seal_lag, keys_age, unlogged }
     }
 
     pub fn count(&self, route: &str, result: &str, took: Duration) {
@@ -73,5 +79,8 @@ impl Metrics {
     description = "The metrics", content_type = "application/openmetrics-text")))]
 pub async fn metrics(shared: State) -> impl IntoResponse {
     let status = shared.cluster_status().await;
+    if let Some(issuer) = &shared.access.issuer {
+        shared.metrics.keys_age.set(issuer.age_of_keys().as_secs_f64());
+    }
     ([(CONTENT_TYPE, MEDIA_TYPE)], shared.metrics.render(&status))
 }

@@ -8,7 +8,7 @@ use utoipa::OpenApi;
 
 use crate::feed::{Changed, Position};
 use crate::problem::MEDIA_TYPE;
-use crate::{Problem, ProblemType};
+use crate::{Problem, ProblemType, Routes};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -22,17 +22,15 @@ use crate::{Problem, ProblemType};
 )]
 struct Common;
 
-pub fn routes(paths: utoipa::openapi::OpenApi) -> Router {
-    let document = axum::body::Bytes::from(format!("{:#}", complete(paths)));
+pub fn routes(guarded: &Routes, open: utoipa::openapi::OpenApi) -> Router {
+    let document = complete(guarded.describe(Common::openapi().merge_from(open)));
+    let document = axum::body::Bytes::from(format!("{document:#}"));
     let serve = async move || ([(CONTENT_TYPE, "application/json")], document);
     Router::new().route("/openapi.json", get(serve))
 }
 
-fn complete(paths: utoipa::openapi::OpenApi) -> Value {
-    let mut document = json!(Common::openapi().merge_from(paths));
-    document["security"] = json!([{"token": []}]);
+fn complete(mut document: Value) -> Value {
     let components = &mut document["components"];
-    components["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
     components["responses"] = json!({"Problem": {
         "description": "An error, as in RFC 9457",
         "content": {MEDIA_TYPE: {"schema": {"$ref": "#/components/schemas/Problem"}}},

@@ -1,14 +1,15 @@
 //! Every error, in the form of RFC 9457.
 
 use axum::Json;
+use axum::http::StatusCode;
 use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use ledgerline_client::{Error, Key, Outage, Refusal};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::forms::Base64;
+use crate::note_transaction;
 
 pub(crate) const MEDIA_TYPE: &str = "application/problem+json";
 
@@ -48,6 +49,7 @@ problem_types! {
     NotKept "not-kept" NOT_FOUND "The replicas no longer keep that",
     NotFound "not-found" NOT_FOUND "There is no such thing",
     Unauthorized "unauthorized" UNAUTHORIZED "The token is missing or wrong",
+    OutOfScope "out-of-scope" FORBIDDEN "The token lacks the scope that this route needs",
     Malformed "malformed" BAD_REQUEST "The request does not fit the OpenAPI document",
     TooLarge "too-large" PAYLOAD_TOO_LARGE "The request is too large",
     MethodNotAllowed "method-not-allowed" METHOD_NOT_ALLOWED "This route takes another method",
@@ -75,6 +77,9 @@ pub struct Problem {
     /// one that has used the `Idempotency-Key`.
     #[serde(skip_serializing_if = "Option::is_none")]
     header: Option<Base64>,
+    /// For `WWW-Authenticate`, as in RFC 6750.
+    #[serde(skip)]
+    challenge: Option<Box<str>>,
 }
 
 fn as_uri<S: serde::Serializer>(kind: &ProblemType, serializer: S) -> Result<S::Ok, S::Error> {
@@ -84,7 +89,12 @@ fn as_uri<S: serde::Serializer>(kind: &ProblemType, serializer: S) -> Result<S::
 impl Problem {
     pub fn new(kind: ProblemType, detail: impl Into<String>) -> Problem {
         let (title, status) = (kind.title(), kind.status().as_u16());
-        Problem { kind, title, status, detail: detail.into(), key: None, header: None }
+        let detail = detail.into();
+        Problem { kind, title, status, detail, key: None, header: None, challenge: None }
+    }
+
+    pub(crate) fn with_challenge(self, challenge: String) -> Problem {
+        Problem { challenge: Some(challenge.into()), ..self }
     }
 
     pub(crate) fn about(self, key: &Key) -> Problem {
@@ -114,6 +124,7 @@ impl From<Error> for Problem {
             Error::BadCursor => of_type(ProblemType::NotFound),
             Error::Unavailable(_) | Error::Setup(_) => of_type(ProblemType::Unavailable),
             Error::Unknown { header, .. } => {
+                note_transaction(header);
                 Problem { header: Some(Base64::of(header)), ..of_type(ProblemType::Unknown) }
             }
         }
@@ -123,16 +134,10 @@ impl From<Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let kind = self.kind;
-        let mut response =
-            (kind.status(), [(CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
-        let hint = match kind {
-            ProblemType::Unauthorized => {
-                Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer")))
-            }
-            ProblemType::Unavailable => Some((RETRY_AFTER, HeaderValue::from(1))),
-            _ => None,
-        };
-        response.headers_mut().extend(hint);
+        let challenge = self.challenge.as_deref().map(|text| [(WWW_AUTHENTICATE, text)]);
+        let retry = (kind == ProblemType::Unavailable).then_some([(RETRY_AFTER, "1")]);
+        let headers = ([(CONTENT_TYPE, MEDIA_TYPE)], challenge, retry);
+        let mut response = (kind.status(), headers, Json(&self)).into_response();
         response.extensions_mut().insert(kind);
         response
     }

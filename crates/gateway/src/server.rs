@@ -9,13 +9,14 @@ use axum::middleware::from_fn_with_state;
 use ledgerline_client::{Client, ClusterStatus, Error};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::connections::{self, Limits};
 use crate::metrics::Metrics;
 use crate::survey::Survey;
-use crate::{Meter, Panel, Problem, ProblemType, Token};
+use crate::{Access, AccessLog, Meter, Panel, Problem, ProblemType, Routes, Scope, Tls};
 use crate::{commit, console, feed, guard, metrics, openapi, proofs, reads, status};
 
 /// Room for the largest part, in base64.
@@ -24,19 +25,20 @@ const REQUESTS_IN_FLIGHT: usize = 1_024;
 const OPEN_FEEDS: usize = 64;
 
 /// More connections than requests, so that a caller who is one too many can be told so.
-const LIMITS: Limits = Limits { connections: 4_096, patience: Duration::from_secs(30) };
+const LIMITS: Limits =
+    Limits { connections: 4_096, strangers: 2_048, patience: Duration::from_secs(30) };
 
 pub struct Gateway {
-    shared: Arc<Shared>,
+    shared: Shared,
     panels: Vec<Panel>,
     application: Option<Application>,
+    tls: Option<Tls>,
 }
 
 /// Routes that know something that the database does not, such as what a claim is.
 pub struct Application {
-    /// These need the token, as the API does.
-    pub routes: Router,
-    /// These do not, so they must say nothing of the data or the member.
+    pub routes: Routes,
+    /// These need no token, so they must say nothing of the data or the member.
     pub open: Router,
     /// Goes around the whole gateway, so that it can give errors in a form of its own.
     pub wrap: fn(Router) -> Router,
@@ -45,7 +47,8 @@ pub struct Application {
 /// What every handler can reach.
 pub(crate) struct Shared {
     pub client: Client,
-    pub token: Token,
+    pub access: Access,
+    pub access_log: Option<AccessLog>,
     pub requests: Semaphore,
     pub feeds: Arc<Semaphore>,
     pub status: Survey<Arc<ClusterStatus>>,
@@ -57,11 +60,12 @@ pub(crate) struct Shared {
 pub(crate) type State = axum::extract::State<Arc<Shared>>;
 
 impl Gateway {
-    /// Whoever shows `token` acts as the member of `client`.
-    pub fn new(client: Client, token: Token) -> Gateway {
+    /// Whoever `access` lets in acts as the member of `client`, within the token's scopes.
+    pub fn new(client: Client, access: impl Into<Access>) -> Gateway {
         let shared = Shared {
             client,
-            token,
+            access: access.into(),
+            access_log: None,
             requests: Semaphore::new(REQUESTS_IN_FLIGHT),
             feeds: Arc::new(Semaphore::new(OPEN_FEEDS)),
             status: Survey::new(),
@@ -69,7 +73,16 @@ impl Gateway {
             meter: Meter::default(),
             metrics: Metrics::new(),
         };
-        Gateway { shared: Arc::new(shared), panels: Vec::new(), application: None }
+        Gateway { shared, panels: Vec::new(), application: None, tls: None }
+    }
+
+    pub fn with_tls(self, tls: Option<Tls>) -> Gateway {
+        Gateway { tls, ..self }
+    }
+
+    pub fn with_access_log(mut self, log: Option<AccessLog>) -> Gateway {
+        self.shared.access_log = log;
+        self
     }
 
     pub fn with_application(self, application: Application) -> Gateway {
@@ -93,41 +106,35 @@ impl Gateway {
         listener: TcpListener,
         stop: impl Future<Output = ()> + Send + 'static,
     ) {
-        connections::serve(listener, self.router(), LIMITS, stop).await;
+        let mut refreshing = JoinSet::new();
+        if let Some(issuer) = self.shared.access.issuer.clone() {
+            refreshing.spawn(issuer.keep_fresh());
+        }
+        connections::serve(listener, self.tls.clone(), self.router(), LIMITS, stop).await;
     }
 
     fn router(self) -> Router {
-        let Gateway { shared, panels, application } = self;
-        let admit = from_fn_with_state(shared.clone(), guard::admit);
-        let (routes, document) = OpenApiRouter::new()
-            .routes(routes!(reads::get))
-            .routes(routes!(reads::get_many))
-            .routes(routes!(reads::scan))
-            .routes(routes!(reads::list))
-            .routes(routes!(reads::snapshot))
-            .routes(routes!(commit::commit))
-            .routes(routes!(proofs::outcome))
-            .routes(routes!(proofs::receipt))
-            .routes(routes!(proofs::provenance))
-            .routes(routes!(proofs::verify))
-            .routes(routes!(feed::feed))
-            .routes(routes!(status::status))
-            .routes(routes!(status::activity))
-            .routes(routes!(metrics::metrics))
-            .route_layer(admit.clone())
-            // Only what says nothing of the data or the member may follow.
+        let Gateway { shared, panels, application, .. } = self;
+        let shared = Arc::new(shared);
+        // They say nothing of the data or the member.
+        let (open, document) = OpenApiRouter::new()
             .routes(routes!(status::healthz))
             .routes(routes!(status::readyz))
+            .with_state(shared.clone())
             .split_for_parts();
-        let mut router = routes.with_state(shared.clone());
-        router = router.merge(openapi::routes(document)).merge(console::routes(&panels));
-        for panel in panels {
-            router = router.merge(panel.routes.route_layer(admit.clone()));
-        }
+        let mut guarded = api(&shared);
+        let mut router =
+            open.merge(openapi::routes(&guarded, document)).merge(console::routes(&panels));
+        guarded = panels.into_iter().map(|panel| panel.routes).fold(guarded, Routes::merge);
         let mut wrap: fn(Router) -> Router = |router| router;
         if let Some(application) = application {
-            router = router.merge(application.routes.route_layer(admit)).merge(application.open);
+            guarded = guarded.merge(application.routes);
+            router = router.merge(application.open);
             wrap = application.wrap;
+        }
+        for (scope, routes) in guarded.groups {
+            let admit = from_fn_with_state((shared.clone(), scope), guard::admit);
+            router = router.merge(routes.route_layer(admit));
         }
         let router = router
             .fallback(async || {
@@ -140,4 +147,27 @@ impl Gateway {
             .layer(from_fn_with_state(shared, guard::observe));
         wrap(router)
     }
+}
+
+fn api(shared: &Arc<Shared>) -> Routes {
+    let reading = OpenApiRouter::new()
+        .routes(routes!(reads::get))
+        .routes(routes!(reads::get_many))
+        .routes(routes!(reads::scan))
+        .routes(routes!(reads::list))
+        .routes(routes!(reads::snapshot))
+        .routes(routes!(proofs::outcome))
+        .routes(routes!(proofs::receipt))
+        .routes(routes!(proofs::provenance))
+        .routes(routes!(proofs::verify))
+        .routes(routes!(feed::feed));
+    let writing = OpenApiRouter::new().routes(routes!(commit::commit));
+    let monitoring = OpenApiRouter::new()
+        .routes(routes!(status::status))
+        .routes(routes!(status::activity))
+        .routes(routes!(metrics::metrics));
+    Routes::default()
+        .needing(Scope::Read, reading.with_state(shared.clone()))
+        .needing(Scope::Write, writing.with_state(shared.clone()))
+        .needing(Scope::Monitor, monitoring.with_state(shared.clone()))
 }

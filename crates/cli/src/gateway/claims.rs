@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_client::Client;
-use ledgerline_gateway::{Panel, Parameters, Problem};
+use ledgerline_gateway::{Panel, Parameters, Problem, Routes, Scope};
 use ledgerline_harbor::{Inquire, Operation};
 
 use super::harbor::{Named, claim_id, problem};
@@ -12,6 +12,7 @@ use crate::telling::{Step, steps};
 
 pub fn panel(client: Client) -> Panel {
     let routes = Router::new().route("/harbor/history", get(history)).with_state(client);
+    let routes = Routes::default().needing(Scope::Read, routes);
     Panel { name: "claims", script: include_str!("claims.js"), routes }
 }
 

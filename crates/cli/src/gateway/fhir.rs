@@ -13,7 +13,7 @@ use axum::http::{HeaderMap, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use ledgerline_client::{Client, Transaction};
-use ledgerline_gateway::{Problem, ProblemType};
+use ledgerline_gateway::{Problem, ProblemType, Routes, Scope};
 use ledgerline_harbor::fhir::{ClaimResponse, claim_named, claim_resource};
 use ledgerline_harbor::{Directory, Version};
 use serde_json::{Value, json};
@@ -57,14 +57,15 @@ impl Kind {
     }
 }
 
-/// Those that need the token.
-pub fn routes(client: Client, directory: Directory) -> Router {
-    let mut router = Router::new()
+/// Those that need a token.
+pub fn routes(client: Client, directory: Directory) -> Routes {
+    let billing = Router::new()
         .route("/fhir", post(submit::bundle))
         .route("/fhir/", post(submit::bundle))
         .route("/fhir/Claim", post(submit::create))
         .route("/fhir/Claim/$submit", post(submit::operation))
         .route("/fhir/Claim/%24submit", post(submit::operation));
+    let mut reading = Router::new();
     for kind in [Kind::Claim, Kind::ClaimResponse] {
         let search = move |server: Shared, headers: HeaderMap, uri: Uri| async move {
             search::search(&server, kind, &base(&headers), &uri).await
@@ -73,9 +74,12 @@ pub fn routes(client: Client, directory: Directory) -> Router {
             read(&server.client, &id).await.map(|version| Fhir(kind.show(&version)))
         };
         let path = format!("/fhir/{}", kind.name());
-        router = router.route(&path, get(search)).route(&format!("{path}/{{id}}"), get(read));
+        reading = reading.route(&path, get(search)).route(&format!("{path}/{{id}}"), get(read));
     }
-    router.with_state(Arc::new(Server { client, directory }))
+    let server = Arc::new(Server { client, directory });
+    Routes::default()
+        .needing(Scope::Bill, billing.with_state(server.clone()))
+        .needing(Scope::Read, reading.with_state(server))
 }
 
 /// Clients ask what a server can do before they show a token.

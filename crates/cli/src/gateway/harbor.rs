@@ -9,41 +9,46 @@ use axum::{Json, Router};
 use ledgerline_client::Error::AlreadySaved;
 use ledgerline_client::{Client, Listed, Listing, Options, Transaction};
 use ledgerline_gateway::json::Saved;
-use ledgerline_gateway::{Body, Parameters, Problem, ProblemType, idempotency_key};
+use ledgerline_gateway::{
+    Body, Parameters, Problem, ProblemType, Routes, Scope, idempotency_key, note_transaction,
+};
 use ledgerline_harbor::{
     self as harbor, ClaimId, ContractId, CoverageId, Denial, Error, FeeSchedule, Inquire, Line,
     Operation, Ruling, Stage, StoryForm, claims_at,
 };
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use utoipa::openapi::{Info, OpenApiBuilder};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 const PAGE: usize = 1_000;
 
-pub fn routes(client: Client) -> Router {
-    let (routes, mut document) = OpenApiRouter::new()
-        .routes(routes!(offer))
+pub fn routes(client: Client) -> Routes {
+    let billing = OpenApiRouter::new()
         .routes(routes!(accept))
-        .routes(routes!(enrol))
         .routes(routes!(submit))
         .routes(routes!(correct))
-        .routes(routes!(void))
-        .routes(routes!(refund))
+        .routes(routes!(void));
+    let paying = OpenApiRouter::new()
+        .routes(routes!(offer))
+        .routes(routes!(enrol))
         .routes(routes!(adjudicate))
         .routes(routes!(reverse))
         .routes(routes!(pay))
         .routes(routes!(coordinate))
-        .routes(routes!(story))
-        .routes(routes!(claims))
-        .split_for_parts();
-    document.info = utoipa::openapi::Info::new("Harbor's claims", env!("CARGO_PKG_VERSION"));
-    let mut document = json!(document);
-    document["security"] = json!([{ "token": [] }]);
-    document["components"]["securitySchemes"] =
-        json!({ "token": { "type": "http", "scheme": "bearer" } });
-    routes.with_state(client).route("/harbor/openapi.json", get(async || Json(document)))
+        .routes(routes!(refund));
+    let reading = OpenApiRouter::new().routes(routes!(story)).routes(routes!(claims));
+    Routes::default()
+        .needing(Scope::Bill, billing.with_state(client.clone()))
+        .needing(Scope::Pay, paying.with_state(client.clone()))
+        .needing(Scope::Read, reading.with_state(client))
+}
+
+pub fn open_routes(described: &Routes) -> Router {
+    let info = Info::new("Harbor's claims", env!("CARGO_PKG_VERSION"));
+    let document = described.describe(OpenApiBuilder::new().info(info).build());
+    Router::new().route("/harbor/openapi.json", get(async || Json(document)))
 }
 
 pub fn problem(error: Error) -> Problem {
@@ -101,6 +106,7 @@ async fn save<O: Operation, T: ToSchema>(
     match client.transact_with(options.with_request(operation.request()), work).await {
         Ok(done) => {
             let commit = done.expect_commit();
+            note_transaction(&commit.proof.header);
             // A batch's parts are all this member's own, and its proof covers them all.
             let saved = Saved::new(charter, Some(&commit.proof), Some(&commit.submission));
             Ok(Json(Done { result: Some(result(done.value)), saved }))

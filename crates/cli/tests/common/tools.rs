@@ -1,16 +1,21 @@
 //! Programs that others wrote, with which tests check ours.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub fn repository() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
 }
 
-/// A program from `requirements.txt`, which is installed if it has to be.
+/// The folder of one of the sets in `test-tools.sh`, which is installed if it has to be.
+pub fn install(set: &str) -> PathBuf {
+    succeed(Command::new(repository().join("scripts/test-tools.sh")).arg(set));
+    repository().join("target").join(set)
+}
+
+/// A program from `requirements.txt`.
 pub fn tool(name: &str) -> Command {
-    succeed(&mut Command::new(repository().join("scripts/test-tools.sh")));
-    Command::new(repository().join("target/test-tools/bin").join(name))
+    Command::new(install("test-tools").join("bin").join(name))
 }
 
 #[track_caller]

@@ -40,7 +40,8 @@ fn the_guide_prints_what_it_shows_and_leaves_no_secret_in_the_log_or_the_metrics
     gateway.post("/v1/commit", &serde_json::json!({"ward-3": "Ada"}));
     let (_, metrics) = gateway.call("/metrics", &["--oauth2-bearer", &gateway.token]);
     let log = fs::read_to_string(gateway.file("log")).unwrap();
-    for record in [log, metrics] {
+    let access_log = fs::read_to_string(gateway.file("access.log")).unwrap();
+    for record in [log, access_log, metrics] {
         assert!(record.contains("/v1/commit"), "{record}");
         for secret in ["ward-", "Ada", "acct/", "invoice", &gateway.token] {
             assert!(!record.contains(secret), "{secret} is in:\n{record}");

@@ -1,11 +1,13 @@
 //! The gateway and its console, on real clusters with liars in them.
 
+mod access;
 mod billing;
 #[path = "../common/mod.rs"]
 mod common;
 mod console;
 mod contract;
 mod errors;
+mod issuer;
 mod transactions;
 
 use std::fs::{self, File};
@@ -62,9 +64,16 @@ impl Gateway {
     }
 
     fn of(cluster: &TestCluster, member: MemberId, arguments: &[&str]) -> Gateway {
+        let mut gateway = Gateway::launch(cluster, member, arguments);
+        gateway.token = fs::read_to_string(gateway.file("gateway.token")).unwrap().trim().into();
+        gateway.when_ready()
+    }
+
+    fn launch(cluster: &TestCluster, member: MemberId, arguments: &[&str]) -> Gateway {
         let dir = tempfile::tempdir().unwrap();
         let mut command = Command::new(BINARY);
-        command.args(["gateway", "--listen", "127.0.0.1:0"]).current_dir(&dir);
+        command.args(["gateway", "--listen", "127.0.0.1:0", "--access-log", "access.log"]);
+        command.current_dir(&dir);
         command.arg("--charter").arg(cluster.charter_path());
         command.arg("--key").arg(cluster.member_key_path(member)).args(arguments);
         command
@@ -72,10 +81,12 @@ impl Gateway {
             .stderr(File::create(dir.path().join("log")).unwrap());
         let mut process = Running::start(&mut command);
         let url = process.wait_to_hear(&format!("The gateway of m{} is at", member.0));
-        let token = fs::read_to_string(dir.path().join("gateway.token")).unwrap().trim().into();
-        let gateway = Gateway { url, token, process, dir };
-        eventually("the gateway is ready", || gateway.call("/readyz", &[]).0 == 200);
-        gateway
+        Gateway { url, token: String::new(), process, dir }
+    }
+
+    fn when_ready(self) -> Gateway {
+        eventually("the gateway is ready", || self.call("/readyz", &[]).0 == 200);
+        self
     }
 
     fn file(&self, name: &str) -> PathBuf {
@@ -86,6 +97,7 @@ impl Gateway {
         let mut curl = Command::new("curl");
         curl.args(["--silent", "--show-error", "--noproxy", "*"])
             .arg(format!("{}{path}", self.url));
+        curl.env("CURL_CA_BUNDLE", self.file("ca.crt"));
         curl
     }
 

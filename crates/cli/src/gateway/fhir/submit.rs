@@ -4,7 +4,7 @@ use axum::http::header::LOCATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use ledgerline_client::{Client, Transaction};
-use ledgerline_gateway::{Body, Problem, ProblemType};
+use ledgerline_gateway::{Body, Problem, ProblemType, note_transaction};
 use ledgerline_harbor::fhir::{self, resource_id};
 use ledgerline_harbor::{Bill, Billed, Effect, Error, Operation, Version};
 use serde_json::{Value, json};
@@ -39,7 +39,9 @@ async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Problem> {
         }
         Ok::<_, Error>(done)
     };
-    Ok(client.transact(work).await.map_err(problem)?.value)
+    let saved = client.transact(work).await.map_err(problem)?;
+    saved.commit.inspect(|commit| note_transaction(&commit.proof.header));
+    Ok(saved.value)
 }
 
 async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {

@@ -1,0 +1,126 @@
+//! Who did what. Keys name patients, so no line holds a path, a query or a body: only the route's
+//! pattern, and the ids of transactions, which mean something only to those who may read them.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use ledgerline_protocol::Header;
+use serde::Serialize;
+
+/// Strangers get one line in this long, so that they cannot fill the disk and so stop the gateway.
+const STRANGERS_TURN: Duration = Duration::from_secs(1);
+
+tokio::task_local! {
+    static TRANSACTIONS: RefCell<Vec<String>>;
+}
+
+/// A file of JSON lines. It is opened for each one, so it can be rotated by renaming it.
+pub struct AccessLog {
+    path: Arc<Path>,
+    /// When strangers next get a line, and how many have gone without since the last.
+    strangers: Mutex<(Instant, u64)>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write the access log, {}", .0.display())]
+pub struct AccessLogError(PathBuf, #[source] io::Error);
+
+/// What every line about one request says.
+#[derive(Serialize)]
+pub(crate) struct Visit {
+    /// It pairs a request's lines.
+    pub request: String,
+    pub address: IpAddr,
+    pub method: String,
+    pub route: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub client: Option<String>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "lowercase")]
+pub(crate) enum Event {
+    /// Its token was not believed. So many others were left out since the last such line.
+    Rejected {
+        reason: String,
+        omitted: u64,
+    },
+    /// Its token lacks this scope.
+    Forbidden {
+        scope: &'static str,
+    },
+    /// Written before anything is done, since a caller may hang up, or the gateway crash.
+    Began {
+        scope: &'static str,
+    },
+    Ended {
+        status: u16,
+        result: &'static str,
+        ms: u64,
+        transactions: Vec<String>,
+    },
+}
+
+#[derive(Serialize)]
+struct Line<'a> {
+    time: String,
+    #[serde(flatten)]
+    event: Event,
+    #[serde(flatten)]
+    visit: &'a Visit,
+}
+
+impl AccessLog {
+    /// Makes the file, for its owner's eyes, if there is none.
+    pub fn open(path: &Path) -> Result<AccessLog, AccessLogError> {
+        append(path, b"")?;
+        Ok(AccessLog { path: path.into(), strangers: Mutex::new((Instant::now(), 0)) })
+    }
+
+    pub(crate) async fn write(&self, visit: &Visit, event: Event) -> Result<(), AccessLogError> {
+        let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+        let mut line = serde_json::to_vec(&Line { time, event, visit }).expect("it is plain data");
+        line.push(b'\n');
+        let path = self.path.clone();
+        let written = tokio::task::spawn_blocking(move || append(&path, &line)).await;
+        written.map_err(|ended| AccessLogError(self.path.to_path_buf(), ended.into()))?
+    }
+
+    /// If a stranger may have a line now, how many have gone without since the last.
+    pub(crate) fn strangers_turn(&self) -> Option<u64> {
+        let mut strangers = self.strangers.lock().unwrap_or_else(PoisonError::into_inner);
+        let ((next_turn, omitted), now) = (&mut *strangers, Instant::now());
+        if now < *next_turn {
+            *omitted += 1;
+            return None;
+        }
+        *next_turn = now + STRANGERS_TURN;
+        Some(std::mem::take(omitted))
+    }
+}
+
+fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
+    let file = File::options().append(true).create(true).mode(0o600).open(path);
+    let written = file.and_then(|mut file| file.write_all(bytes));
+    written.map_err(|error| AccessLogError(path.into(), error))
+}
+
+/// Has the access log tie this transaction to the request that is being served.
+pub fn note_transaction(header: &Header) {
+    let id = header.id().to_string();
+    let _ = TRANSACTIONS.try_with(|noted| noted.borrow_mut().push(id));
+}
+
+/// Runs a handler, and returns the transactions that it noted too.
+pub(crate) async fn noting<T>(handler: impl Future<Output = T>) -> (T, Vec<String>) {
+    let run = async { (handler.await, TRANSACTIONS.with(RefCell::take)) };
+    TRANSACTIONS.scope(RefCell::default(), run).await
+}

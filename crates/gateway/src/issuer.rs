@@ -1,0 +1,162 @@
+//! The member's OpenID Connect issuer. Its keys are fetched ahead, so a request seldom waits for it.
+
+mod fetch;
+mod keys;
+#[cfg(test)]
+mod tests;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use serde::Deserialize;
+use tokio::sync::{Mutex, watch};
+
+use self::fetch::Fetcher;
+use self::keys::Keys;
+use crate::access::{Caller, Rejection};
+
+const SCHEDULE: Schedule = Schedule {
+    every: Duration::from_secs(5 * 60),
+    rest: Duration::from_secs(5),
+    life: Duration::from_secs(24 * 60 * 60),
+};
+
+/// When the keys are fetched.
+#[derive(Clone, Copy)]
+struct Schedule {
+    /// A key that the issuer withdraws is believed for this long.
+    every: Duration,
+    /// The least time between fetches. Anyone can ask for one, by naming a key that is not known.
+    rest: Duration,
+    /// How long the last keys serve while the issuer is out of reach.
+    life: Duration,
+}
+
+/// Whose tokens to believe.
+pub struct IssuerSettings {
+    /// Exactly as it stands in a token's `iss`.
+    pub url: String,
+    /// What a token's `aud` must include.
+    pub audience: String,
+    /// The claim that lists a token's scopes.
+    pub scope_claim: String,
+    /// The authorities that may vouch for the issuer's certificate, in place of the system's.
+    pub authorities: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum IssuerError {
+    #[error("{0} is not an https URL. Only on loopback will http do")]
+    Insecure(String),
+    #[error("cannot load the authorities that may vouch for the issuer")]
+    Authorities(#[source] fetch::Cause),
+    #[error("cannot fetch {0}")]
+    Fetch(String, #[source] fetch::Cause),
+    #[error("the issuer calls itself {0:?}: name it in just that way")]
+    OtherName(String),
+    #[error("{0} has no RSA, P-256, P-384 or Ed25519 key for signatures")]
+    NoKeys(String),
+}
+
+/// A cheap handle.
+#[derive(Clone)]
+pub struct Issuer(Arc<Inner>);
+
+struct Inner {
+    settings: IssuerSettings,
+    schedule: Schedule,
+    fetcher: Fetcher,
+    keys: watch::Sender<Fetched>,
+    /// Held during a fetch, so that there is one at a time.
+    last_tried: Mutex<Instant>,
+}
+
+#[derive(Clone)]
+struct Fetched {
+    at: Instant,
+    keys: Arc<Keys>,
+}
+
+#[derive(Deserialize)]
+struct Discovery {
+    issuer: String,
+    jwks_uri: String,
+}
+
+impl Issuer {
+    /// Fails unless it can fetch the keys now, since the usual cause is a wrong setting.
+    pub async fn discover(settings: IssuerSettings) -> Result<Issuer, IssuerError> {
+        Issuer::discover_on(settings, SCHEDULE).await
+    }
+
+    async fn discover_on(
+        settings: IssuerSettings,
+        schedule: Schedule,
+    ) -> Result<Issuer, IssuerError> {
+        let fetcher = Fetcher::new(&settings)?;
+        let fetched = fetch_keys(&fetcher, &settings.url).await?;
+        if fetched.keys.is_empty() {
+            return Err(IssuerError::NoKeys(settings.url));
+        }
+        let (last_tried, keys) = (Mutex::new(fetched.at), watch::Sender::new(fetched));
+        Ok(Issuer(Arc::new(Inner { settings, schedule, fetcher, keys, last_tried })))
+    }
+
+    pub(crate) async fn verify(&self, token: &str) -> Result<Caller, Rejection> {
+        match self.verify_now(token) {
+            Err(Rejection::UnknownKey | Rejection::KeysTooOld) => {
+                // In a task of its own, or a caller who hung up would cancel it for everyone.
+                let _ = tokio::spawn(self.clone().refresh()).await;
+                self.verify_now(token)
+            }
+            verdict => verdict,
+        }
+    }
+
+    fn verify_now(&self, token: &str) -> Result<Caller, Rejection> {
+        let Fetched { at, keys } = self.0.keys.borrow().clone();
+        if at.elapsed() > self.0.schedule.life {
+            return Err(Rejection::KeysTooOld);
+        }
+        keys.verify(token, &self.0.settings)
+    }
+
+    pub(crate) fn age_of_keys(&self) -> Duration {
+        self.0.keys.borrow().at.elapsed()
+    }
+
+    /// It never returns.
+    pub(crate) async fn keep_fresh(self) {
+        loop {
+            tokio::time::sleep(self.0.schedule.every).await;
+            self.clone().refresh().await;
+        }
+    }
+
+    async fn refresh(self) {
+        let Inner { settings, schedule, fetcher, keys, last_tried } = &*self.0;
+        let mut last_tried = last_tried.lock().await;
+        if last_tried.elapsed() < schedule.rest {
+            return;
+        }
+        match fetch_keys(fetcher, &settings.url).await {
+            Ok(fetched) => drop(keys.send_replace(fetched)),
+            Err(error) => {
+                let error: &dyn std::error::Error = &error;
+                tracing::warn!(error, "going on with the issuer's last keys");
+            }
+        }
+        *last_tried = Instant::now();
+    }
+}
+
+async fn fetch_keys(fetcher: &Fetcher, url: &str) -> Result<Fetched, IssuerError> {
+    let well_known = format!("{}/.well-known/openid-configuration", url.trim_end_matches('/'));
+    let Discovery { issuer, jwks_uri } = fetcher.get(&well_known).await?;
+    if issuer != url {
+        return Err(IssuerError::OtherName(issuer));
+    }
+    let keys = Keys::new(fetcher.get(&jwks_uri).await?);
+    Ok(Fetched { at: Instant::now(), keys: Arc::new(keys) })
+}
