@@ -8,6 +8,7 @@ mod console;
 mod contract;
 mod errors;
 mod issuer;
+mod monitoring;
 mod transactions;
 
 use std::fs::{self, File};
