@@ -8,7 +8,7 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: install-python planted matrix promises fuzz build quick test test-python lint demo setup
+.PHONY: dist test-dist test-fresh-system install-python planted matrix promises fuzz build quick test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -36,8 +36,23 @@ test: lint build
 	scripts/test-tools.sh
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS)
 	cargo test $(CARGO_FLAGS) --doc --quiet
-	$(MAKE) test-python
+	$(MAKE) test-python test-dist
 	target/release/ledgerline-promises
+
+# A tarball, a Debian package and a wheel, in dist/.
+dist: build
+	scripts/setup.sh --dist
+	scripts/dist.sh
+
+# Follows docs/installing.md from the tarball and the wheel.
+test-dist: dist
+	PYTHON_BIN=$$(python3 -c 'import sysconfig; print(sysconfig.get_config_var("BINDIR"))') \
+		cargo test $(CARGO_FLAGS) --test packages -- --ignored from_the_tarball
+
+# The same, and from the Debian package, in a new Debian. It needs root and debootstrap.
+test-fresh-system: dist
+	scripts/test-fresh-system.sh "$$(cargo test $(CARGO_FLAGS) --test packages --no-run --message-format json | \
+		jq -r 'select(.target.name == "packages").executable')"
 
 # Installs the package as a user would.
 TOOLS := $(CURDIR)/target/test-tools/bin
