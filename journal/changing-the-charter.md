@@ -1,7 +1,7 @@
 # Changing the charter
 
 The system ran end to end with one fixed charter, held as an `Arc<Charter>` by every crate. Members have to be able to change it under load, and the
-path of an ordinary transaction must not pay for that. [Section 10 of the protocol](../docs/protocol.md#10-changing-the-charter) is the result.
+path of an ordinary transaction must not pay for that. [The protocol](../docs/protocol/charter.md) is the result.
 
 ## The charter is the chain
 
