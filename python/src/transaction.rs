@@ -90,6 +90,12 @@ impl Transaction {
         Ok(Call::new(self.runtime, async move { Ok(transaction.get(key).await?.map(bytes)) }))
     }
 
+    fn get_for_update(&self, key: String) -> PyResult<Call> {
+        let transaction = self.open()?;
+        let read = async move { Ok(transaction.get_for_update(key).await?.map(bytes)) };
+        Ok(Call::new(self.runtime, read))
+    }
+
     fn get_many(&self, keys: Vec<String>) -> PyResult<Call> {
         let transaction = self.open()?;
         Ok(Call::new(self.runtime, async move { Ok(values(transaction.get_many(keys).await?)) }))

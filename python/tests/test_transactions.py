@@ -34,6 +34,7 @@ def test_a_transaction_reads_its_own_writes_and_saves_them_across_shards(
         transaction.add(f"acct/m50/{name}", -7)
         transaction.add(f"acct/m51/{name}", 7)
         assert transaction.get_many([far, group + "gone"]) == [b"", None]
+        assert transaction.get_for_update(far) == b""
         assert transaction.counter(f"acct/m51/{name}") == 7
         return transaction.scan(group, limit=10)
 

@@ -6,7 +6,6 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use ledgerline_protocol::{Key, Timestamp, Version};
 use tokio::sync::{Mutex as TurnLock, OwnedMutexGuard};
@@ -15,14 +14,6 @@ use tokio::time::timeout;
 use crate::driver::now;
 use crate::run::Gathering;
 use crate::{Error, Outage};
-
-/// After a lost race a queue rests for a random time. One loss is no sign of a crowd, so the first
-/// rest is brief. The bound then grows until few clients are in each race. A rest counts from the start
-/// of the race, since one that waited long at the replicas has kept its distance already.
-const REST_FIRST: Duration = Duration::from_millis(2);
-const REST_CONTESTED: Duration = Duration::from_millis(64);
-const REST_GROWTH: u32 = 8;
-const REST_LAST: Duration = Duration::from_secs(2);
 
 /// A key has a queue only while someone is in it.
 #[derive(Clone, Default)]
@@ -39,17 +30,9 @@ struct Queue {
 /// What passes from each holder of the turn to the next.
 #[derive(Default)]
 struct Turn {
-    luck: Luck,
-    gathering: Option<Gathering>,
-}
-
-/// How the queue has fared against other clients since it last won.
-#[derive(Default)]
-struct Luck {
-    /// The version that it had read when it last lost.
+    /// The version that it had read when it last lost to another client, unless it has won since.
     lost_with: Option<Version>,
-    longest_rest: Duration,
-    rests_until: Timestamp,
+    gathering: Option<Gathering>,
 }
 
 /// A place in the queue of one key, which is given up by dropping it.
@@ -133,31 +116,19 @@ impl Ticket {
 
     pub fn won(&mut self) {
         self.waits_out(None);
-        self.turn.luck = Luck::default();
+        self.turn.lost_with = None;
     }
 
-    /// An attempt that `began` then and had `read` this version was aborted. Says whether another
-    /// client is known to be changing the key. If the last attempt had read the same, then some other
-    /// key is to blame, and resting would help no one.
-    pub fn lost(&mut self, read: Version, began: Timestamp) -> bool {
+    /// An attempt that had `read` this version was aborted. Says whether another client is known to
+    /// be changing the key. If the last attempt had read the same, then some other key is to blame.
+    pub fn lost(&mut self, read: Version) -> bool {
         self.waits_out(None);
-        let luck = &mut self.turn.luck;
-        let was_raced = luck.lost_with.replace(read).is_some_and(|last| last != read);
-        luck.longest_rest = match was_raced {
-            true => (luck.longest_rest * REST_GROWTH).clamp(REST_CONTESTED, REST_LAST),
-            false => REST_FIRST,
-        };
-        luck.rests_until = began + luck.longest_rest.mul_f64(rand::random());
-        was_raced
+        self.turn.lost_with.replace(read).is_some_and(|last| last != read)
     }
 
     /// Whether it has lost the last race that it was in.
     pub fn is_beaten(&self) -> bool {
-        self.turn.luck.lost_with.is_some()
-    }
-
-    pub fn rests_until(&self) -> Timestamp {
-        self.turn.luck.rests_until
+        self.turn.lost_with.is_some()
     }
 
     pub fn has_followers(&self) -> bool {
@@ -178,29 +149,22 @@ impl Drop for Place {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::poll;
     use ledgerline_protocol::Stamp;
 
     use super::*;
 
     #[test]
-    fn a_queue_rests_long_only_if_its_own_record_keeps_changing() {
-        let (queues, key, now) = (Queues::default(), Key::from("a"), Timestamp(0));
+    fn a_queue_blames_another_client_only_if_its_own_record_keeps_changing() {
+        let (queues, key) = (Queues::default(), Key::from("a"));
         let mut ticket = queues.take_front([&key].into_iter()).unwrap().remove(0);
-        let longest_rest = |ticket: &mut Ticket, version| {
-            let read = Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
-            ticket.lost(read, now);
-            ticket.turn.luck.longest_rest.as_millis()
-        };
-        assert_eq!([1, 1, 1].map(|version| longest_rest(&mut ticket, version)), [2, 2, 2]);
+        let read = |version| Version::Written(Stamp { ts: Timestamp(version), ..Stamp::default() });
+        assert_eq!([1, 1, 2, 3].map(|it| ticket.lost(read(it))), [false, false, true, true]);
         assert!(ticket.is_beaten());
-        assert_eq!(
-            [2, 3, 4, 5].map(|version| longest_rest(&mut ticket, version)),
-            [64, 512, 2_000, 2_000]
-        );
-
         ticket.won();
-        assert!(!ticket.is_beaten() && ticket.rests_until() == now);
+        assert!(!ticket.is_beaten());
     }
 
     #[tokio::test]

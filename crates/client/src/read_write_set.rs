@@ -16,6 +16,8 @@ pub(crate) struct ReadWriteSet {
     pub seen: BTreeMap<Key, Entry>,
     /// Which of those were cached, and not read.
     pub recalled: Vec<Key>,
+    /// The records that it is known to be going to update, and reads in its turn.
+    pub turns: Vec<Key>,
     pub scans: Vec<Scan>,
     pub writes: BTreeMap<Key, Write>,
     /// Keys that were created without a look, on the assumption that they are absent.

@@ -23,6 +23,8 @@ pub(crate) struct Reading {
     pub recall: Recall,
     /// For the slots that it is made under.
     pub ticket: Option<Ticket>,
+    /// When the call began, which is its place in any line for a record.
+    pub since: Timestamp,
 }
 
 /// Which of the records that the client remembers will do in place of a read.
@@ -44,6 +46,7 @@ impl Reading {
             deadline: now() + timeout,
             recall: Recall::Nothing,
             ticket: None,
+            since: now(),
         }
     }
 }
@@ -105,6 +108,10 @@ impl Client {
             Some(at) if self.expect_counter(&key, true).is_ok() => Target::Counter { key, at },
             _ => Target::Key(key),
         };
+        self.read_key(target, reading).await
+    }
+
+    pub(crate) async fn read_key(&self, target: Target, reading: Reading) -> Result<Entry, Error> {
         match self.read(target, reading).await? {
             Answer::Entry(entry) => Ok(entry),
             _ => Err(Refusal::Invalid.into()),

@@ -64,6 +64,18 @@ impl Transaction {
         self.entry(key).await.map(record_of)
     }
 
+    /// Reads a record that the transaction is going to write. If other clients are updating it too,
+    /// they take turns, where after [`get`](Self::get) they would race and all but one run again.
+    /// It takes no lock, and changes nothing but speed.
+    pub async fn get_for_update(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
+        let key = key.into();
+        // This client's own calls take turns here, and only the first of them at the replicas.
+        if !self.0.client.queues().is_busy(&key) {
+            self.rw_set().turns.push(key.clone());
+        }
+        self.get(key).await
+    }
+
     /// Reads several records in one round trip, and returns them in the order of `keys`.
     pub fn get_many<Keys: IntoIterator<Item: Into<Key>>>(
         &self,
@@ -175,7 +187,7 @@ impl Transaction {
             }
             None => {
                 let known = cache.stamp(&key);
-                let read = |reading| self.0.client.read_entry(key.clone(), reading);
+                let read = |reading| self.fetch(&key, reading);
                 let entry = self.limited(Target::Key(key.clone()), read).await?;
                 // An answer that our own write has overtaken does not show the cache to be stale.
                 if cache.stamp(&key) == known {
@@ -185,6 +197,16 @@ impl Transaction {
             }
         };
         Ok(self.rw_set().see(key, entry))
+    }
+
+    async fn fetch(&self, key: &Key, reading: Reading) -> Result<Entry, Error> {
+        let (client, takes_turn) = (&self.0.client, self.rw_set().turns.contains(key));
+        if takes_turn && client.expect_counter(key, false).is_ok() {
+            let since = client.clock_offset().to_theirs(reading.since);
+            client.read_key(Target::Turn { key: key.clone(), since }, reading).await
+        } else {
+            client.read_entry(key.clone(), reading).await
+        }
     }
 
     /// Makes a `read` of `target` under the concurrency limit.

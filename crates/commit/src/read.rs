@@ -110,6 +110,12 @@ impl Read {
             _ => return,
         }
         exchange.pending &= is_notice;
+        // Each replica keeps a line of its own, and any two that call it must mean that it is first.
+        if is_notice && matches!(self.query.target, Target::Turn { .. }) {
+            let exchanges = self.exchanges;
+            let fresh = Seat::all().filter(|seat| !exchanges[seat.index()].asked);
+            fresh.for_each(|seat| self.ask(seat, true, context));
+        }
         if self.is_held() != was_held {
             let held_for = if was_held { Duration::ZERO } else { PARKED_FOR };
             self.timeout_at = context.now + held_for + context.scores.hedge_after(self.shard);
@@ -167,7 +173,7 @@ impl Read {
         let (asked, full) = match (self.breadth, &self.query.target) {
             (Breadth::Narrow, _) => (VOUCH, 1),
             // Only the answers themselves show which of them is the newest.
-            (Breadth::Wide, Target::Key(_)) => (REPLICAS, REPLICAS),
+            (Breadth::Wide, Target::Key(_) | Target::Turn { .. }) => (REPLICAS, REPLICAS),
             _ => (REPLICAS, 1),
         };
         for (place, seat) in self.order.into_iter().enumerate().take(asked) {

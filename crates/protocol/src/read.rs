@@ -29,6 +29,12 @@ pub enum Target {
         key: Key,
         at: Timestamp,
     },
+    /// A record that the asker means to update, as it has been trying to `since` then. While others
+    /// are writing it, the answer waits for the asker's turn.
+    Turn {
+        key: Key,
+        since: Timestamp,
+    },
 }
 
 impl Target {
@@ -45,7 +51,9 @@ impl Target {
         asker: Option<&MemberTerms>,
     ) -> Result<(ShardId, bool), Violation> {
         let location = match self {
-            Target::Key(key) | Target::Counter { key, .. } => charter.locate(key)?,
+            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
+                charter.locate(key)?
+            }
             Target::Range { range, .. } => charter.locate_range(range)?,
             Target::Changes(query) => {
                 let after = query.from.after.as_ref();
@@ -57,7 +65,7 @@ impl Target {
             }
         };
         let may = |asker| match self {
-            Target::Key(_) => location.may_look_up(asker),
+            Target::Key(_) | Target::Turn { .. } => location.may_look_up(asker),
             _ => location.may_read(asker),
         };
         Ok((location.shard, asker.is_some_and(may)))

@@ -104,7 +104,9 @@ impl ReadLog {
     fn line(&self, now: Timestamp, read: &Disclosure) -> Value {
         let keys: Vec<&str> = read.keys.iter().map(Key::as_str).collect();
         let mut line = match &read.query.target {
-            Target::Key(key) | Target::Counter { key, .. } => json!({ "key": key.as_str() }),
+            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
+                json!({ "key": key.as_str() })
+            }
             Target::Range { range, .. } => json!({ "scan": range.prefix.as_str(), "keys": keys }),
             Target::Changes(query) => json!({ "feed": query.prefix.as_str(), "keys": keys }),
         };

@@ -157,10 +157,6 @@ impl Trial<'_> {
         if loads > 0 {
             self.progress.counting("loading", loads);
             for round in 0..Record::ROUNDS {
-                // It builds on other hosts' first round, and hundreds asking after that would starve it.
-                if let (1, 2.., Some(start)) = (round, self.slice.of, self.options.start_time()) {
-                    tokio::time::sleep(start.since(wall_clock()) / 3).await;
-                }
                 pool.order(Order::Load { round }, self.progress).await?;
             }
             // Or the timed run would pay for moving it into the stores.

@@ -80,6 +80,7 @@ fn requests() -> Named<Request> {
         ("read-range", read(Target::Range { range: range().into(), limit: 10 }, Some(Epoch(2)))),
         ("read-changes", read(Target::Changes(Box::new(feed)), None)),
         ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
+        ("read-turn", read(Target::Turn { key: "note/r0/m0/1".into(), since: TS }, None)),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
         ("prepare", Request::Prepare { header: header.clone(), part: part(), slow: false }),
         ("appeal", Request::Appeal { header: header.clone(), appeal }),

@@ -189,7 +189,7 @@ async fn send(client: Client, mut ticket: Ticket) -> Ticket {
         (Source::Votes, Error::Conflict) | (_, Error::Denied(_)) => {
             let read = batch.rw_set.seen.get(ticket.key()).map(Entry::version);
             // If another client has changed the key, no call is at fault.
-            let was_raced = read.is_some_and(|read| ticket.lost(read, run.began));
+            let was_raced = read.is_some_and(|read| ticket.lost(read));
             let room = if was_raced { usize::MAX } else { batch.calls.div_ceil(2) };
             Setback { source: Source::Batch { room }, ..setback }
         }

@@ -36,6 +36,7 @@ pub(crate) struct Run<'a> {
     checks: Checks,
     idempotency: Option<Idempotency>,
     attempts: u32,
+    called_at: Timestamp,
     /// When the latest attempt began.
     began: Timestamp,
     conflicts: u32,
@@ -76,6 +77,7 @@ impl<'a> Run<'a> {
             checks: Checks::default(),
             idempotency: Idempotency::of(options, client.name()),
             attempts: 0,
+            called_at: now(),
             began: now(),
             conflicts: 0,
             reads_widely: false,
@@ -115,6 +117,7 @@ impl<'a> Run<'a> {
             deadline: self.deadlines.sending,
             recall,
             ticket: None,
+            since: self.called_at,
         }
     }
 
@@ -131,9 +134,12 @@ impl<'a> Run<'a> {
         let transaction =
             Transaction::new(self.client.clone(), self.reading(), Arc::downgrade(&slots));
         self.slots = Some(slots);
+        let known = self.checks.take_known().into_iter().chain(self.known()).collect();
+        let beaten = self.tickets.iter().filter(|ticket| ticket.is_beaten());
         *transaction.rw_set() = ReadWriteSet {
             taken: std::mem::take(&mut self.taken),
-            known: self.checks.take_known().into_iter().chain(self.known()).collect(),
+            known,
+            turns: beaten.map(|ticket| ticket.key().clone()).collect(),
             earlier: self.open_batch().map(|batch| batch.rw_set.clone()),
             ..ReadWriteSet::default()
         };
@@ -198,7 +204,12 @@ impl<'a> Run<'a> {
             return Err(Setback::sibling());
         }
         self.note_vote();
-        let saved = self.vote(rw_set.draft()).await?;
+        let saved = self.vote(rw_set.draft()).await;
+        // Others may be in line for its outcome.
+        if !rw_set.turns.is_empty() {
+            self.client.driver().hurry().await;
+        }
+        let saved = saved?;
         self.tickets.iter_mut().for_each(Ticket::won);
         self.trust_recalled(rw_set);
         for (key, write) in &rw_set.writes {

@@ -126,7 +126,7 @@ impl Run<'_> {
         self.met_outage = false;
         for ticket in &mut self.tickets {
             if let Some(read) = rw_set.seen.get(ticket.key()) {
-                ticket.lost(read.version(), self.began);
+                ticket.lost(read.version());
             }
         }
         self.overtaken += u32::from(aborted && reason != Some(Reason::StaleRead));
@@ -182,14 +182,6 @@ impl Run<'_> {
                 self.tickets
                     .push(make_room(self.client, ticket, self.room, self.deadlines.sending).await?);
             }
-        }
-        let rests_until = self.tickets.iter().map(Ticket::rests_until).max().unwrap_or_default();
-        if rests_until >= self.deadlines.sending {
-            return Err(Error::Conflict);
-        }
-        if rests_until > now() {
-            self.reads_widely = true;
-            tokio::time::sleep(rests_until.since(now())).await;
         }
         Ok(())
     }

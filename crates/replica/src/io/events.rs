@@ -53,6 +53,8 @@ events! {
     /// Could not finish a transaction, and stopped anyone from waiting for it.
     Stuck "stuck",
     ReadParked "read_parked",
+    /// Answered the first in line of those who want to update a record.
+    TurnGiven "turn_given",
     /// Confirmed what a transaction had read, with no lock and no vote.
     ReaderCleared "reader_cleared",
     /// Voted abort on a write that came late, and was stamped before a reader that had been cleared.

@@ -101,8 +101,12 @@ impl<S: Store> Replica<S> {
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
-            Request::Prepare { header, part, slow } => self
-                .guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part, slow)),
+            Request::Prepare { header, part, slow } => {
+                reads.note_part(from, header.ts(), &part);
+                self.guarded(from, &header, |txns, cx| {
+                    txns.on_prepare(cx, from, &header, part, slow)
+                })
+            }
             Request::Appeal { header, appeal } => {
                 self.guarded(from, &header, |txns, cx| txns.on_appeal(cx, from, &header, &appeal))
             }

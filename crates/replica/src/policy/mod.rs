@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `window` | its transactions that hold keys and are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
-//! | `reservations` | its readers, while a write that could not wait for them tries again |
+//! | `reservations` | its readers, while a write that they turned away tries again |
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
@@ -80,9 +80,9 @@ pub(crate) struct Tab {
 }
 
 impl Tab {
-    /// Notes that it waits for a key, and says since when it has.
-    pub fn queue(&mut self, now: Timestamp) -> Timestamp {
-        *self.queued_at.get_or_insert(now)
+    /// Notes that it waits for a key.
+    pub fn queue(&mut self, now: Timestamp) {
+        self.queued_at.get_or_insert(now);
     }
 
     pub fn prepared(&mut self, now: Timestamp) {
@@ -198,20 +198,11 @@ impl Policy {
         }
     }
 
-    /// A part whose reads are current may not wait for its keys, or no longer.
-    pub fn reserve(&mut self, part: &Part, now: Timestamp) {
-        self.reservations.reserve(part, now);
-    }
-
     /// A reservation's age is judged by the present round trip. By that of its own time, one that was
     /// made just after an outage would keep readers out for seconds after its author had gone.
-    pub fn is_kept_for_a_write(&mut self, part: &Part, now: Timestamp) -> bool {
+    pub fn reservations(&mut self, now: Timestamp) -> &mut reservations::Reservations {
         self.reservations.end_through(now - self.finisher_life());
-        self.reservations.bar(part)
-    }
-
-    pub fn committed(&mut self, part: &Part) {
-        self.reservations.release(part);
+        &mut self.reservations
     }
 
     /// We have voted. Only a commit vote keeps the slots. A part that was throttled stays in the backlog
@@ -237,7 +228,7 @@ impl Policy {
     ) -> Option<Timestamp> {
         let prepared_at = tab.prepared_at.filter(|_| !tab.is_stuck)?;
         tab.is_in_the_way |= is_waiting;
-        let urgent = (self.round_trip * URGENT_ROUND_TRIPS).max(self.grace.mul_f64(URGENT_GRACES));
+        let urgent = self.urgent();
         // Its time in the queue counts, or a row of stalls would each be waited for in turn.
         let first = prepared_at.max(tab.queued_at.unwrap_or(prepared_at) + urgent);
         // An epoch closes at all replicas together, so their turns must count from then.
@@ -275,9 +266,23 @@ impl Policy {
         self.paced(self.grace.mul_f64(IDLE_GRACES)) + stagger * turn
     }
 
+    /// How long a key is kept for the reader whose turn it is.
+    pub fn turn(&self) -> Duration {
+        2 * self.urgent()
+    }
+
+    fn urgent(&self) -> Duration {
+        (self.round_trip * URGENT_ROUND_TRIPS).max(self.grace.mul_f64(URGENT_GRACES))
+    }
+
     /// No wait that is shorter than this counts as a stall.
-    pub fn stall(&self) -> Duration {
+    fn stall(&self) -> Duration {
         self.grace / 2
+    }
+
+    /// When a transaction that is still undecided will have stalled, by our own clock.
+    pub fn stalls_at(&self, stamp: Stamp, now: Timestamp, clock: Timestamp) -> Timestamp {
+        now + (stamp.ts + self.stall()).since(clock)
     }
 
     pub fn finisher_life(&self) -> Duration {

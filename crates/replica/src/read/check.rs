@@ -86,6 +86,9 @@ impl Checks {
             }
         };
         let Inspection { mut finding, newest, awaited, .. } = Inspection::of(cx, check);
+        if finding == Finding::Clear && is_reserved(cx, member, check) {
+            finding = Finding::Pending;
+        }
         let mut counters = Vec::new();
         if finding == Finding::Clear {
             clear(cx, check);
@@ -123,6 +126,14 @@ fn clear(cx: &mut Context, check: &Check) {
 fn disclosure(member: MemberId, key: &Key) -> Disclosure {
     let query = Query { target: Target::Key(key.clone()), at: None };
     Disclosure { member, query, full: true, keys: Vec::new() }
+}
+
+/// Whether its marks would turn away, once more, another member's write that is about to come again.
+fn is_reserved(cx: &mut Context, reader: MemberId, check: &Check) -> bool {
+    let reservations = cx.policy.reservations(cx.now);
+    let keys = check.reads.iter().filter_map(|(key, _)| reservations.owner(key));
+    let ranges = check.scans.iter().filter_map(|scan| reservations.owner_in(&scan.range));
+    keys.chain(ranges).any(|owner| owner != reader)
 }
 
 /// A finding tells of the data, so it takes the right to read all of it.

@@ -2,6 +2,7 @@
 
 mod check;
 mod feed;
+mod line;
 mod prefetch;
 mod serve;
 

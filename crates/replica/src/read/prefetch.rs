@@ -128,9 +128,10 @@ impl Prefetcher {
 fn keys_needed(request: &Request) -> Box<dyn Iterator<Item = &Key> + '_> {
     match request {
         // A snapshot's row is nearly always the newest, and is then found in memory too.
-        Request::Read { query: Query { target: Target::Key(key), .. }, .. } => {
-            Box::new(iter::once(key))
-        }
+        Request::Read {
+            query: Query { target: Target::Key(key) | Target::Turn { key, .. }, .. },
+            ..
+        } => Box::new(iter::once(key)),
         Request::Check { check, .. } if check.key_count() <= limits::PART_KEYS => {
             Box::new(check.keys())
         }

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{
-    Access, Address, Answer, Key, MemberId, Phase, Query, Refusal, Reply, Stamp, Subject, Tag,
-    Target, Timestamp, Violation,
+    Access, Address, Answer, Key, MemberId, Part, Phase, Query, Refusal, Reply, Stamp, Subject,
+    Tag, Target, Timestamp, Violation,
 };
 
 use super::check::{CheckRequest, Checks};
 use super::feed::feed_page;
+use super::line::{Calls, Line};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
@@ -17,22 +18,27 @@ use crate::txn::Transactions;
 
 const PARKED_READS: usize = 16_384;
 
+/// The most keys that have a line. Every tick looks at each.
+const LINES: usize = 256;
+
 /// What it costs to answer at all, in bytes of reading.
 pub(super) const ANSWER_WORK_BYTES: usize = 256;
 
-struct Read {
-    from: Address,
-    tag: Tag,
+#[derive(Clone)]
+pub(super) struct Read {
+    pub from: Address,
+    pub tag: Tag,
     query: Query,
     full: bool,
 }
 
-struct Parked {
-    read: Read,
+#[derive(Clone)]
+pub(super) struct Parked {
+    pub read: Read,
     member: MemberId,
     key: Key,
     /// When it is answered at the latest.
-    until: Timestamp,
+    pub until: Timestamp,
     /// The key's last committed write when it began to wait for this writer.
     follows: Option<Stamp>,
 }
@@ -68,6 +74,11 @@ pub(crate) struct Reads {
     released: Vec<Parked>,
     /// Of both together.
     count: usize,
+    /// Reads of keys that someone has a turn at, or a reservation on.
+    lines: BTreeMap<Key, Line>,
+    calls: Calls,
+    /// How many reads are in them, at most.
+    in_line: usize,
     checks: Checks,
     disclosures: Disclosures,
 }
@@ -89,14 +100,16 @@ pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Re
     Ok(())
 }
 
-fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
+pub(super) fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
     cx.ledger.locks().writes(key).next().map(|(stamp, _)| stamp)
 }
 
 /// The key, and the last of the undecided transactions that could change the answer about it.
 fn awaited<'a>(cx: &Context, query: &'a Query) -> Option<(&'a Key, Stamp)> {
     match (&query.target, query.at) {
-        (Target::Key(key), None) => Some((key, cx.ledger.locks().last_writer(key)?)),
+        (Target::Key(key) | Target::Turn { key, .. }, None) => {
+            Some((key, cx.ledger.locks().last_writer(key)?))
+        }
         (Target::Counter { key, at }, None) => {
             let adds = cx.ledger.locks().changes(key);
             let undecided = adds.filter(|(add, lock)| *lock != Lock::Committed && add.ts <= *at);
@@ -117,6 +130,13 @@ fn next_in_run(cx: &Context, Parked { read, key, until, follows, .. }: &Parked) 
             && cx.now < *until
             && cx.may_ask_for_work(read.from.party())
     })
+}
+
+/// Since when the reader has been trying to update the key, if it has the right to.
+fn wants_turn(cx: &Context, Parked { read, member, .. }: &Parked) -> Option<Timestamp> {
+    let Target::Turn { key, since } = &read.query.target else { return None };
+    let charter = cx.charter.at(cx.now);
+    charter.locate(key).ok()?.may_write(charter.in_good_standing(*member)?).then_some(*since)
 }
 
 impl Reads {
@@ -152,20 +172,58 @@ impl Reads {
         let Address::Member { member, .. } = from else { return Err(Refusal::Invalid) };
         check_right(cx, member, &query.target)?;
         let read = Read { from, tag, query, full };
-        let awaited = awaited(cx, &read.query);
+        let awaited = awaited(cx, &read.query).map(|(_, writer)| writer);
         cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
-        if let Some((key, writer)) = awaited
-            && !txns.get(writer).is_some_and(|it| it.is_stuck())
-            && self.count < PARKED_READS
-            && cx.phase() == Phase::Serving
-        {
-            cx.events.note(Event::ReadParked);
-            cx.effects.reply(from, Reply::Parked { tag });
-            let (key, until, follows) = (key.clone(), cx.now + PARKED_FOR, last_write(cx, key));
-            self.park(cx, txns, Parked { read, member, key, until, follows }, writer);
-            return Ok(());
+        let key = match &read.query.target {
+            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => key,
+            Target::Range { .. } | Target::Changes(_) => return self.answer(cx, &read),
+        };
+        let may_wait = read.query.at.is_none()
+            && !awaited.and_then(|writer| txns.get(writer)).is_some_and(|it| it.is_stuck())
+            && self.count + self.in_line < PARKED_READS
+            && cx.phase() == Phase::Serving;
+        if !may_wait || awaited.is_none() && !self.is_spoken_for(cx, key, member) {
+            return self.answer(cx, &read);
         }
-        self.answer(cx, &read)
+        let (key, until, follows) = (key.clone(), cx.now + PARKED_FOR, last_write(cx, key));
+        match (self.line_up(cx, Parked { read, member, key, until, follows }), awaited) {
+            (None, _) => {}
+            (Some(parked), Some(writer)) => self.park(cx, txns, parked, writer),
+            (Some(parked), None) => return self.answer(cx, &parked.read),
+        }
+        cx.events.note(Event::ReadParked);
+        cx.effects.reply(from, Reply::Parked { tag });
+        Ok(())
+    }
+
+    /// Whether a write of `key` is expected that has yet to come, and that `reader` is to wait for.
+    fn is_spoken_for(&self, cx: &mut Context, key: &Key, reader: MemberId) -> bool {
+        match cx.policy.reservations(cx.now).owner(key) {
+            Some(owner) => owner != reader,
+            None => self.lines.contains_key(key),
+        }
+    }
+
+    /// Puts a read in its key's line, or gives it back if it has no business there.
+    fn line_up(&mut self, cx: &mut Context, parked: Parked) -> Option<Parked> {
+        let (key, since) = (&parked.key, wants_turn(cx, &parked));
+        let belongs = since.is_some() || self.is_spoken_for(cx, key, parked.member);
+        let has_room = self.lines.len() < LINES || self.lines.contains_key(key);
+        if !(belongs && has_room && cx.now < parked.until) {
+            return Some(parked);
+        }
+        self.in_line += 1;
+        self.lines.entry(key.clone()).or_default().join(parked, since);
+        None
+    }
+
+    /// A client has sent a part, which may be what it was in line for.
+    pub fn note_part(&mut self, from: Address, ts: Timestamp, part: &Part) {
+        for (key, _) in part.writes() {
+            if let Some(line) = self.lines.get_mut(key) {
+                line.note_write(from, ts, &mut self.calls);
+            }
+        }
     }
 
     pub fn on_check(&mut self, request: CheckRequest) {
@@ -179,7 +237,11 @@ impl Reads {
     fn park(&mut self, cx: &mut Context, txns: &mut Transactions, parked: Parked, writer: Stamp) {
         let holder = cx.ledger.locks().prepared(&parked.key, Access::Write).unwrap_or(writer);
         txns.hasten(cx, holder, true);
-        cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + cx.charter.timing().grace()));
+        // A write that is still waiting gets as long to be decided as one that has its keys.
+        let queued = txns.get(writer).filter(|it| it.lock() == Lock::Queued);
+        let waits = queued.map(|it| cx.policy.waits_until(it.header()).since(cx.clock));
+        let patience = waits.unwrap_or_default() + cx.charter.timing().grace();
+        cx.timers.set(writer, Timer::Reads, parked.until.min(cx.now + patience));
         self.count += 1;
         self.parked.entry(writer).or_default().push(parked);
     }
@@ -205,7 +267,7 @@ impl Reads {
         self.release_unlocked(cx, txns);
         for parked in std::mem::take(&mut self.released) {
             self.count -= 1;
-            let Read { from, tag, .. } = parked.read;
+            let from = parked.read.from;
             let next = next_in_run(cx, &parked);
             cx.spend_work(from.party(), cx.ledger.locks().take_work_bytes());
             if let Some(writer) = next {
@@ -214,11 +276,30 @@ impl Reads {
                 self.park(cx, txns, Parked { follows, ..parked }, writer);
                 continue;
             }
-            // The charter may have changed while it waited.
-            let allowed = check_right(cx, parked.member, &parked.read.query.target);
-            if let Err(refusal) = allowed.and_then(|()| self.answer(cx, &parked.read)) {
-                cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
+            if let Some(parked) = self.line_up(cx, parked) {
+                self.answer_late(cx, &parked);
             }
+        }
+        self.advance_lines(cx, txns);
+    }
+
+    fn advance_lines(&mut self, cx: &mut Context, txns: &mut Transactions) {
+        let mut calls = std::mem::take(&mut self.calls);
+        self.lines.retain(|key, line| {
+            line.advance(cx, txns, key, &mut calls);
+            !line.is_empty()
+        });
+        self.in_line = self.lines.values().map(Line::len).sum();
+        calls.turns.iter().for_each(|_| cx.events.note(Event::TurnGiven));
+        calls.turns.iter().chain(&calls.leaving).for_each(|parked| self.answer_late(cx, parked));
+    }
+
+    fn answer_late(&mut self, cx: &mut Context, parked: &Parked) {
+        let Read { from, tag, .. } = parked.read;
+        // The charter may have changed while it waited.
+        let allowed = check_right(cx, parked.member, &parked.read.query.target);
+        if let Err(refusal) = allowed.and_then(|()| self.answer(cx, &parked.read)) {
+            cx.effects.reply(from, Reply::Refused { subject: Subject::Tag(tag), refusal });
         }
     }
 
@@ -239,7 +320,7 @@ impl Reads {
             Target::Counter { key, at: time } if at.is_none() => {
                 Answer::Entry(cx.ledger.counter_at(key, *time))
             }
-            Target::Key(key) | Target::Counter { key, .. } => {
+            Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
                 Answer::Entry(cx.ledger.entry(at, key))
             }
             Target::Range { range, limit } => {

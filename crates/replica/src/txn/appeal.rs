@@ -41,7 +41,6 @@ pub(super) struct Appeals {
 struct Case {
     voters: Appealed,
     askers: Askers,
-    opened_at: Timestamp,
     /// Its entry in `keys`, once we have its part.
     entry: Option<(Arc<Part>, Handle)>,
     /// The peers that we have asked for the writers of what it read, and from where on.
@@ -63,15 +62,13 @@ impl Appeals {
         Some(rival)
     }
 
-    /// When the oldest of the appeals in this one's way was made, if they are all of earlier readers.
-    pub fn of_readers_since(&self, stamp: Stamp, part: &Part) -> Option<Timestamp> {
-        let mut since = Some(Timestamp::NEVER);
+    /// Whether all the appeals in this one's way are of readers that come before it.
+    pub fn are_of_earlier_readers(&self, stamp: Stamp, part: &Part) -> bool {
+        let mut are_all = true;
         self.keys.conflicts(part, |rival, access, _| {
-            since = since
-                .filter(|_| rival < stamp && access == Access::Read)
-                .map(|since| since.min(self.open[&rival].opened_at));
+            are_all &= rival < stamp && access == Access::Read;
         });
-        since
+        are_all
     }
 
     pub fn end(&mut self, stamp: Stamp) {
@@ -109,15 +106,7 @@ impl Transactions {
         let case = self.appeals.open.entry(stamp).or_insert_with(|| {
             cx.events.note(Event::Appealed);
             let (askers, entry, asked_before, ask_at, is_hopeless) = Default::default();
-            Case {
-                voters: voters.clone(),
-                opened_at: cx.now,
-                askers,
-                entry,
-                asked_before,
-                ask_at,
-                is_hopeless,
-            }
+            Case { voters: voters.clone(), askers, entry, asked_before, ask_at, is_hopeless }
         });
         case.voters.join(&voters);
         add_asker(&mut case.askers, from);

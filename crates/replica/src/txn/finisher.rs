@@ -150,11 +150,22 @@ impl Transactions {
 
     /// A read or a transaction `is_waiting` for a prepared one, or else a seal is.
     pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
+        self.hasten_from(cx, stamp, is_waiting, Timestamp::default());
+    }
+
+    /// The same, but no replica is to begin before `earliest`.
+    pub(super) fn hasten_from(
+        &mut self,
+        cx: &mut Context,
+        stamp: Stamp,
+        is_waiting: bool,
+        earliest: Timestamp,
+    ) {
         if let Some(known) = self.table.get_mut(&stamp)
             && let Some(at) =
                 cx.policy.hasten(&mut known.pending.tab, is_waiting, cx.turn(stamp), cx.now)
         {
-            cx.timers.set(stamp, Timer::Finish, at);
+            cx.timers.set(stamp, Timer::Finish, at.max(earliest));
         }
     }
 

@@ -252,8 +252,12 @@ impl Transactions {
         let epoch = cx.epoch_of(stamp);
         cx.ledger.debits_mut().note_lock((stamp.ts, epoch), part, before, lock);
         cx.gate.tenure.note_lock(stamp, part, lock);
-        if lock == Lock::Committed {
-            cx.policy.committed(part);
+        match (before, lock) {
+            (_, Lock::Committed) => cx.policy.reservations(cx.now).release(part),
+            (Lock::Prepared, Lock::None) => {
+                cx.policy.reservations(cx.now).renew(transaction.header.author(), part, cx.now);
+            }
+            _ => {}
         }
         if matches!(lock, Lock::None | Lock::Committed) {
             self.wake_waiters(stamp);

@@ -10,7 +10,7 @@ use ledgerline_protocol::{
 
 use super::Transactions;
 use super::entry::add_asker;
-use super::waiting::Rivals;
+use super::waiting::{Rivals, keep_place};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{
@@ -163,9 +163,10 @@ impl Transactions {
     pub(super) fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         let (vote, outcome) = (transaction.state.vote(), transaction.outcome_statement());
-        // Who is asking may decide whether a part is still held back.
-        let is_held_back = transaction.pending.is_held_back && matches!(to, Address::Replica(_));
-        let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_held_back;
+        // Who is asking may decide whether a part may go on waiting.
+        let is_waiting = transaction.pending.is_held_back || transaction.lock == Lock::Queued;
+        let is_urged = is_waiting && matches!(to, Address::Replica(_));
+        let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_urged;
         match vote {
             Some(vote) => cx.send_vote(to, header, vote),
             None => add_asker(&mut transaction.pending.vote_askers, to),
@@ -276,6 +277,7 @@ impl Transactions {
         // No honest reader is cleared past a write that is queued, so a mark cannot be meant for one.
         if cx.marks.bar(part, stamp.ts) && self.table[&stamp].lock != Lock::Queued {
             cx.events.note(Event::BehindReader);
+            keep_place(cx, header, part);
             return abort(Reason::Overtaken);
         }
         if self.table[&stamp].pending.is_withdrawn {

@@ -19,6 +19,8 @@ pub(super) struct Rivals {
     exist: bool,
     /// Whether a later write or add is waiting its turn.
     has_waiting_write: bool,
+    /// Whether a later reader has overtaken it.
+    has_later_reader: bool,
 }
 
 impl Rivals {
@@ -29,16 +31,18 @@ impl Rivals {
             rivals.exist |= other != stamp;
             rivals.has_waiting_write |=
                 access != Access::Read && lock == Lock::Queued && other > stamp;
+            rivals.has_later_reader |=
+                access == Access::Read && lock != Lock::Queued && other > stamp;
         });
         rivals
     }
 }
 
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
-fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
+pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
     let may_check = cx.policy.check(Party::Member(header.author()), cx.now).is_ok();
     if may_check && freshness(cx, part) == Freshness::Current {
-        cx.policy.reserve(part, cx.now);
+        cx.policy.reservations(cx.now).reserve(header.author(), part, cx.now);
     }
 }
 
@@ -56,11 +60,15 @@ impl Transactions {
         let awaited = match ruling {
             Ruling::WaitFor(earlier) => Some(&self.table[earlier]),
             Ruling::Cast(ballot) if ballot.vote() == Vote::Commit => None,
+            Ruling::Overtaken(_) if rivals.has_later_reader => {
+                keep_place(cx, header, part);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         // Whatever its timestamp, or a stream of backdated readers could starve the write.
         let would_pass = known.lock == Lock::None
-            && (rivals.has_waiting_write || cx.policy.is_kept_for_a_write(part, cx.now));
+            && (rivals.has_waiting_write || cx.policy.reservations(cx.now).bar(part));
         if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
@@ -83,18 +91,22 @@ impl Transactions {
     ) {
         cx.events.note(Event::Displaced);
         self.note_blocked(cx, header, appealed);
+        self.hasten_all_before(cx, header.stamp());
         self.ask_if_decided(cx, appealed);
         keep_place(cx, header, part);
     }
 
     /// Whether a write may still wait for the appealed readers before it, where any other rival is
     /// turned away at once. A write of a much-read record splits the votes of the readers that arrive
-    /// with it, and is seldom what keeps them from a late vote. If it is, that costs them the grace.
+    /// with it. It keeps them from a late vote only if it is prepared at other replicas, which then
+    /// try to finish it. So it gives way once it has stalled and they ask.
     pub(super) fn may_outwait_appeals(&self, cx: &mut Context, stamp: Stamp, part: &Part) -> bool {
-        let since = self.appeals.of_readers_since(stamp, part);
-        let until =
-            since.map(|since| since + cx.charter.timing().grace()).filter(|it| cx.now < *it);
-        until.inspect(|until| cx.timers.set(stamp, Timer::Vote, *until)).is_some()
+        let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
+        if cx.now < stalls_at {
+            cx.timers.set(stamp, Timer::Vote, stalls_at);
+        }
+        self.appeals.are_of_earlier_readers(stamp, part)
+            && (cx.now < stalls_at || !self.is_being_finished(stamp))
     }
 
     pub(super) fn hold_back(&mut self, cx: &mut Context, stamp: Stamp, until: Timestamp) {
@@ -108,26 +120,24 @@ impl Transactions {
         cx.events.note(Event::Waited);
         self.set_lock(cx, stamp, Lock::Queued);
         self.waiters.insert((earlier, stamp));
-        let pending = &mut self.load_or_add(cx, header).pending;
-
-        // Those before it may be many, and must not be finished one after another.
-        let hasten_all_at = pending.tab.queue(cx.now) + cx.policy.stall();
-        if cx.now < hasten_all_at {
-            cx.timers.set(stamp, Timer::Vote, hasten_all_at);
-        } else if !std::mem::replace(&mut pending.has_hastened_all, true) {
-            self.hasten_all_before(cx, header);
-        }
+        self.load_or_add(cx, header).pending.tab.queue(cx.now);
         cx.timers.set(stamp, Timer::Vote, cx.now + cx.policy.waits_until(header).since(cx.clock));
         self.note_blocked(cx, header, earlier);
+        self.hasten_all_before(cx, stamp);
     }
 
-    fn hasten_all_before(&mut self, cx: &mut Context, header: &Header) {
-        let (stamp, mut holders) = (header.stamp(), Vec::new());
-        let part = self.table[&stamp].part.as_ref().expect("it is queued");
+    /// Those before a part may be many, and must not be finished one after another. Most of them are
+    /// honest and about to be decided, so each is left alone until it has stalled.
+    fn hasten_all_before(&mut self, cx: &mut Context, stamp: Stamp) {
+        let Some(part) = &self.table[&stamp].part else { return };
+        let mut holders = Vec::new();
         cx.ledger.locks().conflicts(part, |other, _, lock| {
             holders.extend((lock == Lock::Prepared).then_some(other));
         });
-        holders.into_iter().for_each(|holder| self.hasten(cx, holder, true));
+        for holder in holders {
+            let stalls_at = cx.policy.stalls_at(holder, cx.now, cx.clock);
+            self.hasten_from(cx, holder, true, stalls_at);
+        }
     }
 
     /// Whether honest finishers are asking for our vote. If we were to hold it back, it would stay in

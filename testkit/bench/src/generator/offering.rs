@@ -283,6 +283,7 @@ async fn replay(transaction: &Transaction, id: u64, steps: &[Vec<Operation>]) ->
         let reading = step.iter().filter(|operation| operation.reads());
         try_join_all(reading.map(|operation| async move {
             match operation.key() {
+                key if operation.writes() => transaction.get_for_update(key).await.map(drop),
                 key if crate::trace::holds_bytes(key) => transaction.get(key).await.map(drop),
                 key => transaction.counter(key).await.map(drop),
             }

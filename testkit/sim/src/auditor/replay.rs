@@ -58,7 +58,10 @@ impl Auditor {
     /// Checks an answer that was believed, and keeps it for [`replay`](Self::replay).
     pub fn answered(&mut self, query: &Query, answer: &Answer) {
         match (&query.target, answer) {
-            (Target::Key(key) | Target::Counter { key, .. }, Answer::Entry(entry)) => match entry {
+            (
+                Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. },
+                Answer::Entry(entry),
+            ) => match entry {
                 Entry::Absent => {}
                 Entry::Record { stamp, value } => self.check_written(key, *stamp, value),
                 Entry::Counter { total, adds } => {
@@ -198,7 +201,9 @@ fn held(entry: &Entry) -> Held {
 
 fn as_read(target: &Target, answer: &Answer) -> Read {
     match (target, answer) {
-        (Target::Key(key), Answer::Entry(entry)) => Read::Key(key.to_string(), held(entry)),
+        (Target::Key(key) | Target::Turn { key, .. }, Answer::Entry(entry)) => {
+            Read::Key(key.to_string(), held(entry))
+        }
         (Target::Range { range, .. }, Answer::Rows { rows, more }) => {
             as_range(&covered(range, rows, *more), rows)
         }

@@ -78,7 +78,10 @@ impl Operation {
 
     fn learn(&mut self, target: Target, answer: Answer) {
         match (target, answer) {
-            (Target::Key(key) | Target::Counter { key, .. }, Answer::Entry(entry)) => {
+            (
+                Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. },
+                Answer::Entry(entry),
+            ) => {
                 let is_taken = key.as_str().starts_with("once/") && entry != Entry::Absent;
                 if is_taken && self.kind == Kind::Honest {
                     self.draft.writes.remove(&key);
@@ -294,6 +297,12 @@ impl Run {
                 Kind::SnapshotRead => (Some(sealed), Breadth::Narrow),
                 _ => (None, if operation.attempt == 0 { Breadth::Narrow } else { Breadth::Wide }),
             };
+            // As a client does, once it has lost a race.
+            if let (Target::Key(key), 1..) = (&target, operation.attempt)
+                && operation.draft.writes.contains_key(key)
+            {
+                target = Target::Turn { key: key.clone(), since: operation.at };
+            }
             let query = Query { target: target.clone(), at };
             let ticket = self.world.start_read(operation.member, query, breadth);
             operation.reading.push((ticket, target));

@@ -244,7 +244,7 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
             assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
         }
     }
-    assert!(world.count(all[0], Event::Displaced) > 0);
+    assert!(world.count(all[0], Event::Appealed) > 0);
     world.settle();
 }
 

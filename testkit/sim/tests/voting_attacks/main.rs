@@ -14,4 +14,5 @@ mod readers;
 mod replaying;
 mod script;
 mod stopping_others;
+mod turns;
 mod wrong_answers;

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_adversary::{LiarKind, Misbehaviour};
-use ledgerline_commit::Done;
+use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Version::Absent;
-use ledgerline_protocol::{MemberId, Peer, Reason, Write};
+use ledgerline_protocol::{
+    Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, Target, Write,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, ms};
 
@@ -102,4 +104,97 @@ fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended(
     world.run_for(ms(1_200));
     world.run(HONEST, reads);
     world.settle();
+}
+
+#[test]
+fn a_write_gives_way_to_a_reader_that_it_keeps_from_a_late_vote_and_keeps_its_place() {
+    let (mut world, [a, b, c, .., liar]) = one_shard();
+    world.lie(liar, LiarKind::Silent);
+    let reads = draft([(X, Absent)], []);
+    let reader = world.build(RIVAL, &reads);
+    world.prepare(&reader, [a, b, c]);
+    let write = world.put(HONEST, X, "splits the reader's votes");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(20));
+    world.save(&reader);
+    assert!(world.now() < write.header.ts() + world.charter().timing().grace());
+    assert!(world.count(a, Event::Displaced) > 0);
+    assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
+
+    let kept_out = world.build(RIVAL, &reads);
+    assert_eq!(world.abort_reason(&kept_out), Reason::Overtaken);
+    world.run(HONEST, draft([], [(X, put("next"))]));
+    world.settle();
+}
+
+/// The attempts that a write of a key in each shard takes, if its parts are so long on their way that no
+/// lead makes up for it. Every so many ticks of 10 ms, the next of the keys is read.
+fn write_slowly(shards: u16, ticks_apart: usize, read: impl Fn(&mut World, Draft)) -> u32 {
+    let mut world = World::new(Setup { shards, ..Setup::default() });
+    world.rule(|packet| match packet.request() {
+        Some(Request::Prepare { header, .. }) if header.author() == HONEST => Fate::Delay(ms(300)),
+        _ => Fate::Pass,
+    });
+    let keys = Vec::from_iter((0..shards).map(|shard| format!("rec/r{shard}/g/x")));
+    let writes = keys.iter().map(|key| (key.as_str().into(), put("large")));
+    let write = Draft { writes: writes.collect(), ..Draft::default() };
+    let (mut ticks, mut polled) = (0.., keys.iter().cycle());
+    for failures in 0..12 {
+        let ts = world.aim(HONEST, failures);
+        let attempt = world.build_at(HONEST, &write, ts);
+        let ticket = world.start_commit(&attempt);
+        while world.done(ticket).is_none() {
+            if ticks.next().unwrap() % ticks_apart == 0 {
+                read(&mut world, draft([(polled.next().unwrap(), Absent)], []));
+            }
+            world.run_for(ms(10));
+        }
+        if let Some(Done::Committed { .. }) = world.done(ticket) {
+            world.settle();
+            return failures + 1;
+        }
+    }
+    panic!("the write is starved");
+}
+
+fn check(world: &mut World, reads: Draft) {
+    let check = Check::new(world.now(), reads.reads, reads.scans);
+    world.start_check(RIVAL, check);
+}
+
+#[test]
+fn readers_that_take_no_lock_turn_a_slow_write_away_only_once() {
+    assert_eq!(write_slowly(1, 1, check), 2);
+}
+
+#[test]
+fn readers_that_are_voted_on_turn_a_slow_write_away_only_once() {
+    let vote = |world: &mut World, reads| {
+        let reader = world.build(RIVAL, &reads);
+        world.start_commit(&reader);
+    };
+    assert_eq!(write_slowly(1, 1, vote), 2);
+}
+
+#[test]
+fn a_slow_write_keeps_its_place_in_each_shard_until_it_has_one_in_all() {
+    let attempts = write_slowly(6, 17, check);
+    assert!((4..=7).contains(&attempts), "{attempts}");
+}
+
+#[test]
+fn a_read_of_a_reserved_key_waits_for_the_write_unless_it_is_its_authors() {
+    let (mut world, _) = one_shard();
+    let late = world.put(HONEST, X, "late");
+    world.run_for(ms(10));
+    world.run(RIVAL, draft([(X, Absent)], []));
+    assert_eq!(world.abort_reason(&late), Reason::Overtaken);
+
+    let query = Query { target: Target::Key(X.into()), at: None };
+    let (ticket, asked_at) = (world.start_read(RIVAL, query, Breadth::Narrow), world.now());
+    assert_eq!(world.text(X), None);
+    assert!(world.now() < asked_at + ms(20));
+    world.run(HONEST, draft([], [(X, put("in time"))]));
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Read(Ok(Answer::Entry(Entry::Record { .. })))), "{done:?}");
 }
