@@ -22,7 +22,7 @@ const RETRY_MOST: Duration = Duration::from_secs(1);
 
 /// The longest wait for a vote that could only improve on what is already justified. Much less, and
 /// busy replicas would be given a second round to do just because they are busy.
-const PATIENCE_MOST: Duration = Duration::from_millis(250);
+const PATIENCE_MOST: Duration = Duration::from_millis(100);
 
 /// Bounds on the wait before a read is put to more replicas.
 const HEDGE_LEAST: Duration = Duration::from_millis(4);

@@ -126,7 +126,8 @@ impl Coordinator {
                 Some(_) => context.now < self.grace_ends,
                 None => part.bytes() <= RESENT_PART_BYTES,
             });
-            if lacks_vote && heard.blocked && may_withdraw {
+            // One that holds the part back for a full window does not say so.
+            if lacks_vote && may_withdraw {
                 context.send(replica, Request::Withdraw { header: self.header.clone() });
             }
             let header = self.header.clone();

@@ -49,10 +49,8 @@ pub(super) const IDLE_STAGGER: f64 = 0.1;
 /// for as long, which outlasts the readers that are in.
 pub(super) const FINISHER_GRACES: u32 = 5;
 
-/// The most finishers that run at once. There are fewer as a round trip grows beyond this share of the
-/// grace: under overload most slow transactions have live authors, and finishing them adds to the load.
-pub(super) const UNLOADED_GRACES: f64 = 0.1;
-pub(super) const FINISHERS: usize = 256;
+/// The most finishers that run at once. What holds up no one gets half, and what is stuck an eighth more.
+pub(crate) const FINISHERS: usize = 256;
 
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;

@@ -32,12 +32,12 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FINISHER_GRACES, FINISHERS, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
-    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, UNLOADED_GRACES, URGENT_GRACES, URGENT_ROUND_TRIPS,
-    URGENT_STAGGER, WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
+    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
+    WAIT_GRACES,
 };
 pub(crate) use limits::{
-    CHANGE_WORK_BYTES, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
+    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
 };
 pub(crate) use room::weight;
 
@@ -234,17 +234,6 @@ impl Policy {
         // An epoch closes at all replicas together, so their turns must count from then.
         let first = if is_waiting { first } else { first.max(now) };
         Some(first + urgent.mul_f64(URGENT_STAGGER * f64::from(turn)))
-    }
-
-    /// How many finishers may run, for what holds up no one yet or is stuck, and for the rest.
-    pub fn finishers(&self, is_needed: bool) -> usize {
-        let load = self.round_trip.div_duration_f64(self.grace.mul_f64(UNLOADED_GRACES)).max(1.0);
-        if is_needed { FINISHERS } else { (FINISHERS as f64 / 2.0 / load).ceil() as usize }
-    }
-
-    /// How many more may run for what is stuck, which is last in line and may hold up a seal.
-    pub fn finishers_kept_for_stuck(&self) -> usize {
-        self.finishers(false).div_ceil(4)
     }
 
     /// An answer that outlasted the lease measures a pause, and would stretch timers by as much.

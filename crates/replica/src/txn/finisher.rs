@@ -16,7 +16,7 @@ use super::entry::Pending;
 use super::{Transaction, Transactions};
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::Ending;
+use crate::policy::{Ending, FINISHERS};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
@@ -54,12 +54,13 @@ impl Finishers {
         Finishers { session, tags, headers, proving, fresh, line, retried }
     }
 
-    fn next_in_line(&mut self, cx: &Context) -> Option<Stamp> {
-        if self.tags.len() < cx.policy.finishers(self.line.first()?.0 <= Need::Urgent) {
+    fn next_in_line(&mut self) -> Option<Stamp> {
+        let most = if self.line.first()?.0 <= Need::Urgent { FINISHERS } else { FINISHERS / 2 };
+        if self.tags.len() < most {
             return self.line.pop_first().map(|(.., stamp)| stamp);
         }
         self.retried.retain(|stamp| self.tags.contains_key(stamp));
-        let has_room = self.retried.len() < cx.policy.finishers_kept_for_stuck();
+        let has_room = self.retried.len() < FINISHERS / 8;
         let mut stuck = self.line.extract_if((Need::Stuck, 0, Stamp::default()).., |_| true);
         let (.., stamp) = has_room.then(|| stuck.next())??;
         self.retried.insert(stamp);
@@ -199,7 +200,7 @@ impl Transactions {
     }
 
     fn start_finishers(&mut self, cx: &mut Context) {
-        while let Some(stamp) = self.finishers.next_in_line(cx) {
+        while let Some(stamp) = self.finishers.next_in_line() {
             if let Some(known) = self.table.get_mut(&stamp).filter(is_ours_to_finish) {
                 let header = known.header.clone();
                 self.finish(cx, header);

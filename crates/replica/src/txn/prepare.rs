@@ -103,7 +103,7 @@ impl Transactions {
     pub fn on_withdraw(&mut self, cx: &mut Context, from: Address, header: &Header) {
         if from.party() == Party::Member(header.author())
             && let Some(known) = self.table.get_mut(&header.stamp())
-            && known.lock == Lock::Queued
+            && (known.lock == Lock::Queued || known.pending.is_held_back)
         {
             cx.events.note(Event::Withdrawn);
             known.pending.is_withdrawn = true;

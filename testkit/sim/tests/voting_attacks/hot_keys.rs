@@ -26,6 +26,21 @@ fn an_author_that_is_kept_waiting_gets_an_abort_before_its_deadline() {
 }
 
 #[test]
+fn an_author_whose_window_is_full_gets_an_abort_before_its_deadline() {
+    let (mut world, all) = one_shard();
+    let held = hold_finishers(&mut world);
+    for number in 0..8 {
+        let undecided = world.put(HONEST, &format!("rec/r0/g/{number}"), "takes a slot");
+        world.prepare(&undecided, all);
+    }
+    world.set_deadline(HONEST, ms(400));
+    let held_back = world.put(HONEST, X, "in a hurry");
+    assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
+    world.lift(held);
+    world.settle();
+}
+
+#[test]
 fn no_one_but_its_author_can_withdraw_a_waiting_transaction() {
     let (mut world, all) = one_shard();
     let held = block(&mut world, X);
