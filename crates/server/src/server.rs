@@ -14,7 +14,7 @@ use crate::clock::Clock;
 use crate::disk::{Disk, longest_chain};
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
-use crate::network::Network;
+use crate::network::{Messages, Network};
 use crate::pipeline::{Batch, LogStage, Stages, side_by_side};
 use crate::read_log::ReadLog;
 use crate::stop::StopSignal;
@@ -189,9 +189,9 @@ impl Server {
             return Ok(Some(Ending::Stopped));
         }
         if self.is_busy(1.0) && !life.replica.is_retired() && !self.stop.has_come() {
-            side_by_side(network, log, life.replica.screen(), |stages| {
-                self.vote(stages, life, governed)
-            })?;
+            let screen = life.replica.screen();
+            let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
+            network.put_back(left);
         } else {
             rest_until(next_round);
         }
@@ -199,32 +199,33 @@ impl Server {
     }
 
     /// Ticks while other threads do the rest. It leaves to [`Self::round`] whatever is out of the
-    /// ordinary, such as a change from the versions of the charter that are `governed` by.
+    /// ordinary, such as a change from the versions of the charter that are `governed` by, and returns
+    /// the messages that it has not acted on.
     fn vote(
         &mut self,
         stages: Stages,
         life: &mut Life,
         governed: [u32; 3],
-    ) -> Result<(), ServerError> {
+    ) -> Result<Messages, ServerError> {
         let mut batch = Batch::default();
         loop {
+            // Before the clock is read, so that no message is judged by a time before it came.
+            stages.collect(&mut batch);
             let (began, now) = (Instant::now(), life.clock.now());
             if !self.is_busy(2.0)
                 || self.stop.has_come()
                 || life.clock.stepped_back().is_some()
                 || life.versions(now) != governed
             {
-                return Ok(());
+                return Ok(batch.messages);
             }
-            stages.collect(&mut batch);
             self.cadence.next_round(began, batch.messages.len());
-            batch
-                .messages
-                .drain(..)
-                .for_each(|(from, message)| life.replica.receive(from, message));
+            for (from, message) in batch.messages.drain(..) {
+                life.replica.receive(from, message);
+            }
             life.replica.receive_screened(mem::take(&mut batch.screened));
             if !stages.commit(self.step(life, now)?) {
-                return Ok(());
+                return Ok(Messages::new());
             }
             self.tick_ended(began, life);
             rest_until(began + SHORTEST_BEAT);
