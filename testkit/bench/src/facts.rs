@@ -1,7 +1,6 @@
 //! What a generator saw. Generators only record; the audit and the report do all the judging.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashSet;
 use ledgerline_harbor::{Cents, Link, Payment, Record, Status};
 use ledgerline_protocol::{Charter, Entry, Header, Key, Stamp, Submission, Value, Write};
 
@@ -27,26 +26,6 @@ pub(crate) struct Facts {
     /// Signatures that the clients verified while the clock ran.
     pub verifications: u64,
     pub attacks: Attacks,
-}
-
-impl Facts {
-    /// Makes equal keys one allocation, here and in all the facts that `known` has served before.
-    pub fn share_keys(&mut self, known: &mut HashSet<Key>) {
-        let Facts { commits, calls, stray_reads, finals, books, .. } = self;
-        let mut share = |key: &mut Key| match known.get(key) {
-            Some(first) => *key = first.clone(),
-            None => drop(known.insert(key.clone())),
-        };
-        let commits = commits.iter_mut().map(|commit| (&mut commit.reads, &mut commit.writes));
-        let calls = calls.iter_mut().map(|call| (&mut call.reads, &mut call.writes));
-        for (reads, writes) in commits.chain(calls) {
-            reads.iter_mut().for_each(|reading| share(&mut reading.key));
-            writes.iter_mut().for_each(|(key, _)| share(key));
-        }
-        stray_reads.iter_mut().chain(finals).for_each(|reading| share(&mut reading.key));
-        books.statuses.iter_mut().for_each(|(key, _)| share(key));
-        books.listed.iter_mut().for_each(|(_, key, _)| share(key));
-    }
 }
 
 /// What Harbor's records said once everything was decided.

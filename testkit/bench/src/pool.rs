@@ -4,7 +4,6 @@ use std::path::Path;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, bail};
-use foldhash::HashSet;
 use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
@@ -53,13 +52,7 @@ impl Pool {
 
     /// What they had seen when they last testified.
     pub fn facts(&self) -> Result<Vec<Facts>> {
-        let mut keys = HashSet::default();
-        let read = |generator: &Generator| {
-            let mut facts = generator.files.read_facts()?;
-            facts.share_keys(&mut keys);
-            Ok(facts)
-        };
-        self.generators.iter().map(read).collect()
+        self.generators.iter().map(|generator| generator.files.read_facts()).collect()
     }
 }
 

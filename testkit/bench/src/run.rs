@@ -4,12 +4,12 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use foldhash::HashSet;
 use ledgerline_history::Trace;
 use ledgerline_protocol::Charter;
 use ledgerline_protocol::quorum::REPLICAS;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::audit::in_parallel;
 use crate::clock::wall_clock;
 use crate::findings::Findings;
 use crate::harbor::{Attack, Workload};
@@ -50,13 +50,8 @@ pub fn run_slice(binary: &Path, options: &Options, results: &Path) -> Result<()>
 
 /// Audits and reports the results of all the slices of a run. It does not need the cluster.
 pub fn merge(charter: &Charter, results: &[PathBuf]) -> Result<Report> {
-    let mut keys = HashSet::default();
-    let read = move |path: &PathBuf| {
-        let mut findings = Findings::read(path)?;
-        findings.facts.iter_mut().for_each(|facts| facts.share_keys(&mut keys));
-        Ok(findings)
-    };
-    let slices = results.iter().map(read).collect::<Result<_>>()?;
+    let slices = in_parallel(results.iter(), |path| Findings::read(path));
+    let slices = slices.into_iter().collect::<Result<_>>()?;
     Ok(Report::new(charter, Findings::merge(charter, slices)?))
 }
 
