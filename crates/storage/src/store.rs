@@ -44,8 +44,8 @@ const REMOVAL: Duration = Duration::from_hours(28 * 24);
 const COLD_READERS: (usize, usize) = (16, 8);
 const WARM_READERS: (usize, usize) = (3, 64);
 
-/// Threads for background reads. A rebuilding peer keeps about three pages waiting at each replica.
-const BACKGROUND_READERS: usize = 3;
+/// Threads for background reads. A rebuilding peer keeps about six pages waiting at each replica.
+const BACKGROUND_READERS: usize = 6;
 
 /// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
 struct Database {

@@ -14,7 +14,7 @@ use crate::io::{Snapshot, Store};
 use crate::state::page_format::Cut;
 
 /// The pages that a replica which is catching up has on their way.
-pub(crate) const PAGES_AT_ONCE: usize = 8;
+pub(crate) const PAGES_AT_ONCE: usize = 16;
 
 /// The reads that one party may have waiting. A peer's are the pages of a catch-up, each asked for
 /// twice, and its scrub's.
