@@ -54,18 +54,20 @@ fn spread(cx: &Context) -> Duration {
     cx.charter.timing().epoch().mul_f64(if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER })
 }
 
-fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> Vec<Stamp> {
+/// Also says whether it is full of rows, which take far longer to apply than the bytes of documents.
+fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> (Vec<Stamp>, bool) {
     let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
     for transaction in txns.range(rest) {
         let Some(part) = transaction.committed_part() else { continue };
         slice.push(transaction.header().stamp());
         writes += part.writes().count();
         bytes += part.bytes();
-        if slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES || bytes >= SLICE_BYTES {
-            break;
+        let has_many_rows = slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES;
+        if has_many_rows || bytes >= SLICE_BYTES {
+            return (slice, has_many_rows);
         }
     }
-    slice
+    (slice, false)
 }
 
 fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &[Stamp], history_row: Vec<u8>) {
@@ -138,7 +140,7 @@ impl Epochs {
             self.begin_applying(cx, txns);
         }
         let Some(mut applying) = self.applying.take() else { return false };
-        let slice = next_slice(txns, applying.rest.clone());
+        let (slice, has_many_rows) = next_slice(txns, applying.rest.clone());
         if let Some(last) = slice.last() {
             applying.rest.start = *last;
             if applying.next_row > 1 {
@@ -151,7 +153,7 @@ impl Epochs {
                 schema::history(applying.seal.report.epoch, applying.next_row),
             );
             applying.next_row += 1;
-            if slice.len() == SLICE_TRANSACTIONS {
+            if has_many_rows {
                 let share = slice.len() as f64 / f64::from(applying.seal.report.count);
                 self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
             }
