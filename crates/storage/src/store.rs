@@ -41,7 +41,7 @@ const REMOVAL: Duration = Duration::from_hours(28 * 24);
 
 /// How many threads fetch a tick's rows at most, and how many keys make it worth waking another.
 /// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
-const COLD_READERS: (usize, usize) = (16, 8);
+const COLD_READERS: (usize, usize) = (32, 4);
 const WARM_READERS: (usize, usize) = (3, 64);
 
 /// Threads for background reads. A rebuilding peer keeps about six pages waiting at each replica.
