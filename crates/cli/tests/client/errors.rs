@@ -199,6 +199,39 @@ async fn the_first_in_line_for_a_record_waits_out_its_shards_outage_for_all() {
 }
 
 #[tokio::test]
+async fn a_call_that_needs_a_stuck_key_lets_others_go_first_at_its_other_keys() {
+    let cluster = start(2);
+    let (client, [stuck, free]) = (cluster.client(0).await, ["rec/r0/g/stuck", "rec/r0/g/free"]);
+    put(&client, "rec/r1/g/afar", "before").await;
+    ShardId(1).replicas().for_each(|replica| cluster.pause(replica).unwrap());
+    let brief = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let strand =
+        |it: &Transaction| [stuck, "rec/r1/g/afar"].iter().for_each(|key| it.put(*key, "0"));
+    assert!(matches!(write(&client, brief, strand).await, Err(Error::Unknown { .. })));
+
+    let update = async |transaction: Transaction, keys: &[&str]| {
+        for key in keys {
+            let count = number(&transaction, key).await?;
+            transaction.put(*key, (count + 1).to_string());
+        }
+        Ok(())
+    };
+    let (both, one, attempts) = ([stuck, free], [free], std::cell::Cell::new(0));
+    let doomed = run(&client, |transaction| {
+        attempts.update(|count| count + 1);
+        update(transaction, &both)
+    });
+    let bystander = async {
+        until("it has tried again", async || (attempts.get() > 1).then_some(())).await;
+        run(&client, |transaction| update(transaction, &one)).await
+    };
+    tokio::select! {
+        ended = doomed => panic!("it kept its turn until it ended in {:?}", ended.err()),
+        saved = bystander => drop(saved.unwrap()),
+    }
+}
+
+#[tokio::test]
 async fn an_unknown_outcome_is_not_run_again_and_can_be_learnt_later() {
     let cluster = start(1);
     let client = cluster.client(0).await;

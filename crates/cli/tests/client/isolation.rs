@@ -53,6 +53,28 @@ async fn no_update_is_lost() {
 }
 
 #[tokio::test]
+async fn members_that_read_for_update_take_turns_and_lose_no_update() {
+    let cluster = start(1);
+    let increment = |transaction: Transaction| async move {
+        transaction.get_for_update("rec/r0/g/count").await?;
+        let count = number(&transaction, "rec/r0/g/count").await?;
+        transaction.put("rec/r0/g/count", (count + 1).to_string());
+        Ok(())
+    };
+    let member = async |member| {
+        let client = cluster.client(member).await;
+        for _ in 0..10 {
+            run(&client, increment).await.unwrap();
+        }
+    };
+    join_all((0..8).map(member)).await;
+    let client = cluster.client(0).await;
+    assert_eq!(read(&client, "rec/r0/g/count").await.as_deref(), Some("80"));
+    let events = cluster.health(common::replica(0, 0)).unwrap().events;
+    assert!(events.iter().any(|(name, count)| name == "turn_given" && *count > 0), "{events:?}");
+}
+
+#[tokio::test]
 async fn one_clients_updates_of_a_hot_record_take_turns() {
     let cluster = start(1);
     let client = cluster.client(0).await;

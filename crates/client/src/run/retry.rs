@@ -82,6 +82,16 @@ impl Run<'_> {
                 }
                 return self.queue_up(rw_set).await;
             }
+            // One of its keys may be stuck. It must not keep its turn at the others while it pauses.
+            Error::Conflict
+                if reason == Some(Reason::Overtaken)
+                    && self.overtaken > 0
+                    && self.batch_on.is_none() =>
+            {
+                self.tickets.clear();
+                self.back_off(Duration::ZERO, error).await?;
+                return self.contest(source, reason, rw_set).await;
+            }
             Error::Conflict => {
                 self.contest(source, reason, rw_set).await?;
                 Duration::ZERO
