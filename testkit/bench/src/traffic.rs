@@ -37,6 +37,18 @@ const BALANCE_READS_PER_S: f64 = 10.0;
 const WARM_RECORDS: u64 = 300;
 const STRANDED_RECORDS: u64 = 15;
 
+/// Updates a second that each of the records which a tenth of the members stall on gets from the rest.
+const SHARED_UPDATES_PER_S: f64 = 3.0;
+
+const LARGE_DOCUMENT_BYTES: usize = 10_000;
+
+/// The share of large documents that go to the first region.
+const CROWDED_SHARE: f64 = 0.6;
+
+/// One second in so many is a burst, at so many times the mean rate.
+const BURST_EVERY_S: u64 = 5;
+const BURST: f64 = 3.0;
+
 static ZIPF: LazyLock<WeightedIndex<f64>> = LazyLock::new(|| {
     let weights = (1..=1_000_000).map(|rank| f64::from(rank).powf(-0.9));
     WeightedIndex::new(weights).expect("the weights are positive")
@@ -45,7 +57,7 @@ static ZIPF: LazyLock<WeightedIndex<f64>> = LazyLock::new(|| {
 /// A part-timer stalls on one transaction in so many.
 const PART_TIME: u32 = 3;
 
-/// Each shape up to `hot-stalls` is `even`, with one difference.
+/// Each shape up to `bursts` is a variation on `even`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Traffic {
     /// Each reads a record and creates a document; half update a record, and a quarter pay.
@@ -64,6 +76,11 @@ pub enum Traffic {
     HotUpdate,
     /// A fifth read one of 64 records, on which 30% of the members stall.
     HotStalls,
+    /// Updated records are so few that each changes three times a second. On them, 10% of the members
+    /// stall in every way, and try to take others' money.
+    WarmStalls,
+    /// Documents are of 10 KB, 60% go to one region, and one second in five has three times the mean rate.
+    Bursts,
     /// One member updates one record, and there is nothing else.
     OneRecord,
     /// Each reads two records, and writes nothing.
@@ -95,7 +112,7 @@ impl Traffic {
     fn honest(self, members: u32) -> u32 {
         match self {
             Traffic::HotStalls | Traffic::ZipfStalls => members - members * 3 / 10,
-            Traffic::HotReadStalls | Traffic::Warm | Traffic::Stranded => {
+            Traffic::HotReadStalls | Traffic::WarmStalls | Traffic::Warm | Traffic::Stranded => {
                 members - members.div_ceil(10)
             }
             _ => members,
@@ -109,6 +126,8 @@ struct Drawing {
     members: u32,
     honest: u32,
     regions: u32,
+    /// How many records take the updates of `warm-stalls`.
+    shared_records: u32,
 }
 
 /// The transactions that are reported apart, by their ids.
@@ -130,19 +149,20 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
     let honest = traffic.honest(members);
     let regions = u32::from(options.shards.min(4));
     let random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
-    let mut drawing = Drawing { traffic, random, members, honest, regions };
+    let shared_records = (options.rate / 2.0 / SHARED_UPDATES_PER_S).ceil() as u32;
+    let mut drawing = Drawing { traffic, random, members, honest, regions, shared_records };
     let extra_rate = match traffic {
         Traffic::HotRead => RARE_UPDATES_PER_S,
         Traffic::HotReadStalls => RARE_UPDATES_PER_S + options.rate * STALLED_READS,
         Traffic::Balance => BALANCE_READS_PER_S,
         Traffic::HotUpdate => CONTESTED_UPDATES_PER_S,
-        Traffic::HotStalls | Traffic::ZipfStalls => {
+        Traffic::HotStalls | Traffic::WarmStalls | Traffic::ZipfStalls => {
             options.rate * f64::from(members - honest) / f64::from(honest)
         }
         _ => 0.0,
     };
     let rate = options.rate + extra_rate;
-    let times = options.pulse().arrivals(&mut drawing.random, rate);
+    let times = drawing.arrivals(options, rate);
 
     let mut transactions = Vec::new();
     for (id, at_us) in (1..).zip(times) {
@@ -155,6 +175,8 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
             let how = Misbehave::ALL.choose(&mut drawing.random).copied();
             let stall = vec![Update(drawing.stalled_record(), RECORD_BYTES)];
             (drawing.random.random_range(honest..members), stall, how)
+        } else if traffic == Traffic::WarmStalls {
+            drawing.mischief()
         } else if traffic == Traffic::HotReadStalls
             && !drawing.random.random_bool(RARE_UPDATES_PER_S / extra_rate)
         {
@@ -187,7 +209,52 @@ pub(crate) fn draw(traffic: Traffic, options: &Options, members: u32) -> Trace {
     Trace { name: format!("{traffic:?}"), members, regions, loads, transactions }
 }
 
+fn payment(payer: u32, payee: u32) -> [Operation; 2] {
+    [(payer, -100), (payee, 100)]
+        .map(|(member, amount)| Add(format!("acct/m{member}/main"), amount))
+}
+
 impl Drawing {
+    fn arrivals(&mut self, options: &Options, rate: f64) -> Vec<u64> {
+        if self.traffic != Traffic::Bursts {
+            return options.pulse().arrivals(&mut self.random, rate);
+        }
+        let lull = (BURST_EVERY_S as f64 - BURST) / (BURST_EVERY_S - 1) as f64;
+        let mut times = options.pulse().arrivals(&mut self.random, rate * BURST);
+        times.retain(|us| {
+            us / 1_000_000 % BURST_EVERY_S == 2 || self.random.random_bool(lull / BURST)
+        });
+        times
+    }
+
+    /// A hostile member's update of a shared record. It stalls, or else it breaks the rules.
+    fn mischief(&mut self) -> (u32, Vec<Operation>, Option<Misbehave>) {
+        let member = self.random.random_range(self.honest..self.members);
+        let how = Misbehave::ALL.get(self.random.random_range(0..=Misbehave::ALL.len())).copied();
+        let mut operations = vec![Update(self.updated_record(), RECORD_BYTES)];
+        if how.is_none() {
+            operations.extend(payment(self.author(), member));
+        }
+        (member, operations, how)
+    }
+
+    fn updated_record(&mut self) -> String {
+        if self.traffic != Traffic::WarmStalls {
+            return self.record("status");
+        }
+        let number = self.random.random_range(0..self.shared_records);
+        self.key("rec", number.into(), "status")
+    }
+
+    fn document(&mut self, id: u64) -> Operation {
+        if self.traffic != Traffic::Bursts {
+            return Put(self.key("once", id, "document"), DOCUMENT_BYTES);
+        }
+        let is_crowded = self.regions == 1 || self.random.random_bool(CROWDED_SHARE);
+        let region = if is_crowded { 0 } else { self.random.random_range(1..self.regions) };
+        Put(format!("once/r{region}/g{id}/document"), LARGE_DOCUMENT_BYTES)
+    }
+
     fn is_skewed(&mut self) -> bool {
         self.traffic == Traffic::Skewed && self.random.random_bool(0.5)
     }
@@ -280,14 +347,13 @@ impl Drawing {
         {
             return vec![Get(read), Get(self.record("status"))];
         }
-        let mut operations = vec![Get(read), Put(self.key("once", id, "document"), DOCUMENT_BYTES)];
+        let mut operations = vec![Get(read), self.document(id)];
         if self.random.random_bool(0.5) {
-            operations.push(Update(self.record("status"), RECORD_BYTES));
+            operations.push(Update(self.updated_record(), RECORD_BYTES));
         }
         if self.random.random_bool(0.25) {
             let payee = (member + self.random.random_range(1..self.members)) % self.members;
-            let add = |member, amount| Add(format!("acct/m{member}/main"), amount);
-            operations.extend([add(member, -100), add(payee, 100)]);
+            operations.extend(payment(member, payee));
         }
         operations
     }
