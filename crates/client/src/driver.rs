@@ -68,6 +68,7 @@ struct Waiter {
 pub(crate) struct Handle {
     commands: mpsc::Sender<Command>,
     verifications: Arc<AtomicU64>,
+    last_tag: Arc<AtomicU64>,
 }
 
 impl Handle {
@@ -79,13 +80,18 @@ impl Handle {
     ) -> Result<Handle, Error> {
         let driver = Driver::new(chain, clock, concurrency, key)?;
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
-        let verifications = driver.verifications.clone();
+        let (verifications, last_tag) = (driver.verifications.clone(), driver.last_tag.clone());
         tokio::spawn(driver.run(queue));
-        Ok(Handle { commands, verifications })
+        Ok(Handle { commands, verifications, last_tag })
     }
 
     pub fn verifications(&self) -> u64 {
         self.verifications.load(Ordering::Relaxed)
+    }
+
+    /// Nothing that has a later tag has been sent yet.
+    pub fn last_tag(&self) -> Tag {
+        self.last_tag.load(Ordering::SeqCst)
     }
 
     /// Sends now the outcomes that are waiting for other messages.
@@ -158,6 +164,7 @@ struct Driver {
     rejections: BTreeMap<ReplicaId, Rejection>,
     events: Vec<Event>,
     verifications: Arc<AtomicU64>,
+    last_tag: Arc<AtomicU64>,
 }
 
 impl Driver {
@@ -186,6 +193,7 @@ impl Driver {
             rejections: BTreeMap::new(),
             events: Vec::new(),
             verifications: Arc::default(),
+            last_tag: Arc::default(),
         })
     }
 
@@ -288,6 +296,7 @@ impl Driver {
         self.session.correct_clock(self.clock.offset());
         commands.drain(..).for_each(|command| command(self, now));
         let step = self.session.step(now, &mut self.verifier);
+        self.last_tag.store(self.session.last_tag(), Ordering::SeqCst);
         let patience =
             Some(self.cadence.patience() * OUTCOME_PATIENCE).filter(|it| *it > LONGEST_ROUND);
         let sent_at = std::time::Instant::now();

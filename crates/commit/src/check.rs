@@ -2,8 +2,8 @@
 //!
 //! Five replicas of every shard must find it clear. Four of them are honest, so a write that the
 //! reader missed has at most two first commit votes: too few to commit, and too few for an appeal.
+//! Four are enough for [records that are sealed](crate::quiet_reads).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_protocol::quorum::{CLEARANCES, FAULTS, OVERLAP, REPLICAS, VOUCH};
@@ -12,17 +12,18 @@ use ledgerline_protocol::{
 };
 
 use crate::context::Context;
-use crate::{Doubt, PARKED_FOR};
+use crate::{Cleared, Doubt, PARKED_FOR};
 
 pub(crate) struct Checker {
     tag: Tag,
+    at: Timestamp,
     shards: Vec<Share>,
     /// The rounds that are still to come after this one.
     round: u8,
 }
 
 /// One round of the check in one shard.
-struct Share {
+pub(crate) struct Share {
     shard: ShardId,
     check: Arc<Check>,
     /// The seats, best first.
@@ -42,13 +43,8 @@ struct Share {
 }
 
 impl Checker {
-    pub fn new(
-        tag: Tag,
-        rounds: u8,
-        shares: impl Iterator<Item = (ShardId, Check, [Seat; REPLICAS])>,
-    ) -> Checker {
-        let share = |(shard, check, order)| Share::new(shard, Arc::new(check), order);
-        Checker { tag, shards: shares.map(share).collect(), round: rounds - 1 }
+    pub fn new(tag: Tag, at: Timestamp, rounds: u8, shards: Vec<Share>) -> Checker {
+        Checker { tag, at, shards, round: rounds - 1 }
     }
 
     pub fn next_wake(&self) -> Timestamp {
@@ -78,10 +74,7 @@ impl Checker {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-    ) -> Option<Result<BTreeMap<Key, Entry>, Doubt>> {
+    pub fn advance(&mut self, context: &mut Context) -> Option<Result<Cleared, Doubt>> {
         for share in self.shards.iter_mut().filter(|share| share.result.is_none()) {
             share.result = share.advance(self.tag, self.round, context);
         }
@@ -97,32 +90,38 @@ impl Checker {
             return Some(Err(Doubt::Stale { newest: newest.and_then(|it| it.into_iter().max()) }));
         }
         let Some(round) = self.round.checked_sub(1) else {
-            return Some(Ok(self.shards.iter().flat_map(Share::counters).collect()));
+            let counters = self.shards.iter().flat_map(Share::counters).collect();
+            return Some(Ok(Cleared { at: self.at, counters }));
         };
         self.round = round;
         for share in &mut self.shards {
-            *share = Share::new(share.shard, share.check.clone(), share.order);
+            *share = Share::new(share.shard, share.check.clone(), share.order, &[]);
         }
         self.advance(context)
     }
 }
 
 impl Share {
-    fn new(shard: ShardId, check: Arc<Check>, order: [Seat; REPLICAS]) -> Share {
-        let (findings, counters, newest, began, asks_again_at, gives_up_at) = Default::default();
-        let (asked, result) = (0, None);
+    /// Those that have `cleared` it already are not asked.
+    pub fn new(
+        shard: ShardId,
+        check: Arc<Check>,
+        mut order: [Seat; REPLICAS],
+        cleared: &[Seat],
+    ) -> Share {
+        order.sort_by_key(|seat| !cleared.contains(seat));
         Share {
             shard,
             check,
             order,
-            asked,
-            findings,
-            counters,
-            newest,
-            began,
-            asks_again_at,
-            gives_up_at,
-            result,
+            asked: cleared.len(),
+            findings: cleared.iter().map(|seat| (*seat, Some(Finding::Clear))).collect(),
+            counters: cleared.iter().map(|seat| (*seat, Vec::new())).collect(),
+            newest: cleared.iter().map(|seat| (*seat, Timestamp::default())).collect(),
+            began: Timestamp::NEVER,
+            asks_again_at: Timestamp::default(),
+            gives_up_at: Timestamp::default(),
+            result: None,
         }
     }
 
@@ -130,9 +129,9 @@ impl Share {
         self.findings.count(|it| *it == Some(finding))
     }
 
-    /// What five replicas that cleared it agree that the counters hold.
+    /// What a quorum of the replicas that cleared it agree that the counters hold.
     fn cleared(&self) -> Option<&Vec<Entry>> {
-        self.counters.agreed_by(CLEARANCES)
+        self.counters.agreed_by(self.check.quorum())
     }
 
     fn counters(&self) -> impl Iterator<Item = (Key, Entry)> {
@@ -157,8 +156,8 @@ impl Share {
     fn advance(&mut self, tag: Tag, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {
         let (now, hedge) = (context.now, context.scores.hedge_after(self.shard));
         let patience = context.scores.retry_after(self.shard, 0);
-        if self.asked == 0 {
-            if !context.scores.has_five(self.shard, now) {
+        if self.began == Timestamp::NEVER {
+            if !self.check.is_sealed && !context.scores.has_five(self.shard, now) {
                 return Some(Err(Doubt::TooFew));
             }
             (self.began, self.asks_again_at, self.gives_up_at) = (now, now + hedge, now + patience);
@@ -180,8 +179,11 @@ impl Share {
         }
         let has_dissent = self.findings.len() > self.count(Finding::Clear) || self.is_split();
         // By the end of a pause it would be too late to ask the sixth.
-        let wanted =
-            if is_overdue || has_dissent || self.is_at_a_pause() { REPLICAS } else { CLEARANCES };
+        let wanted = if is_overdue || has_dissent || self.is_at_a_pause() {
+            REPLICAS
+        } else {
+            self.check.quorum()
+        };
         for (place, seat) in self.order.into_iter().enumerate() {
             let may_have_changed = matches!(self.findings.get(seat), Some(Some(it)) if *it != Finding::Clear || self.is_split());
             if (self.asked..wanted).contains(&place) || is_overdue && may_have_changed {
@@ -195,9 +197,10 @@ impl Share {
 
     fn conclude(&self, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {
         if self.cleared().is_some() {
-            // Only if the sixth had to be asked is there anything to learn about the others.
-            let was_needed = self.asked > CLEARANCES && !self.is_at_a_pause();
-            for seat in self.order.into_iter().filter(|_| was_needed).take(CLEARANCES) {
+            // Only if the rest had to be asked is there anything to learn about the others.
+            let quorum = self.check.quorum();
+            let was_needed = self.asked > quorum && !self.is_at_a_pause();
+            for seat in self.order.into_iter().filter(|_| was_needed).take(quorum) {
                 let has_cleared = self.findings.get(seat) == Some(&Some(Finding::Clear));
                 context.scores.answered(self.shard.replica(seat), has_cleared);
             }

@@ -33,8 +33,7 @@ pub enum Done {
         header: Header,
     },
     Read(Result<Answer, ReadError>),
-    /// With the counters that the check was to read.
-    Checked(Result<BTreeMap<Key, Entry>, Doubt>),
+    Checked(Result<Cleared, Doubt>),
     Header(Result<Header, ReadError>),
     /// `None` before the shard's first seal.
     Seal(Result<Option<Verified<Seal>>, ReadError>),
@@ -43,6 +42,15 @@ pub enum Done {
     /// One replica's word, unchecked.
     Audit(Result<Box<AuditAnswer>, ReadError>),
     Health(Result<Box<Health>, ReadError>),
+}
+
+/// A check that has passed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cleared {
+    /// The reader's place in the order of stamps.
+    pub at: Timestamp,
+    /// Those that the check was to read.
+    pub counters: BTreeMap<Key, Entry>,
 }
 
 /// Why a check did not confirm what was read.

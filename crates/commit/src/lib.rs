@@ -24,11 +24,12 @@ mod done;
 mod follower;
 mod lookup;
 mod peer_scores;
+mod quiet_reads;
 mod read;
 mod session;
 mod shard_tally;
 
 pub use coordinator::Goal;
-pub use done::{Done, Doubt, ReadError};
+pub use done::{Cleared, Done, Doubt, ReadError};
 pub use read::{Breadth, PARKED_FOR};
 pub use session::{Session, Step};

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
-    Answer, Digest, Entry, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp, Tag,
-    Target, Timestamp,
+    Answer, Digest, Entry, Epoch, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
+    Tag, Target, Timestamp, Version,
 };
 
 use crate::ReadError;
 use crate::context::{Context, vouched};
+use crate::quiet_reads::QuietRead;
 
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
@@ -39,6 +40,8 @@ struct Exchange {
     /// It has been late, or withheld or garbled an answer.
     failed: bool,
     digest: Option<Digest>,
+    /// What it said with that digest.
+    quiet: Option<Epoch>,
     refusal: Option<Refusal>,
 }
 
@@ -94,10 +97,10 @@ impl Read {
         }
         let is_notice = matches!(reply, Reply::Parked { .. });
         match reply {
-            Reply::Answer { digest, answer, .. } => {
+            Reply::Answer { digest, answer, quiet, .. } => {
                 let answer = answer.filter(|answer| answer.digest() == digest);
                 exchange.failed |= exchange.full && answer.is_none();
-                (exchange.digest, exchange.refusal) = (Some(digest), None);
+                (exchange.digest, exchange.quiet, exchange.refusal) = (Some(digest), quiet, None);
                 if let Some(answer) = answer {
                     self.answers[from.seat.index()] = Some((digest, answer));
                 }
@@ -158,6 +161,17 @@ impl Read {
             self.widen(context);
         }
         None
+    }
+
+    /// Who found the key quiet, if it has ended with a record.
+    pub fn quiet(&self) -> Option<QuietRead> {
+        let Query { target: Target::Key(key), at: None } = &self.query else { return None };
+        let accepted = self.choose()?;
+        let version = Version::Written(self.stamp(accepted)?);
+        let agree = Seat::all().zip(self.exchanges).filter(|(_, it)| it.digest == Some(accepted));
+        let witnesses =
+            agree.filter_map(|(seat, exchange)| Some((seat, exchange.quiet?))).collect();
+        Some(QuietRead { tag: self.tag, shard: self.shard, key: key.clone(), version, witnesses })
     }
 
     /// Why there is no answer, when the time is up.

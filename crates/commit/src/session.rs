@@ -12,12 +12,13 @@ use ledgerline_protocol::{
 };
 
 use crate::announcements::Announcements;
-use crate::check::Checker;
+use crate::check::{Checker, Share};
 use crate::context::Context;
 use crate::coordinator::Coordinator;
 use crate::follower::Follower;
 use crate::lookup::{Lookup, Question};
 use crate::peer_scores::PeerScores;
+use crate::quiet_reads::QuietReads;
 use crate::read::Read;
 use crate::{Breadth, Done, Doubt, Goal, ReadError};
 
@@ -113,6 +114,7 @@ pub struct Session {
     follower: Follower,
     scores: PeerScores,
     announcements: Announcements,
+    quiet_reads: QuietReads,
     tasks: HashMap<Tag, Task>,
     /// More than one task may be after the same transaction.
     settling: HashMap<TransactionId, Vec<Tag>>,
@@ -137,6 +139,7 @@ impl Session {
             charter,
             follower: Follower::default(),
             announcements: Announcements::default(),
+            quiet_reads: QuietReads::default(),
             tasks: HashMap::default(),
             settling: HashMap::default(),
             timers: BTreeSet::new(),
@@ -228,16 +231,28 @@ impl Session {
         }
     }
 
+    /// The newest tag that has been given out. They only grow.
+    pub fn last_tag(&self) -> Tag {
+        self.last_tag
+    }
+
     /// Confirms reads that are all complete. Ends in [`Done::Checked`].
-    pub fn check(&mut self, check: Check, deadline: Timestamp) -> Tag {
+    ///
+    /// Nothing with a tag `after` this one may have been sent when the reader began.
+    pub fn check(&mut self, mut check: Check, after: Tag, deadline: Timestamp) -> Tag {
         let tag = self.new_tag();
+        let sealed_time = self.quiet_reads.sealed_time(&check, after, &self.charter);
+        (check.at, check.is_sealed) = (sealed_time.unwrap_or(check.at), sealed_time.is_some());
         let Ok(shares) = check.split(&self.charter) else {
             return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
         };
         let is_repeated = check.needs_second_round(shares.len(), self.charter.timing());
         let rounds = if is_repeated { 2 } else { 1 };
-        let ordered = |(shard, check)| (shard, check, self.scores.readers(shard, self.last_step));
-        let checker = Checker::new(tag, rounds, shares.into_iter().map(ordered));
+        let share = |(shard, check): (ShardId, Check)| {
+            let cleared = Vec::from_iter(self.quiet_reads.witnesses(&check, after));
+            Share::new(shard, Arc::new(check), self.scores.readers(shard, self.last_step), &cleared)
+        };
+        let checker = Checker::new(tag, check.at, rounds, shares.into_iter().map(share).collect());
         self.start(tag, Machine::Check(checker), deadline)
     }
 
@@ -299,6 +314,11 @@ impl Session {
     fn remove(&mut self, tag: Tag) {
         let Some(task) = self.tasks.remove(&tag) else { return };
         self.timers.remove(&(task.wake, tag));
+        if let Machine::Read(read) = &task.machine
+            && let Some(quiet) = read.quiet()
+        {
+            self.quiet_reads.note(quiet, self.last_tag);
+        }
         if let Machine::Coordinator(coordinator) = task.machine
             && let Some(tags) = self.settling.get_mut(&coordinator.header().id())
         {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::quorum::{CLEARANCES, OVERLAP};
 use crate::{Charter, Key, Scan, ShardId, Timestamp, Timing, Version, Violation};
 
 /// What a transaction has read, and the time at which it wants its place in the order of stamps.
@@ -14,6 +15,9 @@ pub struct Check {
     pub scans: Vec<Scan>,
     /// Busy counters, which the check itself is to read. Its time is then that of a [`Pause`].
     pub counters: Vec<Key>,
+    /// The reader knew, before it began, that every shard concerned had sealed its time. No write can
+    /// come before it then, so it needs no mark, and a [quorum](Self::quorum) of only four.
+    pub is_sealed: bool,
 }
 
 /// A time at which a check may have the adds to a counter wait, so that the earlier ones drain.
@@ -62,13 +66,18 @@ impl Check {
             Version::Absent | Version::Adds(_) => None,
         };
         let at = reads.values().filter_map(written_at).fold(at, Timestamp::max);
-        Check { at, reads: reads.into_iter().collect(), scans, counters: Vec::new() }
+        Check { at, reads: reads.into_iter().collect(), scans, ..Check::default() }
     }
 
     /// The same check at the next pause, with `counters` left for it to read.
     pub fn reading(mut self, counters: Vec<Key>, timing: &Timing) -> Check {
         self.reads.retain(|(key, _)| !counters.contains(key));
         Check { at: Pause::next(timing, self.at).begins, counters, ..self }
+    }
+
+    /// How many replicas of each shard must clear it.
+    pub fn quorum(&self) -> usize {
+        if self.is_sealed { OVERLAP } else { CLEARANCES }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Key> {
@@ -99,7 +108,7 @@ impl Check {
     /// What each shard is to be asked.
     pub fn split(&self, charter: &Charter) -> Result<BTreeMap<ShardId, Check>, Violation> {
         let mut shares = BTreeMap::new();
-        let empty = || Check { at: self.at, ..Check::default() };
+        let empty = || Check { at: self.at, is_sealed: self.is_sealed, ..Check::default() };
         for read in self.reads.iter().cloned() {
             shares.entry(charter.locate(&read.0)?.shard).or_insert_with(empty).reads.push(read);
         }

@@ -130,6 +130,9 @@ pub enum Reply {
         tag: Tag,
         digest: Digest,
         answer: Option<Answer>,
+        /// If it is a key's newest state, and the replica has voted for no write of it that is still
+        /// undecided: an epoch that the shard has sealed.
+        quiet: Option<Epoch>,
     },
     /// No write to the keys that is stamped after `newest` has this replica's commit vote.
     Checked {

@@ -78,7 +78,7 @@ fn read(liar: &mut Liar, truth: &Answer, full: bool) -> Reply {
     let asked = liar.inbound(NOW, CLIENT, Request::Read { tag: 1, query, full }.into());
     let Some(Message::Request(Request::Read { full, .. })) = asked else { panic!("{asked:?}") };
     let (digest, answer) = (truth.digest(), full.then(|| truth.clone()));
-    let honest = Reply::Answer { tag: 1, digest, answer };
+    let honest = Reply::Answer { tag: 1, digest, answer, quiet: Some(Epoch(u64::MAX)) };
     match &liar.outbound(NOW, vec![(CLIENT, honest.into())])[..] {
         [(_, Message::Reply(reply))] => reply.clone(),
         other => panic!("{other:?}"),
@@ -232,7 +232,8 @@ fn stale_serves_the_first_version_that_it_saw_and_hides_prepared_writes() {
     read(&mut liar, &old, false);
     for full in [false, true] {
         let answer = full.then(|| old.clone());
-        let expected = Reply::Answer { tag: 1, digest: old.digest(), answer };
+        let expected =
+            Reply::Answer { tag: 1, digest: old.digest(), answer, quiet: Some(Epoch(u64::MAX)) };
         assert_eq!(read(&mut liar, &new, full), expected);
     }
 }

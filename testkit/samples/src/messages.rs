@@ -105,8 +105,12 @@ fn requests() -> Named<Request> {
 
 fn replies() -> Named<Reply> {
     let (header, stamp) = (&header(), header().stamp());
-    let answer =
-        |answer: Answer| Reply::Answer { tag: 1, digest: answer.digest(), answer: Some(answer) };
+    let answer = |answer: Answer| Reply::Answer {
+        tag: 1,
+        digest: answer.digest(),
+        answer: Some(answer),
+        quiet: Some(Epoch(2)),
+    };
     let rows = vec![Row { key: "note/r0/m0/2".into(), stamp, value: "row".into() }];
     let record = Some((stamp, "row".into()));
     let changes = vec![Change { key: "note/r0/m0/2".into(), epoch: Epoch(1), record }];

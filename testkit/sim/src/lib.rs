@@ -33,4 +33,4 @@ pub use disk::{DiskImage, Hardware, MemoryStore};
 pub use network::{Fate, Packet, Rule, Weather};
 pub use setup::{FOUNDED, Setup, client, hostile, later_key, ms, raw, replica};
 pub use trade::{CREDIT_LIMIT, trade_tables};
-pub use world::{Ticket, World};
+pub use world::{Beginning, Ticket, World};

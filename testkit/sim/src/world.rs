@@ -24,7 +24,7 @@ use crate::scheme::SharedVerdicts;
 use crate::{FOUNDED, Hardware, MemoryStore, Packet, Setup, trace};
 
 use clients::Client;
-pub use clients::Ticket;
+pub use clients::{Beginning, Ticket};
 use settle::States;
 
 /// How long a script waits for anything.

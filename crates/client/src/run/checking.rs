@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ledgerline_commit::{Done, Doubt};
+use ledgerline_commit::{Cleared, Done, Doubt};
 use ledgerline_protocol::{Check, Draft, Entry, Key, Pause, Timestamp};
 
 use super::Run;
@@ -24,9 +24,6 @@ const STALE_CHECKS_OF_COUNTERS: u32 = 10;
 
 /// After so many, its counters are taken to be busy.
 const STALE_CHECKS_BEFORE_PAUSE: u32 = 2;
-
-/// The time of a check that has passed, and the counters that it read.
-type Found = (Timestamp, BTreeMap<Key, Entry>);
 
 /// How an attempt took effect.
 pub(crate) enum Effect {
@@ -96,7 +93,7 @@ impl Run<'_> {
         if self.checks.stale < tries {
             let busy = counters.keys().filter(|_| self.checks.stale >= STALE_CHECKS_BEFORE_PAUSE);
             match self.check(&draft, busy.cloned().collect()).await? {
-                Ok((at, found)) => return self.take_in(reads, at, found),
+                Ok(cleared) => return self.take_in(reads, cleared),
                 Err(Doubt::Stale { newest }) => {
                     return Err(self.note_stale(counters, newest).await);
                 }
@@ -120,7 +117,7 @@ impl Run<'_> {
         &mut self,
         draft: &Draft,
         busy: Vec<Key>,
-    ) -> Result<Result<Found, Doubt>, Error> {
+    ) -> Result<Result<Cleared, Doubt>, Error> {
         let (deadline, timing) = (self.deadlines.sending, self.client.charter().timing());
         let mut slots = Some(self.slots_for(draft).await?);
         in_time(deadline)?;
@@ -134,9 +131,9 @@ impl Run<'_> {
             // Waiting for a pause is no load, and says nothing of the load.
             (slots, self.slots) = (None, None);
         }
-        let (at, sent_at) = (check.at, Instant::now());
+        let (after, sent_at) = (self.began_after, Instant::now());
         let Done::Checked(result) =
-            self.client.driver().ask(move |session| session.check(check, deadline)).await?
+            self.client.driver().ask(move |session| session.check(check, after, deadline)).await?
         else {
             unreachable!("a check ends with its result")
         };
@@ -145,15 +142,14 @@ impl Run<'_> {
             let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
             shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
         }
-        Ok(result.map(|counters| (at, counters)))
+        Ok(result)
     }
 
     /// A check has passed. If the attempt ran on other `counters`, it is run again on these.
     fn take_in(
         &mut self,
         reads: &ReadWriteSet,
-        at: Timestamp,
-        counters: BTreeMap<Key, Entry>,
+        Cleared { at, counters }: Cleared,
     ) -> Result<Effect, Setback> {
         if counters.iter().all(|(key, entry)| reads.seen[key] == *entry) {
             return Ok(Effect::Checked(at));

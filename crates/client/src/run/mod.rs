@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Draft, Entry, Key, Timestamp, Violation, Write, limits};
+use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Violation, Write, limits};
 
 pub(crate) use self::batching::Gathering;
 use self::checking::Checks;
@@ -39,6 +39,8 @@ pub(crate) struct Run<'a> {
     called_at: Timestamp,
     /// When the latest attempt began.
     began: Timestamp,
+    /// The newest tag that had been sent by then.
+    began_after: Tag,
     conflicts: u32,
     /// Whether what it read has been found wanting, so that it must now ask every replica.
     reads_widely: bool,
@@ -79,6 +81,7 @@ impl<'a> Run<'a> {
             attempts: 0,
             called_at: now(),
             began: now(),
+            began_after: client.driver().last_tag(),
             conflicts: 0,
             reads_widely: false,
             met_outage: false,
@@ -124,6 +127,7 @@ impl<'a> Run<'a> {
     /// Sheds the call if it has time left, but too little for an outcome at the present pace.
     pub fn begin(&mut self) -> Result<Transaction, Error> {
         (self.attempts, self.began) = (self.attempts + 1, now());
+        self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
         self.deadlines.keep(self.client.concurrency().reserve());
         if had_time && self.began >= self.deadlines.sending {

@@ -29,7 +29,7 @@ fn check(
     let keys = (1..).map(|number| Key::from(format!("note/r0/m0/{number}")));
     let check = Check::new(TS, keys.zip(versions.to_vec()).collect(), vec![]);
     script.clear();
-    script.session.check(check, script.deadline());
+    script.session.check(check, script.session.last_tag(), script.deadline());
     let mut requests = 0;
     for took_ms in 0.. {
         script.step();

@@ -42,7 +42,7 @@ fn reply(manner: Manner, tag: Tag, full: bool) -> Option<Reply> {
         Refuses(refusal) => return Some(Reply::Refused { subject: Subject::Tag(tag), refusal }),
         Silent | FeignsParking => return None,
     };
-    Some(Reply::Answer { tag, digest, answer: full.then_some(answer) })
+    Some(Reply::Answer { tag, digest, answer: full.then_some(answer), quiet: None })
 }
 
 struct Reading {

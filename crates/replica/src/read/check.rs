@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Subject, Tag, Target, Timestamp, Version, limits, scan_version,
 };
 
-use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right};
+use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, is_past_fence};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
@@ -86,7 +86,7 @@ impl Checks {
             }
         };
         let Inspection { mut finding, newest, awaited, .. } = Inspection::of(cx, check);
-        if finding == Finding::Clear && is_reserved(cx, member, check) {
+        if finding == Finding::Clear && !check.is_sealed && is_reserved(cx, member, check) {
             finding = Finding::Pending;
         }
         let mut counters = Vec::new();
@@ -98,7 +98,7 @@ impl Checks {
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
         cx.spend_work(from.party(), work_bytes);
 
-        let is_cleared = finding == Finding::Clear;
+        let (is_cleared, leaves_marks) = (finding == Finding::Clear, !check.is_sealed);
         if !check.counters.is_empty() && (finding == Finding::Pending || is_cleared && round > 0) {
             if cx.policy.pause(member, pause, check, cx.clock) {
                 awaited.into_iter().for_each(|add| txns.hasten(cx, add, true));
@@ -109,7 +109,7 @@ impl Checks {
         }
         let reply = Reply::Checked { tag, round, finding, newest, counters };
         match finding {
-            Finding::Clear => cx.effects.reply_after_sync(from, reply),
+            Finding::Clear if leaves_marks => cx.effects.reply_after_sync(from, reply),
             Finding::Pending if !is_new => {}
             _ => cx.effects.reply(from, reply),
         }
@@ -118,6 +118,9 @@ impl Checks {
 
 fn clear(cx: &mut Context, check: &Check) {
     cx.events.note(Event::ReaderCleared);
+    if check.is_sealed {
+        return;
+    }
     cx.marks.forget_through(cx.closed());
     cx.marks.mark(check, cx.charter.epoch_of(check.at));
     cx.gate.cover_mark(check.at);
@@ -148,7 +151,7 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
     cx.require_work_budget(from)?;
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));
     let is_counter = |key| cx.charter.locate(key).is_ok_and(|it| it.kind().is_counter());
-    if !check.counters.iter().all(is_counter) {
+    if !check.counters.iter().all(|key| !check.is_sealed && is_counter(key)) {
         return Err(Refusal::Invalid);
     }
     let keys = check.reads.iter().map(|(key, _)| Target::Key(key.clone()));
@@ -176,7 +179,10 @@ impl Inspection<'_> {
         let settled = cx.closed().max(cx.sealed()).max(cx.ledger.metadata().frontier);
         let (at, unsealed_from) = (check.at, cx.charter.end_of(settled));
         let (finding, newest) = match at {
-            _ if at < unsealed_from => (Finding::Stale, cx.clock.max(unsealed_from)),
+            _ if check.is_sealed && is_past_fence(cx) => (Finding::Clear, unsealed_from),
+            _ if at < unsealed_from || check.is_sealed => {
+                (Finding::Stale, cx.clock.max(unsealed_from))
+            }
             _ if at > cx.clock => (Finding::Pending, unsealed_from),
             _ => (Finding::Clear, unsealed_from),
         };

@@ -100,6 +100,17 @@ pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Re
     Ok(())
 }
 
+/// Whether every vote that we may have forgotten is in an epoch that we have applied.
+pub(super) fn is_past_fence(cx: &Context) -> bool {
+    cx.gate.hard_state().fence < cx.charter.end_of(cx.ledger.applied())
+}
+
+/// Whether the answer will also do as the clearance of a check whose time is sealed.
+fn is_quiet(cx: &Context, query: &Query) -> bool {
+    let (Target::Key(key), None) = (&query.target, query.at) else { return false };
+    is_past_fence(cx) && cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
+}
+
 pub(super) fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {
     cx.ledger.locks().writes(key).next().map(|(stamp, _)| stamp)
 }
@@ -329,12 +340,14 @@ impl Reads {
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),
         };
-        let work_bytes = ANSWER_WORK_BYTES + cx.ledger.take_work_bytes();
+        let quiet = is_quiet(cx, &read.query).then(|| cx.ledger.applied());
+        let work_bytes =
+            ANSWER_WORK_BYTES + cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes();
         cx.spend_work(read.from.party(), work_bytes);
         self.disclose(read, &answer);
         let (tag, digest) = (read.tag, answer.digest());
         let answer = read.full.then_some(answer);
-        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer });
+        cx.effects.reply(read.from, Reply::Answer { tag, digest, answer, quiet });
         Ok(())
     }
 }

@@ -5,6 +5,8 @@
 //! commit has 3 honest voters, and the reader has met it. Anything else that is stamped before the
 //! reader can get at most 2 first commit votes, which is too few even for an appeal. So late votes
 //! need not heed [`Marks`], and they must not, or a reader could leave a transaction undecided.
+//!
+//! A reader whose time is sealed has only to meet what could commit when it began, which any 4 replicas show.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -170,7 +172,7 @@ mod tests {
             (vec![read("other".into())], vec![], [false, false]),
         ] {
             let mut marks = Marks::new(7);
-            marks.mark(&Check { at: Timestamp(5), reads, scans, counters: vec![] }, Epoch(2));
+            marks.mark(&Check { at: Timestamp(5), reads, scans, ..Check::default() }, Epoch(2));
             marks.forget_through(Epoch(1));
             assert_eq!([5, 6].map(|ts| marks.bar(part, Timestamp(ts))), expected);
         }

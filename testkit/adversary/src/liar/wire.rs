@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Answer, Charter, Decision, Digest, Entry, Finding, Hasher, Header, LastViews, MacKeys,
-    Message, Past, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp, Statement,
-    Tag, Timestamp, View,
+    Address, Answer, Charter, Decision, Digest, Entry, Epoch, Finding, Hasher, Header, LastViews,
+    MacKeys, Message, Past, Peer, ReplicaId, Reply, Request, SecretKey, Signed, Signer, Stamp,
+    Statement, Tag, Timestamp, View,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -113,7 +113,8 @@ impl Wire {
     pub fn answer(&mut self, to: Address, tag: Tag, answer: Answer) {
         let full = self.read(to, tag).is_none_or(|read| read.full);
         let (digest, answer) = (answer.digest(), full.then_some(answer));
-        self.reply(to, Reply::Answer { tag, digest, answer });
+        // It says that the key is quiet, and that all is sealed.
+        self.reply(to, Reply::Answer { tag, digest, answer, quiet: Some(Epoch(u64::MAX)) });
     }
 
     /// Clears a reader, whatever it has missed, and says what its counters hold.

@@ -25,6 +25,9 @@ pub struct Rules {
     pub checks_read_counters: bool,
     /// If it involves both shards, it then has to pass a second time.
     pub such_checks_are_repeated: bool,
+    /// A reader may take sealed records as it finds them, with no mark, only if they were sealed
+    /// before it began.
+    pub seals_precede_the_reader: bool,
     /// A mistake: a counter may be read as of a time, whatever adds are stamped after it. That time
     /// is after every add that the shard had voted for when the reader asked.
     pub counters_are_read_at_a_time: bool,
@@ -43,6 +46,7 @@ impl Rules {
         absences_are_checked_twice: true,
         checks_read_counters: true,
         such_checks_are_repeated: true,
+        seals_precede_the_reader: true,
         counters_are_read_at_a_time: false,
         records_are_read_at_a_time: false,
         adds_are_voted_in_order: false,
@@ -68,6 +72,8 @@ pub struct Ordering {
     pub readers: Vec<[bool; KEYS]>,
     /// Whether no one picks a time before the stamp of a transaction that has already ended.
     pub clocks_agree: bool,
+    /// Whether times are sealed, so that readers can make use of that.
+    pub seals: bool,
 }
 
 /// Some of the transactions, a bit for each: the writers, and then the readers.
@@ -107,6 +113,9 @@ struct Reader {
     /// The counters that it leaves to its checks to read.
     open: [bool; KEYS],
     checks: [u8; KEYS],
+    /// What was sealed when it began, and whether it has relied on a seal.
+    sealed: u8,
+    glances: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -115,6 +124,7 @@ pub struct State {
     transactions: [Transaction; MOST_WRITERS + MOST_READERS],
     readers: [Reader; MOST_READERS],
     ended: Set,
+    sealed: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -122,6 +132,8 @@ pub enum Step {
     Vote { writer: usize, key: usize },
     Commit { writer: usize },
     Apply { writer: usize, key: usize },
+    Seal,
+    Glance { reader: usize, key: usize },
     Begin { reader: usize, time: u8 },
     Pin { reader: usize, key: usize },
     Leave { reader: usize, key: usize },
@@ -169,8 +181,9 @@ impl Ordering {
     fn writer_steps(&self, state: &State, writer: usize, steps: &mut Vec<Step>) {
         let keys = || (0..KEYS).filter(|key| self.writers[writer][*key] != Op::Skip);
         let lacks = |set: Set| set & only(writer) == 0;
-        let may_run = state.transactions[writer].follows.is_some()
-            || writer as u8 >= self.earliest_time(state);
+        let may_run = (state.transactions[writer].follows.is_some()
+            || writer as u8 >= self.earliest_time(state))
+            && writer as u8 >= state.sealed;
         for key in keys().filter(|_| may_run) {
             let shard = state.shards[key];
             if lacks(shard.voted) && self.may_vote(shard, writer, key) {
@@ -240,6 +253,22 @@ impl Ordering {
         keys.map(|key| state.readers[reader].checks[key]).min().unwrap_or_default()
     }
 
+    /// Whether a key has no write prepared, and holds a record that is sealed.
+    fn may_glance(&self, state: &State, reader: Reader, key: usize) -> bool {
+        let (shard, value) = (state.shards[key], self.value(key, state.shards[key].applied));
+        let sealed = if self.rules.seals_precede_the_reader { reader.sealed } else { state.sealed };
+        shard.voted & !shard.applied & self.changers(key) == 0
+            && !self.is_counter(key)
+            && value & before(sealed) != 0
+    }
+
+    fn may_seal(&self, state: &State) -> bool {
+        let is_settled = |it: &Shard| it.voted & !it.applied & before(state.sealed + 1) == 0;
+        self.seals
+            && usize::from(state.sealed) < self.writers.len()
+            && state.shards.iter().all(is_settled)
+    }
+
     fn reader_steps(&self, state: &State, reader: usize, steps: &mut Vec<Step>) {
         let (it, Transaction { follows, seen }) =
             (state.readers[reader], state.transactions[MOST_WRITERS + reader]);
@@ -247,7 +276,13 @@ impl Ordering {
         if follows.is_none() {
             let times = self.earliest_time(state)..=self.writers.len() as u8;
             steps.extend(times.map(|time| Step::Begin { reader, time }));
-        } else if seen == [None; KEYS] {
+            return;
+        }
+        if it.glances || seen == [None; KEYS] {
+            let may_glance = |key: &usize| seen[*key].is_none() && self.may_glance(state, it, *key);
+            steps.extend(keys.clone().filter(may_glance).map(|key| Step::Glance { reader, key }));
+        }
+        if seen == [None; KEYS] {
             let may_pin =
                 |key: &usize| !it.pinned[*key] && self.may_pin(state.shards[*key], *key, it.time);
             steps.extend(keys.clone().filter(may_pin).map(|key| Step::Pin { reader, key }));
@@ -257,7 +292,7 @@ impl Ordering {
                 let ys = self.fetchable(state, reader, 1).into_iter();
                 steps.extend(ys.map(|y| Step::Fetch { reader, values: [x, y] }));
             }
-        } else if state.ended & only(MOST_WRITERS + reader) == 0 {
+        } else if !it.glances && state.ended & only(MOST_WRITERS + reader) == 0 {
             let passes = |key: &usize| {
                 it.checks[*key] == self.round(state, reader)
                     && seen[*key]
@@ -285,7 +320,16 @@ impl Ordering {
             Step::Apply { writer, key } => next.shards[key].applied |= only(writer),
             Step::Begin { reader, time } => {
                 next.transactions[MOST_WRITERS + reader].follows = Some(state.ended);
-                next.readers[reader].time = time;
+                (next.readers[reader].time, next.readers[reader].sealed) = (time, state.sealed);
+            }
+            Step::Seal => next.sealed += 1,
+            Step::Glance { reader, key } => {
+                next.readers[reader].glances = true;
+                let seen = &mut next.transactions[MOST_WRITERS + reader].seen;
+                seen[key] = Some(self.value(key, state.shards[key].applied));
+                if seen.map(|it| it.is_some()) == self.readers[reader] {
+                    next.ended |= only(MOST_WRITERS + reader);
+                }
             }
             Step::Pin { reader, key } => next.readers[reader].pinned[key] = true,
             Step::Leave { reader, key } => next.readers[reader].open[key] = true,
@@ -320,7 +364,7 @@ impl Model for Ordering {
     }
 
     fn steps(&self, state: &State) -> Vec<(Step, State)> {
-        let mut steps = Vec::new();
+        let mut steps = Vec::from_iter(self.may_seal(state).then_some(Step::Seal));
         (0..self.writers.len()).for_each(|writer| self.writer_steps(state, writer, &mut steps));
         (0..self.readers.len()).for_each(|reader| self.reader_steps(state, reader, &mut steps));
         steps.into_iter().map(|step| (step, self.after(state, step))).collect()

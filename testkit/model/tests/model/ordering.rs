@@ -19,7 +19,7 @@ const ON_COUNTER: &[Op] = &[Skip, Read, Add];
 /// Strict serializability is demanded, whatever the clocks say.
 fn ordering(rules: Rules, writers: &[[Op; 2]], readers: &[[bool; 2]]) -> Ordering {
     let (writers, readers) = (writers.to_vec(), readers.to_vec());
-    Ordering { rules, writers, readers, clocks_agree: false }
+    Ordering { rules, writers, readers, clocks_agree: false, seals: false }
 }
 
 /// Every list of so many writers.
@@ -81,6 +81,17 @@ fn so_they_are_beside_a_second_reader() {
             holds(ordering(BUILT, &writers, &[BOTH, second]));
         }
     }
+}
+
+#[test]
+fn records_that_were_sealed_before_a_reader_began_need_no_mark_and_no_second_look() {
+    let sealing =
+        |rules, writers: &[_]| Ordering { seals: true, ..ordering(rules, writers, &[BOTH]) };
+    for writers in every(2, ON_RECORD, ON_RECORD) {
+        holds(sealing(BUILT, &[&[[Put, Put]], &writers[..]].concat()));
+    }
+    let whenever = Rules { seals_precede_the_reader: false, ..BUILT };
+    fails(sealing(whenever, &[[Put, Put], [Put, Put]]), CONTRADICTS);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::paths::Path;
 use super::plan::Cargo;
 use super::trade::{Bill, trades};
 use super::{Action, HONEST_MEMBERS, HOSTILE_MEMBERS, Run};
+use crate::Beginning;
 use crate::auditor::covered;
 use crate::{Ticket, ms};
 
@@ -51,6 +52,7 @@ pub struct Operation {
     attempt: u32,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
+    beginning: Beginning,
     /// A reader's time.
     at: Timestamp,
     /// Whether it leaves its counters to its check.
@@ -62,8 +64,20 @@ pub struct Operation {
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (at, pauses, bill) = Default::default();
-        Operation { member, kind, to_read, draft, reading, attempt, unknown, at, pauses, bill }
+        let (beginning, at, pauses, bill) = Default::default();
+        Operation {
+            member,
+            kind,
+            to_read,
+            draft,
+            reading,
+            attempt,
+            unknown,
+            beginning,
+            at,
+            pauses,
+            bill,
+        }
     }
 
     fn read(&mut self, key: &Key) {
@@ -286,6 +300,7 @@ impl Run {
         let hasty = ms(self.dice.pick(&[30, 500, 2_000]));
         self.world.set_deadline(operation.member, if self.plan.is_fair { PROMISED } else { hasty });
         operation.draft.scans.clear();
+        operation.beginning = self.world.beginning(operation.member);
         operation.at = operation.at.max(self.world.clock_of(operation.member));
         for mut target in operation.to_read.clone() {
             if let Target::Counter { at, .. } = &mut target {
@@ -328,7 +343,9 @@ impl Run {
                 if !busy.is_empty() {
                     check = check.reading(busy, &self.plan.setup.timing);
                 }
-                self.tickets.insert(self.world.start_check(operation.member, check), index);
+                let ticket =
+                    self.world.start_check_from(operation.member, check, operation.beginning);
+                self.tickets.insert(ticket, index);
             }
             Kind::SnapshotRead => self.coverage.add(Path::SnapshotRead),
             Kind::FeedRead => self.coverage.add(Path::FeedRead),
@@ -371,6 +388,9 @@ impl Run {
                 }
             }
             Done::Checked(Ok(_)) if operation.pauses => self.coverage.add(Path::PausedCheckPassed),
+            Done::Checked(Ok(cleared)) if cleared.at < operation.at => {
+                self.coverage.add(Path::SealedCheckPassed)
+            }
             Done::Checked(Ok(_)) => self.coverage.add(Path::CheckPassed),
             Done::Checked(Err(Doubt::Stale { newest })) => {
                 self.coverage.add(Path::CheckStale);

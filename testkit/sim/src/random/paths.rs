@@ -25,6 +25,7 @@ paths! {
     Abort "client: aborted",
     UnknownResolved "client: unknown, and resolved later",
     CheckPassed "client: reads confirmed without a vote",
+    SealedCheckPassed "client: a check of sealed records passed",
     PausedCheckPassed "client: a counter read at a pause",
     CheckStale "client: a check found a read stale",
     CheckGaveWay "client: a check gave way to a vote",

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_adversary::{Hostile, Misbehaviour};
-use ledgerline_commit::{Breadth, Done, Doubt, Goal, Session};
+use ledgerline_commit::{Breadth, Cleared, Done, Doubt, Goal, Session};
 use ledgerline_protocol::{
     Address, Answer, Charter, Check, Decision, Draft, Entry, Header, Key, MemberId, Message, Query,
     ReplicaId, Reply, Submission, Tag, Target, Timestamp, Verifier, Write,
@@ -28,12 +28,12 @@ enum Asked {
     Settle(Header),
     Read(Query),
     /// With the time at which the transaction began, if that has to be earlier than the check.
-    Check(Check),
+    /// With the time at which its reader began.
+    Check(Check, Timestamp),
 }
 
 struct Task {
     asked: Asked,
-    began: Timestamp,
     done: Option<Done>,
 }
 
@@ -46,6 +46,13 @@ pub(super) struct Client {
     deadline: Duration,
     tasks: BTreeMap<Tag, Task>,
     pub wake: Timestamp,
+}
+
+/// When a reader began.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Beginning {
+    time: Timestamp,
+    tag: Tag,
 }
 
 impl World {
@@ -129,7 +136,7 @@ impl World {
         let now = self.now;
         let client = self.client_mut(member);
         let tag = start(&mut client.session, client.clock.read(now) + client.deadline);
-        client.tasks.insert(tag, Task { asked, began: now, done: None });
+        client.tasks.insert(tag, Task { asked, done: None });
         client.wake = now;
         Ticket { member, tag }
     }
@@ -154,9 +161,19 @@ impl World {
         })
     }
 
+    /// The present, as the beginning of one of a member's readers.
+    pub fn beginning(&mut self, member: MemberId) -> Beginning {
+        Beginning { time: self.now, tag: self.client_mut(member).session.last_tag() }
+    }
+
     pub fn start_check(&mut self, member: MemberId, check: Check) -> Ticket {
-        self.begin(member, Asked::Check(check.clone()), |session, deadline| {
-            session.check(check, deadline)
+        let beginning = self.beginning(member);
+        self.start_check_from(member, check, beginning)
+    }
+
+    pub fn start_check_from(&mut self, member: MemberId, check: Check, from: Beginning) -> Ticket {
+        self.begin(member, Asked::Check(check.clone(), from.time), |session, deadline| {
+            session.check(check, from.tag, deadline)
         })
     }
 
@@ -311,8 +328,13 @@ impl World {
                 Done::Read(Ok(Answer::Changes(page))),
             ) => self.auditor.paged(member, query, page),
             (Asked::Read(query), Done::Read(Ok(answer))) => self.auditor.answered(query, answer),
-            (Asked::Check(check), Done::Checked(Ok(counters))) => {
-                self.auditor.cleared(check.clone(), counters, task.began, self.now);
+            (Asked::Check(check, began), Done::Checked(Ok(Cleared { at, counters }))) => {
+                self.auditor.cleared(
+                    Check { at: *at, ..check.clone() },
+                    counters,
+                    *began,
+                    self.now,
+                );
             }
             _ => {}
         }

@@ -41,7 +41,7 @@ fn run_to(world: &mut World, time: Timestamp) {
 fn totals(done: Done) -> Result<Vec<i128>, Doubt> {
     let Done::Checked(result) = done else { panic!("a check ended in {done:?}") };
     let total = |entry| if let Entry::Counter { total, .. } = entry { total } else { 0 };
-    result.map(|counters| counters.into_values().map(total).collect())
+    result.map(|cleared| cleared.counters.into_values().map(total).collect())
 }
 
 fn is_stale(done: Done) -> bool {

@@ -13,6 +13,7 @@ mod passing_over;
 mod readers;
 mod replaying;
 mod script;
+mod sealed_reads;
 mod stopping_others;
 mod turns;
 mod wrong_answers;

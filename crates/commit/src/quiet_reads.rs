@@ -1,0 +1,76 @@
+//! What recent reads have shown that saves a check some of its work.
+//!
+//! Most readers read records that have not changed for seconds. If those were sealed before the reader
+//! began, it takes effect at its beginning, and any 4 replicas that have since found them to be the newest
+//! confirm it. The 2 that answered the read are among them.
+//!
+//! "Before" and "since" go by the session's tags, and by no clock.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::{
+    Charter, Check, Epoch, Key, Seat, ShardId, Tag, Tally, Timestamp, Version,
+};
+
+/// A check that comes later than so many other reads has to ask four replicas itself.
+const KEPT: usize = 512;
+
+/// The replicas that gave one version of a key as the newest, and had no write of it prepared.
+pub(crate) struct QuietRead {
+    pub tag: Tag,
+    pub shard: ShardId,
+    pub key: Key,
+    pub version: Version,
+    /// With the epoch that each says is sealed.
+    pub witnesses: Tally<Epoch>,
+}
+
+#[derive(Default)]
+pub(crate) struct QuietReads {
+    /// Each of these has the newest tag that had been given out when it came.
+    reads: VecDeque<(Tag, QuietRead)>,
+    /// The newest epoch that a shard is known to have sealed, and the one that was known before.
+    sealed: BTreeMap<ShardId, [(Tag, Epoch); 2]>,
+}
+
+impl QuietReads {
+    pub fn note(&mut self, read: QuietRead, last_tag: Tag) {
+        let known = self.sealed.entry(read.shard).or_default();
+        if let Some(epoch) = read.witnesses.reached_by(VOUCH).filter(|it| *it > known[0].1) {
+            *known = [(last_tag, epoch), known[0]];
+        }
+        if self.reads.len() == KEPT {
+            self.reads.pop_front();
+        }
+        self.reads.push_back((last_tag, read));
+    }
+
+    /// A time for `check` that all its shards were known to have sealed before any tag `after` that
+    /// one was given out, if it read only records that are as old.
+    pub fn sealed_time(&self, check: &Check, after: Tag, charter: &Charter) -> Option<Timestamp> {
+        let (mut newest, mut sealed) = (Timestamp::default(), None::<Epoch>);
+        for (key, version) in &check.reads {
+            let Version::Written(stamp) = version else { return None };
+            let known = self.sealed.get(&charter.locate(key).ok()?.shard)?;
+            let (_, epoch) = *known.iter().find(|(learned, _)| *learned <= after)?;
+            (newest, sealed) =
+                (newest.max(stamp.ts), Some(sealed.map_or(epoch, |it| it.min(epoch))));
+        }
+        let has_only_records = check.scans.is_empty() && check.counters.is_empty();
+        (has_only_records && charter.epoch_of(newest) <= sealed?).then_some(newest)
+    }
+
+    /// The replicas that found all of one shard's sealed `check` quiet, in reads that began `after` a tag.
+    pub fn witnesses(&self, check: &Check, after: Tag) -> impl Iterator<Item = Seat> {
+        let recent = self.reads.iter().rev().take_while(move |(ended, _)| *ended > after);
+        let recent = recent.map(|(_, read)| read).filter(move |read| read.tag > after);
+        Seat::all().filter(move |seat| {
+            check.is_sealed
+                && check.reads.iter().all(|(key, version)| {
+                    let mut reads = recent.clone().filter(|it| it.witnesses.get(*seat).is_some());
+                    reads.any(|read| read.version == *version && read.key == *key)
+                })
+        })
+    }
+}
