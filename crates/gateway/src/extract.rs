@@ -1,5 +1,7 @@
 //! Reading a request, so that whatever is wrong with it is reported as a [`Problem`].
 
+use std::time::Duration;
+
 use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
 use axum::http::request::Parts;
@@ -7,6 +9,10 @@ use axum::http::{HeaderMap, StatusCode};
 use serde::de::DeserializeOwned;
 
 use crate::{Problem, ProblemType};
+
+/// A token is checked before the body is read. With no limit, a caller could open requests while
+/// its token was good, and say what they were for long after.
+const BODY_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A JSON object, whatever the content type says. It is the token that keeps other sites out.
 pub struct Body<T>(pub T);
@@ -18,19 +24,20 @@ pub(crate) fn malformed(detail: impl ToString) -> Problem {
     Problem::new(ProblemType::Malformed, detail.to_string())
 }
 
+async fn read_body(request: Request, patience: Duration) -> Result<Bytes, Problem> {
+    let read = tokio::time::timeout(patience, Bytes::from_request(request, &())).await;
+    let read = read.map_err(|_| malformed(format!("the body took over {patience:?} to come")))?;
+    read.map_err(|rejection| match rejection.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => Problem::new(ProblemType::TooLarge, rejection.body_text()),
+        _ => malformed(rejection.body_text()),
+    })
+}
+
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
-    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
-        let bytes =
-            Bytes::from_request(request, state).await.map_err(|rejection| {
-                match rejection.status() {
-                    StatusCode::PAYLOAD_TOO_LARGE => {
-                        Problem::new(ProblemType::TooLarge, rejection.body_text())
-                    }
-                    _ => malformed(rejection.body_text()),
-                }
-            })?;
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let bytes = read_body(request, BODY_PATIENCE).await?;
         // Serde would take an array as the fields in their order.
         if !bytes.trim_ascii_start().starts_with(b"{") {
             return Err(malformed("the body must be a JSON object"));
@@ -63,4 +70,23 @@ pub(crate) fn single<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'
 pub(crate) fn at_most<T>(most: usize, name: &str, items: &[T]) -> Result<(), Problem> {
     let too_many = || malformed(format!("\"{name}\" may have at most {most} items"));
     (items.len() <= most).then_some(()).ok_or_else(too_many)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_body_that_keeps_trickling_in_is_given_up() {
+        let pause = Duration::from_millis(1);
+        let trickle = stream::repeat(" ").then(move |space| async move {
+            tokio::time::sleep(pause).await;
+            Ok::<_, axum::Error>(space)
+        });
+        let request = Request::new(axum::body::Body::from_stream(trickle));
+        let problem = read_body(request, 50 * pause).await.unwrap_err();
+        assert!(format!("{problem:?}").contains("to come"));
+    }
 }
