@@ -18,19 +18,31 @@ use crate::{Problem, ProblemType, Routes};
             versions that it read. Only the error `urn:ledgerline:unknown` leaves any doubt: after \
             every other, the request has had no effect."
     ),
-    components(schemas(Problem, Changed, Position))
+    components(schemas(Changed, Position))
 )]
 struct Common;
 
+#[derive(OpenApi)]
+#[openapi(components(schemas(Problem)))]
+struct Errors;
+
 pub fn routes(guarded: &Routes, open: utoipa::openapi::OpenApi) -> Router {
-    let document = complete(guarded.describe(Common::openapi().merge_from(open)));
+    let mut document = guarded.describe(Common::openapi().merge_from(open));
+    // The derive leaves `deny_unknown_fields` out of an enum's variants.
+    for name in ["Contents", "Write"] {
+        let variants = document["components"]["schemas"][name]["oneOf"].as_array_mut();
+        variants.into_iter().flatten().for_each(|it| it["additionalProperties"] = json!(false));
+    }
     let document = axum::body::Bytes::from(format!("{document:#}"));
     let serve = async move || ([(CONTENT_TYPE, "application/json")], document);
     Router::new().route("/openapi.json", get(serve))
 }
 
-fn complete(mut document: Value) -> Value {
+/// Adds the token, and the errors that any route may give.
+pub fn complete(document: utoipa::openapi::OpenApi) -> Value {
+    let mut document = json!(document.merge_from(Errors::openapi()));
     let components = &mut document["components"];
+    components["securitySchemes"] = json!({"token": {"type": "http", "scheme": "bearer"}});
     components["responses"] = json!({"Problem": {
         "description": "An error, as in RFC 9457",
         "content": {MEDIA_TYPE: {"schema": {"$ref": "#/components/schemas/Problem"}}},
@@ -45,12 +57,6 @@ fn complete(mut document: Value) -> Value {
         "enum": types.clone().map(|kind| kind.uri()).collect::<Vec<_>>(),
         "description": types.map(describe).collect::<Vec<_>>().join("\n"),
     });
-
-    // The derive leaves `deny_unknown_fields` out of an enum's variants.
-    for name in ["Contents", "Write"] {
-        let variants = components["schemas"][name]["oneOf"].as_array_mut().into_iter().flatten();
-        variants.for_each(|variant| variant["additionalProperties"] = json!(false));
-    }
 
     for operation in values_in(&mut document["paths"]).flat_map(values_in) {
         for class in ["4XX", "5XX"] {

@@ -1,12 +1,12 @@
 //! Routes that need a token. There is no way to add one without naming its scope.
 
 use axum::Router;
-use serde_json::{Value, json};
+use serde_json::Value;
 use utoipa::openapi::OpenApi;
 use utoipa::openapi::security::SecurityRequirement;
 use utoipa_axum::router::OpenApiRouter;
 
-use crate::Scope;
+use crate::{Scope, openapi};
 
 #[derive(Default)]
 pub struct Routes {
@@ -34,11 +34,8 @@ impl Routes {
         self
     }
 
-    /// `base`, with these routes and the scope that each needs.
+    /// `base`, with these routes, the scope that each needs, and their errors.
     pub fn describe(&self, base: OpenApi) -> Value {
-        let mut document = json!(base.merge_from(self.document.clone()));
-        document["components"]["securitySchemes"] =
-            json!({"token": {"type": "http", "scheme": "bearer"}});
-        document
+        openapi::complete(base.merge_from(self.document.clone()))
     }
 }

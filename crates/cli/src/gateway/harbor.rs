@@ -17,6 +17,7 @@ use ledgerline_harbor::{
     Operation, Ruling, Stage, StoryForm, claims_at,
 };
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use utoipa::openapi::{Info, OpenApiBuilder};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -47,7 +48,16 @@ pub fn routes(client: Client) -> Routes {
 
 pub fn open_routes(described: &Routes) -> Router {
     let info = Info::new("Harbor's claims", env!("CARGO_PKG_VERSION"));
-    let document = described.describe(OpenApiBuilder::new().info(info).build());
+    let mut document = described.describe(OpenApiBuilder::new().info(info).build());
+    let paths = document["paths"].as_object_mut().into_iter().flat_map(|it| it.values_mut());
+    for operation in paths.filter_map(|path| path.get_mut("post")) {
+        operation["parameters"] = json!([{
+            "name": "Idempotency-Key",
+            "in": "header",
+            "description": "Of this member's requests with the same key, at most one is ever saved",
+            "schema": { "type": "string" },
+        }]);
+    }
     Router::new().route("/harbor/openapi.json", get(async || Json(document)))
 }
 
