@@ -32,6 +32,8 @@ need not trust the insurer's copy. A void has already moved money back, so a pla
   8 claims went in. Two reused a `CLM01` of another sample, one had a wrong total, and one had no member id. The last had a subscriber born in the year 1111, which we had no
   need to read, and no longer do. pyx12 accepted the 999s and the 835s, whose total was the account's balance.
 
-**Fuzzing.** Two minutes of libFuzzer found nothing in 1.1 million inputs for X12, nor in 2.1 million for FHIR and the records of claims.
+**Fuzzing.** Two minutes of libFuzzer found nothing in 1.1 million inputs for X12, nor in 2.1 million for FHIR and the records of claims. The short parsers
+around them were left out at first, and blind mutations found two faults there at once: `clam/r0/…`, or any other table's name, passed for a claim's
+key, and `+` passed for $0.00. Those of names, reasons, directories, lines and FHIR searches are now fuzzed on every test run.
 
 **Speed.** 5,000 claims for 200 patients took 1.4 s on a busy machine with two shards, and 0.8 s when sent again. One patient's claims go in order, and others side by side.

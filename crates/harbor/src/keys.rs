@@ -64,8 +64,9 @@ impl ClaimId {
         let [region, patient, provider, payer] =
             [region, patient, provider, payer].map(str::to_owned);
         let claim = ClaimId { region, patient, provider, payer, id: id.parse().ok()? };
+        let is_ours = ["claim", "status", "response", "payment", "refund", "void"].contains(&table);
         // "07" parses too, and would pass for claim 7.
-        (claim.key(table) == *key).then_some(claim)
+        (is_ours && claim.key(table) == *key).then_some(claim)
     }
 
     /// The claim that a link is about, and its secondary insurer.

@@ -7,6 +7,7 @@
 pub mod charter;
 pub mod claims;
 pub mod message;
+pub mod names;
 pub mod proof;
 pub mod vote_log;
 pub mod x12;
@@ -20,6 +21,7 @@ pub struct Target {
 pub const CHARTER: Target = Target { name: "charter", run: charter::run, seeds: charter::seeds };
 pub const CLAIMS: Target = Target { name: "claims", run: claims::run, seeds: claims::seeds };
 pub const MESSAGE: Target = Target { name: "message", run: message::run, seeds: message::seeds };
+pub const NAMES: Target = Target { name: "names", run: names::run, seeds: names::seeds };
 pub const PROOF: Target = Target { name: "proof", run: proof::run, seeds: proof::seeds };
 pub const VOTE_LOG: Target =
     Target { name: "vote_log", run: vote_log::run, seeds: vote_log::seeds };

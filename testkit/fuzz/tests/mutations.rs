@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use ledgerline_fuzz::{CHARTER, CLAIMS, MESSAGE, PROOF, Target, VOTE_LOG, X12};
+use ledgerline_fuzz::{CHARTER, CLAIMS, MESSAGE, NAMES, PROOF, Target, VOTE_LOG, X12};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -69,4 +69,9 @@ fn no_837_breaks_its_reader_or_what_is_written_back() {
 #[test]
 fn no_resource_or_record_breaks_the_readers_of_claims() {
     check(CLAIMS, 30_000);
+}
+
+#[test]
+fn no_name_of_a_claim_or_a_reason_has_two_meanings() {
+    check(NAMES, 100_000);
 }

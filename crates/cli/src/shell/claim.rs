@@ -188,7 +188,7 @@ fn parse_claim(text: &str) -> Result<ClaimId, &'static str> {
 fn parse_dollars(text: &str) -> Result<Cents, &'static str> {
     let (dollars, cents) = text.split_once('.').unwrap_or((text, "00"));
     let amount = format!("{dollars}{cents}").parse().ok();
-    let is_plain = cents.len() == 2 && !dollars.is_empty();
+    let is_plain = cents.len() == 2 && dollars.starts_with(|it: char| it.is_ascii_digit());
     amount.filter(|_| is_plain).ok_or("it is not an amount such as 1850 or 1850.25")
 }
 
@@ -348,4 +348,23 @@ async fn list(member: &Member, Wanted { stage, since, before }: Wanted) -> anyho
         }
     };
     super::list::each(member, listing, tell).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config::with_cases(20_000))]
+
+        #[test]
+        fn no_line_or_denial_breaks_its_reader(
+            text in "(1850|4294967296|2030-01-31|CO-97|1e9|NaN|é|[-+=:,.0-9]){0,8}",
+        ) {
+            let _ = (parse_line(&text), parse_line(&format!("73721={text}")), parse_denial(&text));
+            if let Ok(cents) = parse_dollars(&text) {
+                assert_eq!((text.parse::<f64>().unwrap() * 100.0).round(), f64::from(cents));
+            }
+        }
+    }
 }

@@ -319,4 +319,25 @@ mod tests {
         assert_eq!(["gt2030-01-31", "lt2030"].map(at), [Some(false); 2]);
         assert_eq!(["", "ap2030", "2030-02-30", "2030-01-31T09:30:00+01:00"].map(at), [None; 4]);
     }
+
+    proptest::proptest! {
+        #![proptest_config(proptest::test_runner::Config::with_cases(20_000))]
+
+        #[test]
+        fn no_query_breaks_a_search(
+            name in "_id|_count|_page|_lastUpdated|request|patient|status|insurer(:identifier)?",
+            value in "(ge|lt|2030|-01|-31|T09:30:00Z|7b7d|%C3%A9|%7C|[,/%&=0-9a-z]){0,6}",
+        ) {
+            let uri = format!("/?{name}={value}").parse().unwrap();
+            let Ok(search) = Search::parse(Kind::ClaimResponse, &uri) else { return Ok(()) };
+            assert!((1..=LARGEST_COUNT).contains(&search.count));
+            let id = ClaimId::from_key(&"claim/r0/ada/m7/m0/1".into()).unwrap();
+            for criterion in &search.criteria {
+                let by_row = criterion.by_row(&id, "2030-01-31T09:30:00Z", &Directory::default());
+                // A resource has no field of that name to fall back on.
+                assert!(by_row.is_some() || criterion.name != "_lastUpdated");
+                criterion.by_resource(&json!({ "status": "active", "patient": {} }));
+            }
+        }
+    }
 }
