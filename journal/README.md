@@ -73,6 +73,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Where a transaction's bytes go, and how a document leaves the disk](disk-bytes.md)
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
+- [A gateway that can face a network](facing-a-network.md)
+- [Packages, alerts, and how we know that they work](packages.md)
 - [The shell: resuming an import, and what else was decided](shell.md)
 - [Python over the one client](python.md)
 - [Lines, denials, corrections and voids](a-claims-life.md)
