@@ -113,4 +113,9 @@ impl Network<()> {
         let (arrived, strangers) = Default::default();
         (Network { me, endpoint, intercept: (), arrived, strangers }, address)
     }
+
+    pub fn intercepted_by<I>(self, intercept: I) -> Network<I> {
+        let Network { me, endpoint, arrived, strangers, .. } = self;
+        Network { me, endpoint, intercept, arrived, strangers }
+    }
 }

@@ -12,7 +12,8 @@
 //!
 //! Nothing piles up between them. The mailbox holds one poll's shares of reading, however long it is
 //! left. The voter hands over a batch only when the log has finished the last, so the state is never
-//! more than two batches ahead of the disk. A slow stage thus makes batches larger, and not more.
+//! more than two batches ahead of the disk. The network reads only when it has written all that the log
+//! has given it. A slow stage thus makes batches larger, and not more.
 
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -135,6 +136,7 @@ fn exchange(
         };
         let now = clock.now();
         network.send(now, messages);
+        outgoing.try_iter().for_each(|messages| network.send(now, messages));
         let was_collected = mailbox.lock().messages.is_empty();
         if was_collected {
             network.wait(now, now)?
@@ -165,7 +167,7 @@ fn join<T>(stage: ScopedJoinHandle<T>) -> T {
 mod tests {
     use std::sync::Arc;
 
-    use ledgerline_protocol::{Address, Charter, Message, Reply, Request};
+    use ledgerline_protocol::{Address, Charter, Message, Reply, Request, Timestamp};
     use ledgerline_replica::{Recovery, Replica};
     use ledgerline_samples::{TS, key, mac_keys, replica, signer, terms, verifier};
     use ledgerline_storage::RocksStore;
@@ -240,6 +242,53 @@ mod tests {
             Ok(())
         });
         voted.unwrap();
+    }
+
+    /// Notes what the network stage does, and keeps it at its first write until it is let go.
+    struct Watch {
+        gate: Option<(Sender<()>, Receiver<()>)>,
+        writes: usize,
+        /// How many there had been at each message that was read.
+        writes_by_read: Sender<usize>,
+    }
+
+    impl Intercept for Watch {
+        fn inbound(&mut self, _: Timestamp, _: Address, message: Message) -> Option<Message> {
+            self.writes_by_read.send(self.writes).unwrap();
+            Some(message)
+        }
+
+        fn outbound(&mut self, _: Timestamp, messages: Messages) -> Messages {
+            if let Some((has_stopped, may_go)) = self.gate.take() {
+                has_stopped.send(()).unwrap();
+                may_go.recv().unwrap();
+            }
+            self.writes += 1;
+            messages
+        }
+
+        fn next_wake(&self) -> Timestamp {
+            Timestamp::NEVER
+        }
+    }
+
+    #[test]
+    fn nothing_more_is_read_until_all_answers_have_been_written() {
+        const BATCHES: usize = 20;
+        let Rig { voter, mut log, network, _folder, .. } = rig();
+        let ((has_stopped, stopped), (go, may_go)) = (mpsc::channel(), mpsc::channel());
+        let (writes_by_read, reads) = mpsc::channel();
+        let watch = Watch { gate: Some((has_stopped, may_go)), writes: 0, writes_by_read };
+        let mut network = network.intercepted_by(watch);
+        network.put_back(vec![(replica(0, 1).into(), Request::Health { tag: 0 }.into())]);
+        let voted = side_by_side(&mut network, &mut log, voter.screen(), |stages| {
+            stopped.recv().unwrap();
+            assert!((0..=BATCHES).all(|_| stages.commit(Effects::default())));
+            go.send(()).unwrap();
+            Ok(reads.recv().unwrap())
+        });
+        let writes = voted.unwrap();
+        assert!(writes > BATCHES, "{writes} writes");
     }
 
     #[test]
