@@ -357,6 +357,11 @@ impl Policy {
         self.pauses.hold(stamp, part, clock).map_or(Ok(()), |until| Err(Objection::HoldBack(until)))
     }
 
+    /// Whether the marks of `check` would refuse an add that came in time, and waits for a pause to end.
+    pub fn would_pass_an_add(&self, check: &Check, clock: Timestamp) -> bool {
+        self.pauses.is_passed_by(check, clock)
+    }
+
     pub fn take_resumed(&mut self) -> Vec<Stamp> {
         self.pauses.take_resumed()
     }

@@ -58,6 +58,14 @@ impl Pauses {
         })
     }
 
+    /// Whether `check` would pass an add that is waiting, which has no lock to show for it.
+    pub fn is_passed_by(&self, check: &Check, clock: Timestamp) -> bool {
+        let begun = self.counters.iter().take_while(|(pause, _)| pause.begins < check.at);
+        begun.filter(|(pause, _)| clock < pause.ends).any(|(_, counters)| {
+            check.keys().filter_map(|key| counters.get(key)).any(|paused| !paused.held.is_empty())
+        })
+    }
+
     /// Ends the pause of each counter that has no reader left, and returns the parts that waited.
     pub fn take_resumed(&mut self) -> Vec<Stamp> {
         let mut resumed = Vec::new();

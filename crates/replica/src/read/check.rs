@@ -88,6 +88,8 @@ impl Checks {
         let Inspection { mut finding, newest, awaited, .. } = Inspection::of(cx, check);
         if finding == Finding::Clear && !check.is_sealed && is_reserved(cx, member, check) {
             finding = Finding::Pending;
+        } else if finding == Finding::Clear && cx.policy.would_pass_an_add(check, cx.clock) {
+            finding = Finding::Stale;
         }
         let mut counters = Vec::new();
         if finding == Finding::Clear {

@@ -217,6 +217,34 @@ fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
     world.settle();
 }
 
+/// The second check comes while the pause goes on, or together with the round that ends it.
+#[test]
+fn a_reader_cannot_refuse_the_adds_that_it_has_kept_waiting() {
+    for round in [1, 0] {
+        let (mut world, all) = one_shard();
+        let (pay, counters) = (payment(&world, 0, 1), vec![balance(&world, 0)]);
+        let ask = |world: &mut World, tag, round, at| {
+            let check = Arc::new(Check { at, counters: counters.clone(), ..Check::default() });
+            for to in all {
+                world.send(raw(ATTACKER), to, Request::Check { tag, round, check: check.clone() });
+            }
+        };
+        let begins = next_pause(&world, 250).begins;
+        run_to(&mut world, begins - ms(20));
+        ask(&mut world, 0, 1, begins);
+        let held = world.build_at(RIVAL, &pay, begins + ms(10));
+        let ticket = world.start_commit(&held);
+        run_to(&mut world, begins + ms(100));
+        assert!(world.done(ticket).is_none());
+
+        ask(&mut world, 0, round, begins);
+        ask(&mut world, 1, 0, begins + ms(90));
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+        world.settle();
+    }
+}
+
 #[test]
 fn only_a_counter_can_be_paused() {
     let (mut world, [a, ..]) = one_shard();
