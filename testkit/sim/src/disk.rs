@@ -213,19 +213,16 @@ impl Contents {
 
     fn apply(&mut self, change: Change) {
         let now = self.written;
-        match change {
-            Change::Put { key, value } => {
-                self.rows.entry(key.into()).or_default().push((now, Some(value.into())));
-            }
-            Change::Delete { key } => {
-                self.rows.get_mut(&key[..]).into_iter().for_each(|row| row.push((now, None)));
-            }
-            Change::DeleteRange { from, before } => {
-                for (_, row) in self.rows.range_mut::<[u8], _>(between(&from, &before)) {
-                    if value_at(row, now).is_some() {
-                        row.push((now, None));
-                    }
+        if let Change::DeleteRange { from, before } = &change {
+            for (_, row) in self.rows.range_mut::<[u8], _>(between(from, before)) {
+                if value_at(row, now).is_some() {
+                    row.push((now, None));
                 }
+            }
+        }
+        for (key, value) in change.rows() {
+            if value.is_some() || self.rows.contains_key(key) {
+                self.rows.entry(key.into()).or_default().push((now, value.map(Bytes::from)));
             }
         }
     }

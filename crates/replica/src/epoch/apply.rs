@@ -10,9 +10,9 @@ use ledgerline_protocol::{Key, Seal, Stamp, Write};
 
 use super::Epochs;
 use crate::context::Context;
-use crate::io::{Change, Event};
+use crate::io::{Change, Event, Rows};
 use crate::safety::seal_rules::RUN_EPOCHS;
-use crate::state::schema::{self, History, Stored};
+use crate::state::schema::{self, Slice, Stored};
 use crate::txn::Transactions;
 
 /// A slice ends once it has reached any of these. They shape the history, which every replica must
@@ -20,6 +20,9 @@ use crate::txn::Transactions;
 const SLICE_TRANSACTIONS: usize = 256;
 const SLICE_WRITES: usize = 1_024;
 const SLICE_BYTES: usize = 2 << 20;
+
+/// Nearly always more than a write grows by on its way into a row and the history.
+const ROW_GROWTH_BYTES: usize = 192;
 
 /// A tick applies one more slice for every so many messages that it took in. A transaction brings at
 /// least two, so however long ticks get, the store is filled faster than transactions arrive.
@@ -70,32 +73,36 @@ fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> (Vec<Stamp>, bool) {
     (slice, false)
 }
 
-fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &[Stamp], history_row: Vec<u8>) {
+fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &[Stamp], history_row: &[u8]) {
     let transactions: Vec<_> = slice.iter().map(|stamp| txns.evict(cx, *stamp)).collect();
-    let mut writes = Vec::new();
+    let (mut writes, mut bytes) = (Vec::with_capacity(SLICE_WRITES), 0);
     for (stamp, transaction) in slice.iter().zip(&transactions) {
-        let written = transaction.committed_part().into_iter().flat_map(|part| part.writes());
-        writes.extend(written.map(|(key, write)| (key, stamp, write)));
+        let part = transaction.committed_part().expect("a slice has only commits");
+        writes.extend(part.writes().map(|(key, write)| (key, stamp, write)));
+        bytes += part.bytes();
     }
     // Stable, so that each key's writes stay in serial order.
     writes.sort_by_key(|(key, ..)| *key);
-    let by_key = writes.chunk_by(|(one, ..), (other, ..)| one == other);
-    let mut batch = Vec::with_capacity(writes.len() + 2);
-    batch.extend(by_key.clone().map(|writes| row_after(cx, writes)));
-    let keys = by_key.map(|writes| writes[0].0.clone()).collect();
-    let headers = transactions.into_iter().map(|transaction| transaction.into_header()).collect();
-    batch.push(schema::put(history_row, &History::Slice { keys, headers }));
-    cx.ledger.write(batch);
+    let mut rows = Rows::with_capacity(writes.len() + 2, bytes + writes.len() * ROW_GROWTH_BYTES);
+    let mut keys = Vec::with_capacity(writes.len());
+    for writes in writes.chunk_by(|(one, ..), (other, ..)| one == other) {
+        let (key, ..) = writes[0];
+        schema::push_data(&mut rows, key, stored_after(cx, writes).as_ref());
+        keys.push(key.as_str());
+    }
+    let headers = Vec::from_iter(transactions.iter().map(|transaction| transaction.header()));
+    rows.encode(&[history_row], Some(&Slice { keys: &keys, headers: &headers }));
+    cx.ledger.write(vec![Change::Rows(rows)]);
 }
 
 /// What one key holds after its writes. Only an add depends on what it held before.
-fn row_after(cx: &Context, writes: &[(&Key, &Stamp, &Write)]) -> Change {
+fn stored_after(cx: &Context, writes: &[(&Key, &Stamp, &Write)]) -> Option<Stored> {
     let (key, _, first) = writes[0];
     let mut stored = if matches!(first, Write::Add(_)) { cx.ledger.stored(key) } else { None };
     for (_, stamp, write) in writes {
         stored = Stored::after(stored, **stamp, write);
     }
-    schema::data(key, stored.as_ref())
+    stored
 }
 
 impl Epochs {
@@ -150,7 +157,7 @@ impl Epochs {
                 cx,
                 txns,
                 &slice,
-                schema::history(applying.seal.report.epoch, applying.next_row),
+                &schema::history(applying.seal.report.epoch, applying.next_row),
             );
             applying.next_row += 1;
             if has_many_rows {

@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 
 use ledgerline_protocol::Epoch;
 
+use super::{RowChange, Rows};
+
 /// The vote log: an append-only sequence of records.
 ///
 /// After a crash it must hold a prefix of what was appended that includes everything synced, less
@@ -94,6 +96,20 @@ pub enum Change {
     Put { key: Vec<u8>, value: Vec<u8> },
     Delete { key: Vec<u8> },
     DeleteRange { from: Vec<u8>, before: Vec<u8> },
+    Rows(Rows),
+}
+
+impl Change {
+    /// What it puts and deletes by key, in order.
+    pub fn rows(&self) -> impl Iterator<Item = RowChange<'_>> {
+        let (one, many) = match self {
+            Change::Put { key, value } => (Some((&key[..], Some(&value[..]))), None),
+            Change::Delete { key } => (Some((&key[..], None)), None),
+            Change::DeleteRange { .. } => (None, None),
+            Change::Rows(rows) => (None, Some(rows)),
+        };
+        one.into_iter().chain(many.into_iter().flat_map(Rows::iter))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

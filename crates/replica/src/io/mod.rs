@@ -4,6 +4,7 @@ mod disk;
 mod effects;
 mod events;
 mod peers;
+mod rows;
 mod timers;
 mod wal_record;
 
@@ -11,6 +12,7 @@ pub use disk::{BackgroundRead, Change, Fetch, Log, Snapshot, Store, StoreError, 
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};
+pub use rows::{RowChange, Rows};
 pub(crate) use timers::{Timer, Timers};
 pub use wal_record::stale_record;
 pub(crate) use wal_record::{Name, WalRecord};

@@ -225,20 +225,22 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Writes the batch together with the metadata, and keeps its data at hand.
     pub fn write(&mut self, mut batch: Vec<Change>) {
         let cache = self.cache.get_mut();
-        for change in batch.iter().filter(|change| schema::reaches_data(change)) {
-            match change {
-                // Over half of all rows are those of indexes, which are only ever scanned.
-                Change::Put { key, value } if schema::is_blank(value) => cache.forget(&key[1..]),
-                Change::Put { key, value } => cache.put(&key[1..], Some(Need::Outline.of(value))),
-                Change::Delete { key } => cache.forget(&key[1..]),
-                Change::DeleteRange { .. } => cache.clear(),
+        for change in &batch {
+            if schema::clears_data(change) {
+                cache.clear();
+                self.fetching.clear();
             }
-            match change {
-                _ if self.fetching.is_empty() => {}
-                Change::Put { key, .. } | Change::Delete { key } => {
-                    self.fetching.remove(&*String::from_utf8_lossy(&key[1..]));
+            for (row, value) in change.rows().filter(|(row, _)| schema::is_data(row)) {
+                // Over half of all rows are those of indexes, which are blank and only ever scanned.
+                match value.filter(|value| !schema::is_blank(value)) {
+                    Some(value) => cache.put(&row[1..], Some(Need::Outline.of(value))),
+                    None => cache.forget(&row[1..]),
                 }
-                Change::DeleteRange { .. } => self.fetching.clear(),
+                if !self.fetching.is_empty()
+                    && let Ok(key) = str::from_utf8(&row[1..])
+                {
+                    self.fetching.remove(key);
+                }
             }
         }
         if self.damage.get().is_none() {

@@ -3,6 +3,7 @@
 //! Data and history are the same on every honest replica at a given seal, so peers can copy and
 //! compare them. The other spaces are private.
 
+use std::borrow::Borrow;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,7 +12,7 @@ use ledgerline_protocol::{
     Write, encode, limits,
 };
 
-use crate::io::Change;
+use crate::io::{Change, Rows};
 
 /// A key's record or counter: [`Stored`].
 pub(crate) const DATA: u8 = b'd';
@@ -44,24 +45,17 @@ pub(crate) fn put(key: Vec<u8>, value: &impl BorshSerialize) -> Change {
     Change::Put { key, value: encode(value) }
 }
 
-pub(crate) fn data(key: &Key, stored: Option<&Stored>) -> Change {
-    let key = keyed(DATA, key.as_str());
-    match stored {
-        Some(stored) => put(key, stored),
-        None => Change::Delete { key },
-    }
+pub(crate) fn push_data(rows: &mut Rows, key: &Key, stored: Option<&Stored>) {
+    rows.encode(&[&[DATA], key.as_str().as_bytes()], stored);
 }
 
 pub(crate) fn is_data(row: &[u8]) -> bool {
     row.first() == Some(&DATA)
 }
 
-/// Whether a change could alter any row in [`DATA`].
-pub(crate) fn reaches_data(change: &Change) -> bool {
-    match change {
-        Change::Put { key, .. } | Change::Delete { key } => is_data(key),
-        Change::DeleteRange { from, before } => *from < end(DATA) && *before > start(DATA),
-    }
+/// Whether a change clears a range that reaches into [`DATA`].
+pub(crate) fn clears_data(change: &Change) -> bool {
+    matches!(change, Change::DeleteRange { from, before } if *from < end(DATA) && *before > start(DATA))
 }
 
 /// The start of the rows for `key` in [`DATA`] or [`SPILLED_WRITES`].
@@ -296,11 +290,27 @@ pub(crate) enum History {
     },
 }
 
+const SLICE_VARIANT: u8 = 1;
+
+/// A [`History::Slice`], whose keys and headers are only borrowed.
+pub(crate) struct Slice<'a> {
+    pub keys: &'a [&'a str],
+    pub headers: &'a [&'a Header],
+}
+
+impl BorshSerialize for Slice<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        SLICE_VARIANT.serialize(writer)?;
+        encode_keys(self.keys, writer)?;
+        self.headers.serialize(writer)
+    }
+}
+
 /// The keys are sorted, so each is written as the length that it shares with the last, and the rest.
-fn encode_keys(keys: &[Key], writer: &mut impl io::Write) -> io::Result<()> {
+fn encode_keys(keys: &[impl Borrow<str>], writer: &mut impl io::Write) -> io::Result<()> {
     (keys.len() as u32).serialize(writer)?;
     let mut last: &[u8] = &[];
-    for key in keys.iter().map(|key| key.as_str().as_bytes()) {
+    for key in keys.iter().map(|key| key.borrow().as_bytes()) {
         let alike = last.iter().zip(key).take_while(|(one, other)| one == other);
         let shared = alike.take(u8::MAX.into()).count();
         (shared as u8, (key.len() - shared) as u16).serialize(writer)?;
@@ -329,7 +339,6 @@ fn decode_keys(reader: &mut impl Read) -> io::Result<Vec<Key>> {
 /// Visits the keys of an encoded [`History::Slice`], or fails if it is not one. Decoding it would
 /// allocate each key and hash each header.
 pub(crate) fn visit_keys_of_slice(row: &[u8], visit: impl FnMut(&str)) -> Option<()> {
-    const SLICE_VARIANT: u8 = 1;
     visit_keys(&mut row.strip_prefix(&[SLICE_VARIANT])?, visit).ok()
 }
 

@@ -93,10 +93,6 @@ impl Transaction {
         &self.header
     }
 
-    pub fn into_header(self) -> Header {
-        self.header
-    }
-
     pub fn lock(&self) -> Lock {
         self.lock
     }

@@ -2,6 +2,7 @@
 
 use std::panic::AssertUnwindSafe;
 
+use ledgerline_replica::Rows;
 use proptest::prelude::*;
 
 use super::*;
@@ -21,6 +22,11 @@ fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
     let change = prop_oneof![
         4 => (key(), any::<u8>()).prop_map(|(key, byte)| Change::Put { key, value: vec![byte] }),
         1 => key().prop_map(|key| Change::Delete { key }),
+        2 => prop::collection::vec((key(), prop::option::of(key())), 0..5).prop_map(|each| {
+            let mut rows = Rows::default();
+            each.iter().for_each(|(key, value)| rows.push((key, value.as_deref())));
+            Change::Rows(rows)
+        }),
         1 => (key(), key()).prop_map(|(from, before)| Change::DeleteRange { from, before }),
     ];
     prop::collection::vec(prop::collection::vec(change, 0..8), 1..6)

@@ -15,12 +15,12 @@ pub fn key() -> impl Strategy<Value = Vec<u8>> {
 pub fn write(store: &mut impl Store, model: &mut Model, batch: Vec<Change>) {
     store.write(batch.clone());
     for change in batch {
-        match change {
-            Change::Put { key, value } => drop(model.insert(key, value)),
-            Change::Delete { key } => drop(model.remove(&key)),
-            Change::DeleteRange { from, before } => {
-                model.retain(|key, _| *key < from || *key >= before);
-            }
+        if let Change::DeleteRange { from, before } = &change {
+            model.retain(|key, _| key < from || key >= before);
+        }
+        for (key, value) in change.rows() {
+            model.remove(key);
+            model.extend(value.map(|value| (key.to_vec(), value.to_vec())));
         }
     }
 }
