@@ -106,7 +106,16 @@ impl Peers {
     /// The oldest epoch whose history is in the snapshot `at` of all but one of the peers that have
     /// reached it. So it is never a liar's word alone that history is gone.
     pub fn oldest_kept(&self, at: Epoch) -> Epoch {
+        self.pruned_by(VOUCH, at)
+    }
+
+    /// The same for all of them, which a liar can make as late as it likes.
+    pub fn oldest_kept_by_all(&self, at: Epoch) -> Epoch {
+        self.pruned_by(1, at)
+    }
+
+    fn pruned_by(&self, count: usize, at: Epoch) -> Epoch {
         let oldest = self.beacons.by(|beacon| (beacon.applied >= at).then_some(beacon.oldest));
-        oldest.reached_by(VOUCH).unwrap_or_default().min(at).max(Epoch(1))
+        oldest.reached_by(count).unwrap_or_default().min(at).max(Epoch(1))
     }
 }

@@ -163,11 +163,24 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
         return None;
     }
     // After a full copy, the history from before it is only wanted as far as it is still kept.
-    if replay.epoch < kept && kept <= cx.ledger.metadata().base + 1 {
+    let needed_from = cx.ledger.metadata().base + 1;
+    let kept = if replay.failures > 0 {
+        kept.max(dispensable_before(cx, at).min(needed_from))
+    } else {
+        kept
+    };
+    if replay.epoch < kept && kept <= needed_from {
         cx.ledger.drop_history_before(kept);
         (replay.epoch, replay.row) = (kept, 0);
     }
     Some(Selection::History { epoch: replay.epoch, row: replay.row })
+}
+
+/// The history before this may be left out if it cannot be had. Peers prune at their own pace, so of
+/// two honest sources one may lack it. That takes one peer's word, so it goes only for what has expired.
+fn dispensable_before(cx: &Context, at: Epoch) -> Epoch {
+    let expired = at - u64::from(cx.charter.timing().retention_epochs);
+    cx.peers.oldest_kept_by_all(at).min(expired + 1)
 }
 
 fn begin_full_copy(cx: &mut Context, replay: &mut Replay, at: Epoch) {

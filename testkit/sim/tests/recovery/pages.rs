@@ -236,3 +236,28 @@ fn the_scrub_finds_a_flipped_bit_in_a_document() {
     assert_eq!(world.stored_row(r, KEY), good);
     world.settle();
 }
+
+#[test]
+fn a_copy_ends_though_its_only_two_sources_have_pruned_unequally() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 6;
+    let (mut world, [slow, quick, _, _, _, empty]) = (World::new(setup), cast());
+    let saved = save(&mut world, "rec/r0/g/a", "1");
+    world.run_until_sealed(saved.ts());
+    // A replica prunes only what its peers' beacons say that they have applied.
+    drop_peer_to(&mut world, slow, |peer| matches!(peer, Peer::Beacon(_)));
+    world.run_until(|world| world.count(quick, Event::HistoryPruned) > 8);
+    world.drop_if(move |packet| {
+        packet.is_to(empty)
+            && !(packet.is_from(slow) || packet.is_from(quick))
+            && matches!(packet.peer(), Some(Peer::Beacon(_) | Peer::Page { .. }))
+    });
+
+    world.damage_store(empty);
+    world.start(empty);
+    world.run_until(|world| world.count(empty, Event::CaughtUp) > 0);
+    assert_eq!(world.count(empty, Event::FullCopy), 1);
+    assert!(world.stored_row(empty, "rec/r0/g/a").is_some());
+    world.heal();
+    world.settle();
+}
