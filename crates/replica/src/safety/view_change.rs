@@ -56,8 +56,8 @@ impl ViewState {
 
     /// Confirms what a quorum has acked in our view, if that is news.
     pub fn confirm(self, heard: &Heard) -> Option<ViewState> {
-        let acks = heard.acks.by(|ack| acked(ack).filter(|(view, _)| *view == self.view));
-        let (_, decision) = *acks.agreed_by(OVERLAP).filter(|_| self.confirmed.is_none())?;
+        let acks = heard.acks.by(|ack| ack.decision.filter(|_| ack.view == self.view));
+        let decision = *acks.agreed_by(OVERLAP).filter(|_| self.confirmed.is_none())?;
         Some(ViewState { confirmed: Some(decision), ..self })
     }
 
@@ -125,13 +125,6 @@ impl Proposal {
     }
 }
 
-fn acked(signed: &Signed) -> Option<(View, Decision)> {
-    match signed.statement {
-        Statement::Ack { view, decision, .. } => Some((view, decision)),
-        _ => None,
-    }
-}
-
 fn entered(signed: &Signed) -> Option<(View, Past)> {
     match signed.statement {
         Statement::ViewChange { view, past, .. } => Some((view, past)),
@@ -153,14 +146,24 @@ fn view_of(signed: &Signed) -> Option<View> {
 /// Only view changes are ever passed on. For the rest, the connection is proof of who spoke.
 #[derive(Default)]
 pub(crate) struct Heard {
-    acks: Tally<Box<Signed>>,
-    confirmations: Tally<Box<Signed>>,
-    view_changes: Tally<Box<Signed>>,
+    acks: Tally<Word>,
+    confirmations: Tally<Word>,
+    view_changes: Tally<Word>,
 }
 
+/// A statement, with what is counted of it at hand.
+struct Word {
+    view: View,
+    decision: Option<Decision>,
+    signed: Box<Signed>,
+}
+
+/// A statement, and the one that has taken its place.
+type Replaced = Option<[Signed; 2]>;
+
 impl Heard {
-    /// Keeps an ack or a confirmation that came from `peer` itself. Returns the one that it replaces.
-    pub fn hear(&mut self, peer: Seat, signed: Signed, ours: View) -> Option<Box<Signed>> {
+    /// Keeps an ack or a confirmation that came from `peer` itself.
+    pub fn hear(&mut self, peer: Seat, signed: Signed, ours: View) -> Replaced {
         match signed.statement {
             Statement::Ack { .. } => keep(&mut self.acks, peer, signed, ours),
             Statement::Confirm { .. } => keep(&mut self.confirmations, peer, signed, ours),
@@ -168,11 +171,7 @@ impl Heard {
         }
     }
 
-    pub fn hear_view_change(
-        &mut self,
-        signed: Verified<Signed>,
-        ours: View,
-    ) -> Option<Box<Signed>> {
+    pub fn hear_view_change(&mut self, signed: Verified<Signed>, ours: View) -> Replaced {
         entered(&signed)?;
         keep(&mut self.view_changes, signed.signature.seat, signed.into_inner(), ours)
     }
@@ -181,7 +180,7 @@ impl Heard {
     pub fn views(&self) -> Tally<View> {
         let latest = |seat| {
             let heard = self.view_changes.get(seat).into_iter().chain(self.acks.get(seat));
-            Some((seat, heard.filter_map(|signed| view_of(signed)).max()?))
+            Some((seat, heard.map(|word| word.view).max()?))
         };
         Seat::all().filter_map(latest).collect()
     }
@@ -189,8 +188,8 @@ impl Heard {
     /// The decisions that an honest replica has acked, and so were justified.
     pub fn vouched(&self) -> impl Iterator<Item = Decision> {
         let has_acked = |seat, decision| {
-            let past = self.view_changes.get(seat).and_then(|it| entered(it));
-            self.acks.get(seat).is_some_and(|ack| ack.statement.decision() == Some(decision))
+            let past = self.view_changes.get(seat).and_then(|it| entered(&it.signed));
+            self.acks.get(seat).is_some_and(|ack| ack.decision == Some(decision))
                 || past.is_some_and(|(_, past)| past.acked.of(decision).is_some())
         };
         let ackers = move |decision| Seat::all().filter(|seat| has_acked(*seat, decision)).count();
@@ -198,28 +197,26 @@ impl Heard {
     }
 
     pub(super) fn decided(&self) -> Option<Decision> {
-        self.confirmations.by(|signed| Some(signed.statement)).agreed_by(OVERLAP)?.decision()
+        self.confirmations.by(|word| Some(word.signed.statement)).agreed_by(OVERLAP)?.decision()
     }
 
     /// What the leader of `view` proposes and attaches, once it has heard enough.
     pub fn proposal_for(&self, view: View) -> Option<(Decision, Vec<Signed>)> {
-        let pasts = self.view_changes.by(|it| entered(it).filter(|it| it.0 == view).map(|it| it.1));
+        let pasts =
+            self.view_changes.by(|it| entered(&it.signed).filter(|it| it.0 == view).map(|it| it.1));
         let decision = Decision::BOTH.into_iter().find(|decision| allow(&pasts, *decision))?;
         let attached = pasts.iter().filter_map(|(seat, _)| self.view_changes.get(seat));
-        Some((decision, attached.map(|signed| Signed::clone(signed)).collect()))
+        Some((decision, attached.map(|word| Signed::clone(&word.signed)).collect()))
     }
 }
 
-fn keep(
-    tally: &mut Tally<Box<Signed>>,
-    peer: Seat,
-    new: Signed,
-    ours: View,
-) -> Option<Box<Signed>> {
+fn keep(tally: &mut Tally<Word>, peer: Seat, new: Signed, ours: View) -> Replaced {
+    let (view, decision) = (view_of(&new)?, new.statement.decision());
     // A peer that once claimed a far view must still be able to count in ours.
-    let is_wanted = view_of(&new) == Some(ours)
-        || tally.get(peer).is_none_or(|old| view_of(old) <= view_of(&new));
-    is_wanted.then(|| tally.insert(peer, Box::new(new)))?
+    let is_wanted = view == ours || tally.get(peer).is_none_or(|old| old.view <= view);
+    let old =
+        is_wanted.then(|| tally.insert(peer, Word { view, decision, signed: new.into() }))??;
+    Some([*old.signed, Signed::clone(&tally.get(peer)?.signed)])
 }
 
 #[cfg(test)]

@@ -157,13 +157,13 @@ impl Transactions {
         let heard = &mut self.fallbacks.get_mut(&stamp).expect("we have joined").heard;
         let replaced = match signed.statement {
             Statement::ViewChange { .. } => {
-                let verified = cx.verifier.verify(peer, signed.clone());
+                let verified = cx.verifier.verify(peer, signed);
                 verified.ok().and_then(|it| heard.hear_view_change(it, ours))
             }
-            _ => heard.hear(peer.seat, signed.clone(), ours),
+            _ => heard.hear(peer.seat, signed, ours),
         };
         if let Some(contradiction) =
-            replaced.and_then(|it| Contradiction::between(peer.shard, &it, &signed))
+            replaced.and_then(|[old, new]| Contradiction::between(peer.shard, &old, &new))
         {
             equivocation::keep(cx, contradiction);
         }

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Stranded};
 
 use crate::context::Context;
@@ -45,7 +46,7 @@ pub(crate) struct Transactions {
     /// The ids that we know to have committed in the next epoch to apply.
     committed_ids: Option<(Epoch, Arc<SealedIds>)>,
     appeals: appeal::Appeals,
-    fallbacks: BTreeMap<Stamp, Box<fallback::Fallback>>,
+    fallbacks: HashMap<Stamp, Box<fallback::Fallback>>,
     fetches: BTreeMap<Stamp, Box<fetch::Fetch>>,
     finishers: finisher::Finishers,
     spill: spill::Spill,
@@ -61,7 +62,7 @@ impl Transactions {
             unlocked: Vec::new(),
             committed_ids: None,
             appeals: appeal::Appeals::default(),
-            fallbacks: BTreeMap::new(),
+            fallbacks: HashMap::default(),
             fetches: BTreeMap::new(),
             finishers: finisher::Finishers::new(charter, seed),
             spill: spill::Spill::default(),
