@@ -1,4 +1,4 @@
-//! The checks on a part that need nothing of a replica's state, made ahead of the tick.
+//! The checks on parts and outcomes that need nothing of a replica's state, made ahead of the tick.
 //!
 //! A driver with a thread to spare makes them there, for a whole batch. Whatever it has not checked,
 //! the tick checks when it gets that far. So screening changes where the work is done, and no answer.
@@ -6,69 +6,121 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Charter, Header, Message, Party, Request, ShardId, Stamp};
+use ledgerline_protocol::{
+    Address, Charter, Final, Header, MacKeys, Message, Part, Party, Request, Stamp,
+};
 
 use crate::safety::vote_rules::Verdict;
 
 /// No quota has been asked yet, so a part with more items is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
 
-/// Checks parts for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
+/// Checks requests for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
     pub(crate) charter: Arc<Charter>,
-    pub(crate) shard: ShardId,
+    /// Under that same chain.
+    pub(crate) mac_keys: Arc<MacKeys>,
 }
 
-/// What rule 1 says of those parts of one batch that are the ones their headers name.
+/// What was found in one batch.
 #[derive(Default)]
-pub struct Screened(HashMap<Stamp, Verdict>);
+pub struct Screened {
+    /// What rule 1 says of the parts that are the ones their headers name.
+    verdicts: HashMap<Stamp, Verdict>,
+    /// What relayed MACs have shown, and under which version of the charter.
+    outcomes: HashMap<(Stamp, u32), Final>,
+}
 
 impl Screen {
     pub fn check<'a>(&self, batch: impl IntoIterator<Item = (Address, &'a Message)>) -> Screened {
-        let checked = batch.into_iter().filter_map(|(from, message)| {
-            let Message::Request(Request::Prepare { header, part, .. }) = message else {
-                return None;
-            };
-            let is_plain = from.party() == Party::Member(header.author())
-                && part.items.len() <= SCREENED_ITEMS
-                && part.charter_record().is_none()
-                && part.rule_work_bytes(&self.charter) == 0
-                && header.check(&self.charter).is_ok()
-                && header.names(self.shard, part);
-            let verdict = is_plain.then(|| Verdict::of(&self.charter, self.shard, header, part))?;
-            Some((header.stamp(), verdict))
-        });
-        Screened(checked.collect())
+        let mut screened = Screened::default();
+        for (from, message) in batch {
+            match message {
+                Message::Request(Request::Prepare { header, part, .. }) => {
+                    let verdict = self.verdict(from, header, part);
+                    screened.verdicts.extend(verdict.map(|it| (header.stamp(), it)));
+                }
+                Message::Request(Request::DecideRelayed { header, evidence, .. }) => {
+                    let about = (header.stamp(), self.charter.version());
+                    let outcome = evidence.decides(header, &self.mac_keys).ok();
+                    screened.outcomes.extend(outcome.map(|it| (about, it)));
+                }
+                _ => {}
+            }
+        }
+        screened
+    }
+
+    fn verdict(&self, from: Address, header: &Header, part: &Part) -> Option<Verdict> {
+        let shard = self.mac_keys.owner().shard;
+        let is_plain = from.party() == Party::Member(header.author())
+            && part.items.len() <= SCREENED_ITEMS
+            && part.charter_record().is_none()
+            && part.rule_work_bytes(&self.charter) == 0
+            && header.check(&self.charter).is_ok()
+            && header.names(shard, part);
+        is_plain.then(|| Verdict::of(&self.charter, shard, header, part))
     }
 }
 
 impl Screened {
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.verdicts.is_empty()
     }
 
     pub fn join(&mut self, other: Screened) {
-        self.0.extend(other.0);
+        self.verdicts.extend(other.verdicts);
+        self.outcomes.extend(other.outcomes);
     }
 
     /// On the part that `header` names.
     pub(crate) fn verdict(&self, header: &Header) -> Option<Verdict> {
-        self.0.get(&header.stamp()).copied()
+        self.verdicts.get(&header.stamp()).copied()
+    }
+
+    /// A longer chain may have retired the keys that showed it.
+    pub(crate) fn outcome(&self, header: &Header, charter: &Charter) -> Option<Final> {
+        self.outcomes.get(&(header.stamp(), charter.version())).copied()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{MemberId, Part};
-    use ledgerline_samples::{charter, payment};
+    use ledgerline_protocol::{Decision, MemberId, Relayed, ReplicaId, Seat, Statement};
+    use ledgerline_samples::{amendment, charter, mac_keys, next_terms, payment, proposal};
 
     use super::*;
+
+    fn keys_of(replica: ReplicaId) -> Arc<MacKeys> {
+        Arc::new(mac_keys(replica).following(charter().clone()))
+    }
+
+    #[test]
+    fn an_outcome_takes_good_macs_and_lapses_when_the_chain_of_charters_grows() {
+        let header = payment().header;
+        let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
+        let macs = header.replicas().map(|by| (by, keys_of(by).macs(&header, &statement)[0]));
+        let evidence = Relayed { statement, macs: macs.collect(), slow: Vec::new() };
+        let decide = Request::DecideRelayed { header: header.clone(), evidence, part: None }.into();
+        let screened = |place| {
+            let me = header.replicas().nth(place).unwrap();
+            let screen = Screen { charter: charter().clone(), mac_keys: keys_of(me) };
+            screen.check([(Address::Replica(me), &decide)])
+        };
+        let longer = charter().amended(amendment(proposal(next_terms()))).unwrap();
+        assert!(screened(0).outcome(&header, charter()).is_some());
+        assert!(screened(0).outcome(&header, &longer).is_none());
+        assert!(screened(1).outcome(&header, charter()).is_none());
+    }
 
     #[test]
     fn there_is_a_verdict_only_on_the_part_that_a_header_names_and_from_its_author() {
         let (header, parts) = (payment().header, payment().parts);
         let [(shard, named), (_, other), ..] = &parts[..] else { panic!("it crosses shards") };
-        let screen = Screen { charter: charter().clone(), shard: *shard };
+        let screen = Screen {
+            charter: charter().clone(),
+            mac_keys: keys_of(shard.replica(Seat::wrapping(0))),
+        };
         let screened = |member, part: &Arc<Part>| {
             let prepare =
                 Request::Prepare { header: header.clone(), part: part.clone(), slow: false };

@@ -53,9 +53,9 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Checks parts as this replica would, under the chain of charters that it has now.
+    /// Checks requests as this replica would, under the chain of charters that it has now.
     pub fn screen(&self) -> Screen {
-        Screen { charter: self.cx.charter.clone(), shard: self.cx.me.shard }
+        Screen { charter: self.cx.charter.clone(), mac_keys: self.cx.mac_keys.clone() }
     }
 
     /// Spares the next [`step`](Self::step) the checks that our [`screen`](Self::screen) has made.

@@ -148,7 +148,8 @@ impl Transactions {
         if !self.wants_outcome(cx, header) {
             return;
         }
-        let outcome = match evidence.decides(header, &cx.mac_keys) {
+        let screened = cx.screened.outcome(header, &cx.charter);
+        let outcome = match screened.map_or_else(|| evidence.decides(header, &cx.mac_keys), Ok) {
             Ok(outcome) => outcome,
             Err(signers) => return complain(cx, from, header, signers),
         };
