@@ -34,9 +34,10 @@ const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 const BUSY_FROM: f64 = 8_000.0;
 const SPARE_BELOW: f64 = 0.45;
 
-/// The least time from one tick to the next while the stages run side by side. Each costs a sync, a
-/// signature for clients to verify, and a packet for each of them.
-const SHORTEST_BEAT: Duration = Duration::from_millis(4);
+/// While the stages run side by side, ticks are this far apart at so many messages a second, and closer
+/// in proportion at fewer. Each costs a sync, a signature, and a packet for each client that it answers.
+const LONGEST_BEAT: Duration = Duration::from_millis(8);
+const LONGEST_BEAT_FROM: f64 = 24_000.0;
 
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
@@ -228,7 +229,8 @@ impl Server {
                 return Ok(Messages::new());
             }
             self.tick_ended(began, life);
-            rest_until(began + SHORTEST_BEAT);
+            let fullness = (self.cadence.messages_per_s() / LONGEST_BEAT_FROM).min(1.0);
+            rest_until(began + LONGEST_BEAT.mul_f64(fullness));
         }
     }
 
