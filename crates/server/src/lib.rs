@@ -10,6 +10,7 @@ mod config;
 mod disk;
 mod error;
 mod intercept;
+mod load;
 mod memory;
 mod metrics;
 mod monitor;

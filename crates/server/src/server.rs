@@ -12,6 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
 use crate::disk::{Disk, longest_chain};
+use crate::load::Load;
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
 use crate::network::{Messages, Network};
@@ -29,10 +30,15 @@ const LONGEST_TICK: Duration = Duration::from_millis(20);
 /// A shorter one would cost a wake-up, and gather nothing.
 const NEGLIGIBLE_REST: Duration = Duration::from_micros(500);
 
-/// The stages part from this many messages a second, if the [`Cadence::pressure`] is below this. They
-/// join again at half of the rate, or at twice the pressure.
-const BUSY_FROM: f64 = 8_000.0;
-const SPARE_BELOW: f64 = 0.45;
+/// When the stages part, and when they join again.
+const PARTING: Threshold = Threshold { messages_per_s: 8_000.0, load: 0.75 };
+const JOINING: Threshold = Threshold { messages_per_s: 4_000.0, load: 0.9 };
+
+/// More messages than this are worth more threads, while the machine's [`Load`] is less than this.
+struct Threshold {
+    messages_per_s: f64,
+    load: f64,
+}
 
 /// While the stages run side by side, ticks are this far apart at so many messages a second, and closer
 /// in proportion at fewer. Each costs a sync, a signature, and a packet for each client that it answers.
@@ -68,7 +74,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
-    let mut server = Server { config, mac_keys, disk, metrics, read_log, stop, cadence };
+    let mut server =
+        Server { config, mac_keys, disk, metrics, read_log, stop, cadence, load: Load::new() };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -91,6 +98,7 @@ struct Server {
     read_log: Option<ReadLog>,
     stop: StopSignal,
     cadence: Cadence,
+    load: Load,
 }
 
 /// What lasts from one start of the replica to the next.
@@ -189,7 +197,8 @@ impl Server {
             tracing::info!("stopping, as it was told to");
             return Ok(Some(Ending::Stopped));
         }
-        if self.is_busy(1.0) && !life.replica.is_retired() && !self.stop.has_come() {
+        if self.wants_threads(PARTING, began) && !life.replica.is_retired() && !self.stop.has_come()
+        {
             let screen = life.replica.screen();
             let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
             network.put_back(left);
@@ -213,7 +222,7 @@ impl Server {
             // Before the clock is read, so that no message is judged by a time before it came.
             stages.collect(&mut batch);
             let (began, now) = (Instant::now(), life.clock.now());
-            if !self.is_busy(2.0)
+            if !self.wants_threads(JOINING, began)
                 || self.stop.has_come()
                 || life.clock.stepped_back().is_some()
                 || life.versions(now) != governed
@@ -234,10 +243,12 @@ impl Server {
         }
     }
 
-    /// Whether the stages should run side by side, by limits that are so many times as lax.
-    fn is_busy(&self, slack: f64) -> bool {
-        self.cadence.messages_per_s() * slack >= BUSY_FROM
-            && self.cadence.pressure() < SPARE_BELOW * slack
+    fn wants_threads(
+        &mut self,
+        Threshold { messages_per_s, load }: Threshold,
+        now: Instant,
+    ) -> bool {
+        self.cadence.messages_per_s() > messages_per_s && self.load.share(now) < load
     }
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {

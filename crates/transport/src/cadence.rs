@@ -106,11 +106,6 @@ impl Cadence {
         self.by_wait
     }
 
-    /// How short the machine is of processors, from 0 to 1.
-    pub fn pressure(&self) -> f64 {
-        self.by_wait.div_duration_f64(self.longest)
-    }
-
     pub fn messages_per_s(&self) -> f64 {
         self.by_rate.div_duration_f64(PERIOD_PER_RATE)
     }
