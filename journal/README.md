@@ -35,6 +35,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Where each microsecond goes](where-the-time-goes.md)
 - [Three stages side by side](pipeline.md)
 - [Taking pure work off the thread that votes](screening.md)
+- [Less work for each part](less-for-each-part.md)
 - [The benchmark across hosts](fleet.md)
 - [Verifying from tables, with arithmetic of our own](curve.md)
 - [A hundred processes on one machine](sharing-one-machine.md)
