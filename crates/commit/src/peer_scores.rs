@@ -99,6 +99,7 @@ struct Score {
     out: bool,
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
+    heard_at: Timestamp,
     lapses: u8,
     /// The vote by which it is being judged, if that has yet to come.
     awaited: Option<TransactionId>,
@@ -216,9 +217,9 @@ impl PeerScores {
         self.score(replica).out = !up;
     }
 
-    pub fn heard(&mut self, replica: ReplicaId, reply: &Reply) {
+    pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
         let score = self.score(replica);
-        score.probes = None;
+        (score.probes, score.heard_at) = (None, now);
         score.out = match reply {
             Reply::Refused { refusal, .. } => *refusal == Refusal::NotReady,
             Reply::Health { health, .. } => health.phase != Phase::Serving,
@@ -234,9 +235,12 @@ impl PeerScores {
         }
     }
 
-    /// Notes that a request to `replica` has timed out.
+    /// Notes that a request to `replica` has timed out. One that has answered others meanwhile is only
+    /// busy, and to take it for absent would give its shard slow votes and second rounds to do.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
-        self.score(replica).probes.get_or_insert(0);
+        if now.since(self.score(replica).heard_at) >= self.retry_after(replica.shard, 0) {
+            self.score(replica).probes.get_or_insert(0);
+        }
         self.need(replica.shard, now);
     }
 

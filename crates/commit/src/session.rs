@@ -342,7 +342,7 @@ impl Session {
             return self.hear_of_charter(from, reply);
         }
         if !self.may_only_lag(&reply) {
-            self.scores.heard(from, &reply);
+            self.scores.heard(from, &reply, self.last_step);
         }
         // A complaint about an outcome's MACs comes when its task is over.
         if let Reply::Garbled { id, signers } = &reply {

@@ -231,3 +231,19 @@ fn a_replica_that_has_yet_to_reach_a_seal_is_not_taken_to_be_out_of_service() {
         assert!(is_reachable_after_refusing(&query, true));
     }
 }
+
+#[test]
+fn replicas_that_are_late_with_one_vote_are_not_taken_for_absent_while_they_answer_others() {
+    for answers_others in [false, true] {
+        let mut script = Script::author();
+        script.run(60);
+        script.step();
+        if answers_others {
+            script.say(0, &ALL, |_| Reply::Parked { tag: 1 });
+        }
+        script.run(60);
+        script.commit_another();
+        let slow = script.asked(0, |it| matches!(it, Request::Prepare { slow: true, .. }));
+        assert_eq!(slow.is_empty(), answers_others);
+    }
+}
