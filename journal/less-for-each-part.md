@@ -63,6 +63,9 @@ transaction has 9.4. *Before* is beb9341. *After* is 31a4d05, and has the store'
 
 Sockets, TLS, the log and RocksDB come to 48 µs. So 30 is out of reach at this rate on this machine, even with a state machine that costs nothing.
 
+With the three stages side by side, on one shard, the thread that votes spent 29% of its time on applying epochs, 23% on votes, 21% on fetching ahead and 11% on outcomes. That is
+one short profile. Freeing old parts was 4% of that thread, so it was not moved to another.
+
 ## What we got wrong
 
 **We took the profile to name the code that was slow.** It mostly names the code that next has to wait for memory. Decoding a stamp showed as 0.7% of a replica, and
