@@ -24,6 +24,11 @@ const BLOB_BYTES: u64 = 512;
 /// half as often. Merging begins at this many sorted runs, each of which is a filter for a read to ask.
 const SORTED_RUNS: i32 = 8;
 
+/// A merge that copies documents can take hours. Its dozen runs count against these limits all that
+/// time, beside a dozen new ones, and writes must not be slowed for that.
+const RUNS_THAT_SLOW_WRITES: i32 = 32;
+const RUNS_THAT_STOP_WRITES: i32 = 48;
+
 /// One flush and two merges, so that small runs do not pile up while the largest is rewritten.
 const BACKGROUND_JOBS: i32 = 3;
 
@@ -72,6 +77,8 @@ pub fn options(removal: Duration) -> (Options, Cache) {
 
     options.set_compaction_style(DBCompactionStyle::Universal);
     options.set_level_zero_file_num_compaction_trigger(SORTED_RUNS);
+    options.set_level_zero_slowdown_writes_trigger(RUNS_THAT_SLOW_WRITES);
+    options.set_level_zero_stop_writes_trigger(RUNS_THAT_STOP_WRITES);
     options.set_max_background_jobs(BACKGROUND_JOBS);
     options.set_max_file_opening_threads(1);
     options.set_max_open_files(open_files());
