@@ -285,7 +285,7 @@ impl Store for RocksStore {
         let fetching = Arc::new(Fetching::new(keys, room_bytes));
         let (database, shared) = (Arc::clone(&self.database), Arc::clone(&fetching));
         let read = move || shared.read_with(|key| database.get_newest(key));
-        (0..readers).for_each(|_| self.row_readers.run(read.clone()));
+        self.row_readers.run(std::iter::repeat_n(read.clone(), readers));
         Box::new(move || {
             read();
             fetching.finish()
@@ -294,7 +294,7 @@ impl Store for RocksStore {
 
     fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
         let pinned = self.pinned(at);
-        self.background_readers.run(move || read(&*pinned));
+        self.background_readers.run([move || read(&*pinned)]);
     }
 
     fn write(&mut self, changes: Vec<Change>) {

@@ -31,7 +31,11 @@ impl Shared {
         let waited = self.changed.wait_while(state, |it| it.jobs.is_empty() && !it.is_closed);
         let mut state = waited.unwrap_or_else(PoisonError::into_inner);
         state.idle -= 1;
-        state.jobs.pop_front()
+        let (job, left) = (state.jobs.pop_front(), state.jobs.len());
+        drop(state);
+        // Waking a thread takes microseconds, so the tick wakes one, and each that wakes two more.
+        (0..left.min(2)).for_each(|_| self.changed.notify_one());
+        job
     }
 }
 
@@ -46,19 +50,17 @@ impl Readers {
         Readers { name, most, shared: Arc::default() }
     }
 
-    /// If no thread can be had at all, the caller does the job itself.
-    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+    /// If no thread can be had at all, the caller does the jobs itself.
+    pub fn run(&self, jobs: impl IntoIterator<Item = impl FnOnce() + Send + 'static>) {
         let mut state = self.shared.lock();
-        if state.idle <= state.jobs.len() && state.threads.len() < self.most {
-            let shared = Arc::clone(&self.shared);
-            let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
-            state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(work));
+        for job in jobs {
+            if state.idle <= state.jobs.len() && state.threads.len() < self.most {
+                let shared = Arc::clone(&self.shared);
+                let work = move || std::iter::from_fn(|| shared.next_job()).for_each(|job| job());
+                state.threads.extend(thread::Builder::new().name(self.name.into()).spawn(work));
+            }
+            if state.threads.is_empty() { job() } else { state.jobs.push_back(Box::new(job)) }
         }
-        if state.threads.is_empty() {
-            drop(state);
-            return job();
-        }
-        state.jobs.push_back(Box::new(job));
         drop(state);
         self.shared.changed.notify_one();
     }
