@@ -72,6 +72,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Data that is not in memory](cold-data.md)
 - [Taking the store off the thread that votes](off-the-voting-thread.md)
 - [Where a transaction's bytes go, and how a document leaves the disk](disk-bytes.md)
+- [Making the store cheaper: sorted runs, tiers and outlines](sorted-runs.md)
 - [What a client waits for, and what it does about a hot record](client.md)
 - [The gateway and the console](gateway.md)
 - [A gateway that can face a network](facing-a-network.md)

@@ -1,7 +1,7 @@
 # Where a transaction's bytes go, and how a document leaves the disk
 
 **The aim** was 18 KB written for each Harbor transaction, over all replicas. One machine's disk takes 540 to 700 MB/s, so at 30,000 a
-second the bytes are a limit as much as the processors are. **We missed it.**
+second the bytes are a limit as much as the processors are. **We missed it**, and [again later](sorted-runs.md#why-18-kb-is-out-of-reach).
 
 | `bench --shards 1 --rate 1500 --seconds 25 --liars silent`, both at once on a busy machine | f915653 | 0ad3dde |
 |---|---|---|
