@@ -21,6 +21,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [A feed that is cut on demand](change-feed.md)
 - [Backup, audit and formats](backup-and-audit.md)
 - [Giving the replica rooms](replica-layout.md)
+- [Quotas that add up](long-ticks.md)
 
 ## Speed, in the order in which the bottleneck moved
 

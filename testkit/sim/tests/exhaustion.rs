@@ -1,17 +1,18 @@
-//! One member tries to use up a replica's memory or time with requests that cost it little.
+//! One member, or a crowd, tries to use up a replica's memory or time with requests that cost it little.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Appeal, Certificate, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header, Item,
-    Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
+    Appeal, Certificate, Check, Contents, Contradiction, Decision, Draft, Epoch, Evidence, Header,
+    Item, Justification, Key, KeyRange, MemberId, Part, Peer, Position, Query, Reason, Refusal,
     ReplicaId, Reply, Request, Scan, SealedIds, ShardId, Signed, Statement, Submission, Target,
-    Timestamp, Value, Version, Write, limits,
+    Timestamp, Value, Version, Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw, replica};
+use ledgerline_sim::{Setup, World, client, ms, raw, replica};
 
 const HONEST: MemberId = MemberId(6);
 const HOSTILE: MemberId = MemberId(7);
@@ -35,22 +36,23 @@ fn save(world: &mut World, author: MemberId, draft: &Draft) {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
+fn is_throttled(reply: &Reply) -> bool {
+    matches!(
+        reply,
+        Reply::Refused { refusal: Refusal::Throttled, .. }
+            | Reply::Signed { reason: Some(Reason::Throttled), .. }
+    )
+}
+
 /// Sends one replica all the requests at once, and counts the replies that turn one away.
 fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
     let seen = world.inbox(raw(HOSTILE)).len();
     requests.into_iter().for_each(|request| world.send(raw(HOSTILE), replica(0, 0), request));
     world.run_for(ms(20));
-    let is_throttled = |reply: &&Reply| {
-        matches!(
-            reply,
-            Reply::Refused { refusal: Refusal::Throttled, .. }
-                | Reply::Signed { reason: Some(Reason::Throttled), .. }
-        )
-    };
     world.inbox(raw(HOSTILE))[seen..]
         .iter()
         .filter_map(|it| it.reply())
-        .filter(is_throttled)
+        .filter(|it| is_throttled(it))
         .count()
 }
 
@@ -74,6 +76,126 @@ fn checking_a_members_reads_is_work_that_it_pays_for() {
         save(&mut world, HONEST, &Draft { reads, ..Draft::default() });
         world.settle();
     }
+}
+
+fn crowd() -> impl Iterator<Item = MemberId> + Clone {
+    (8..110).map(MemberId)
+}
+
+fn crowded_world() -> World {
+    World::new(Setup { members: 110, ..Setup::default() })
+}
+
+fn reading(keys: impl Iterator<Item = Key>) -> Draft {
+    Draft { reads: keys.map(|key| (key, Version::Absent)).collect(), ..Draft::default() }
+}
+
+/// Scans of a range that holds no record, and 20,000 keys that committed transactions have read.
+fn dear_scans(world: &mut World) -> Draft {
+    for thousand in 0..20 {
+        save(world, HOSTILE, &reading((1_000 * thousand..).take(1_000).map(key)));
+    }
+    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[]) };
+    Draft { scans: vec![scan; limits::PART_SCANS], ..Draft::default() }
+}
+
+/// Each of the crowd sends one replica so many requests, all for one tick, and then an honest member
+/// reads. Counts those that were worked on.
+fn served_to_a_crowd(
+    world: &mut World,
+    each: usize,
+    request: impl Fn(&mut World, MemberId) -> Request,
+) -> usize {
+    for member in crowd().flat_map(|member| vec![member; each]) {
+        let request = request(world, member);
+        world.send(raw(member), replica(0, 0), request);
+    }
+    let query = Query { target: Target::Key("rec/r0/other/1".into()), at: None };
+    let replies =
+        world.ask(raw(HONEST), replica(0, 0), Request::Read { tag: 0, query, full: true });
+    assert!(matches!(replies[..], [Reply::Answer { .. }]), "{replies:?}");
+    let replies = crowd().flat_map(|member| world.inbox(raw(member))).filter_map(|it| it.reply());
+    replies.filter(|reply| !is_throttled(reply)).count()
+}
+
+#[test]
+fn attack_48_a_crowd_makes_a_tick_long_with_scans() {
+    let mut world = crowded_world();
+    let scans = dear_scans(&mut world);
+    let served = served_to_a_crowd(&mut world, 2, |world, by| prepare(world.build(by, &scans)));
+    assert!((1..10).contains(&served), "{served} parts");
+
+    let mut world = crowded_world();
+    let scans = dear_scans(&mut world).scans;
+    let check = Arc::new(Check { at: world.now(), scans, ..Check::default() });
+    let request = Request::Check { tag: 0, round: 0, check };
+    let served = served_to_a_crowd(&mut world, 2, |_, _| request.clone());
+    assert!((1..10).contains(&served), "{served} checks");
+
+    let mut world = crowded_world();
+    let range = dear_scans(&mut world).scans.remove(0).range.into();
+    let query = Query { target: Target::Range { range, limit: 1 }, at: None };
+    let request = Request::Read { tag: 0, query, full: false };
+    let served = served_to_a_crowd(&mut world, 8, |_, _| request.clone());
+    assert!((1..110).contains(&served), "{served} reads");
+}
+
+#[test]
+fn attack_48_a_crowd_makes_a_tick_long_with_large_values() {
+    let mut world = crowded_world();
+    save(&mut world, HONEST, &writing([key(0)], &put_largest()));
+    world.run_until_sealed(world.now());
+    let query = Query { target: Target::Key(key(0)), at: None };
+    let request = Request::Read { tag: 0, query, full: false };
+    let served = served_to_a_crowd(&mut world, 8, |_, _| request.clone());
+    assert!((102..200).contains(&served), "{served}");
+}
+
+/// Each of the writes would otherwise pass every reader's lock on every key, whenever it was judged.
+#[test]
+fn attack_48_large_writes_queue_behind_a_crowds_large_reads() {
+    let mut world = crowded_world();
+    let keys = || (0..1_000).map(key);
+    let (reader, writer) = (reading(keys()), writing(keys(), &Write::Put("".into())));
+    let read = |world: &mut World, members: Range<u16>| {
+        for member in members.map(MemberId) {
+            let request = prepare(world.build(member, &reader));
+            ShardId(0).replicas().for_each(|to| world.send(raw(member), to, request.clone()));
+        }
+        world.run_for(ms(5));
+    };
+    read(&mut world, 8..28);
+    let (began, mut attempts) = (world.now(), 0);
+    loop {
+        let attempt = world.build(HONEST, &writer);
+        attempts += 1;
+        if let Done::Committed { .. } = world.commit(&attempt) {
+            break;
+        }
+        assert_eq!(world.count(replica(0, 0), Event::Swamped), attempts);
+        assert!(world.now() < began + ms(2_000), "it is starved");
+        world.run_for(ms(200));
+        read(&mut world, 28..48);
+    }
+    assert!(attempts > 1);
+    world.settle();
+}
+
+#[test]
+fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
+    let mut world = crowded_world();
+    let scans = dear_scans(&mut world);
+    world.hold_if(|packet| packet.from != client(HONEST) && packet.request().is_some());
+    let holder = world.put(HOSTILE, key(0).as_str(), "in the way of the scans");
+    world.prepare(&holder, ShardId(0).replicas());
+    for member in crowd().take(20) {
+        let waiter = prepare(world.build(member, &scans));
+        ShardId(0).replicas().for_each(|to| world.send(raw(member), to, waiter.clone()));
+        world.run_for(ms(1));
+        let key = format!("rec/r0/other/{}", member.0).into();
+        save(&mut world, HONEST, &writing([key], &Write::Delete));
+    }
+    assert!(world.count(replica(0, 0), Event::Waited) >= 20);
 }
 
 #[test]

@@ -52,6 +52,8 @@ events! {
     Stalled "stalled",
     /// Could not finish a transaction, and stopped anyone from waiting for it.
     Stuck "stuck",
+    /// Voted abort on a part that would have met too many locks.
+    Swamped "swamped",
     ReadParked "read_parked",
     /// Answered the first in line of those who want to update a record.
     TurnGiven "turn_given",

@@ -6,8 +6,8 @@ use foldhash::HashMap;
 use ledgerline_protocol::{Party, Peer, Timestamp};
 
 use super::limits::{
-    BATCHED, FORGERIES, FREE_CHECKING_BYTES, MEMBER_UNKNOWNS, PEER_SIGNATURES, READING,
-    REPLICA_UNKNOWNS, Rate,
+    BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, LONG_TICK_BYTES, MEMBER_UNKNOWNS,
+    PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
 };
 
 /// Each party has a bucket for each of these.
@@ -44,6 +44,11 @@ impl Work {
         }
     }
 
+    /// Members are many, so their quotas add up to far more than a tick can do.
+    fn is_of_the_crowd(self, party: Party) -> bool {
+        matches!((self, party), (Work::Reading | Work::Checking, Party::Member(_)))
+    }
+
     fn rate(self, party: Party) -> Rate {
         match (self, party) {
             (Work::Reading | Work::Checking, _) => READING,
@@ -58,24 +63,37 @@ impl Work {
     }
 }
 
-/// Each bucket is kept as the time by which all that was spent will have been earned.
 #[derive(Default)]
-pub(super) struct Buckets(HashMap<(Party, Work), Timestamp>);
+pub(super) struct Buckets {
+    /// Each is kept as the time by which all that was spent will have been earned.
+    earned_by: HashMap<(Party, Work), Timestamp>,
+    /// The latest tick, and the bytes that it has read for all members together.
+    tick: (Timestamp, u64),
+}
 
 impl Buckets {
     pub fn is_open(&self, party: Party, work: Work, now: Timestamp) -> bool {
-        !self.owes(party, work, now + work.rate(party).burst)
+        let is_short = work.is_of_the_crowd(party) && self.is_tick_long(now);
+        let burst = if is_short { BURST_IN_LONG_TICK } else { work.rate(party).burst };
+        !self.owes(party, work, now + burst)
+    }
+
+    pub fn is_tick_long(&self, now: Timestamp) -> bool {
+        self.tick.0 == now && self.tick.1 > LONG_TICK_BYTES
     }
 
     pub fn owes(&self, party: Party, work: Work, now: Timestamp) -> bool {
-        self.0.get(&(party, work)).is_some_and(|earned_by| *earned_by > now)
+        self.earned_by.get(&(party, work)).is_some_and(|earned_by| *earned_by > now)
     }
 
     pub fn spend(&mut self, party: Party, work: Work, amount: u64, now: Timestamp) {
         if amount > if work == Work::Checking { FREE_CHECKING_BYTES } else { 0 } {
-            let earned_by = self.0.entry((party, work)).or_default();
+            let earned_by = self.earned_by.entry((party, work)).or_default();
             let takes = Duration::from_micros(amount * 1_000_000 / work.rate(party).per_s);
             *earned_by = now.max(*earned_by) + takes;
+            if work.is_of_the_crowd(party) {
+                self.tick = (now, amount + if self.tick.0 == now { self.tick.1 } else { 0 });
+            }
         }
     }
 }

@@ -99,6 +99,16 @@ pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 pub(super) const MEMBER_UNKNOWNS: Rate = rate(200, 5_000);
 pub(super) const REPLICA_UNKNOWNS: Rate = rate(2_000, 5_000);
 
+/// Once a tick has read so much for members, it begins on no more ranges, and each member's burst
+/// shrinks to this.
+pub(super) const LONG_TICK_BYTES: u64 = 64 << 20;
+pub(super) const BURST_IN_LONG_TICK: Duration = Duration::from_millis(2);
+
+/// A part with more keys than the first may meet no more undecided locks on them than the second.
+/// Otherwise a crowd's readers and writers would cost their product.
+pub(super) const FEW_KEYS: usize = 16;
+pub(super) const LOCKS_MET: usize = 16_384;
+
 /// Checking a part is free up to this much, which costs no more than the rest of a vote.
 pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
 

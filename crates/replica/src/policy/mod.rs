@@ -32,9 +32,9 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, PATIENT_ROUND_TRIPS,
-    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
-    WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, FEW_KEYS, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LOCKS_MET,
+    PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -149,11 +149,16 @@ impl Policy {
         Some(Tab { slots, ..Tab::default() })
     }
 
-    /// Objects if the author's parts have lately been too dear to check.
-    pub fn check(&self, author: Party, now: Timestamp) -> Result<(), Objection> {
-        self.may(author, Work::Checking, now)
+    /// Objects if the author's parts have lately been too dear to check, or this one may be.
+    pub fn check(&self, author: Party, part: &Part, now: Timestamp) -> Result<(), Objection> {
+        (self.may(author, Work::Checking, now) && (part.scans.is_empty() || self.may_scan(now)))
             .then_some(())
             .ok_or(Objection::Abort(Reason::Throttled))
+    }
+
+    /// Whether a part, which would meet so many `locks`, is to be turned away without looking at them.
+    pub fn is_swamped(&self, part: &Part, locks: impl FnOnce() -> usize) -> bool {
+        part.items.len() > FEW_KEYS && locks() > LOCKS_MET
     }
 
     /// A part may hold no key, nor queue for one, until it has a slot in its author's windows.
@@ -387,6 +392,11 @@ impl Policy {
 
     pub fn may(&self, party: Party, work: Work, now: Timestamp) -> bool {
         self.buckets.is_open(party, work, now)
+    }
+
+    /// What a range costs shows only afterwards, and may be a member's whole burst.
+    pub fn may_scan(&self, now: Timestamp) -> bool {
+        !self.buckets.is_tick_long(now)
     }
 
     pub fn spend(&mut self, party: Party, work: Work, amount: usize, now: Timestamp) {

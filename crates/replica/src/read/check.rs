@@ -151,6 +151,9 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;
+    if !check.scans.is_empty() && !cx.policy.may_scan(cx.now) {
+        return Err(Refusal::Throttled);
+    }
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));
     let is_counter = |key| cx.charter.locate(key).is_ok_and(|it| it.kind().is_counter());
     if !check.counters.iter().all(|key| !check.is_sealed && is_counter(key)) {

@@ -327,6 +327,11 @@ impl Reads {
             });
         }
         cx.require_work_budget(read.from)?;
+        if matches!(target, Target::Range { .. } | Target::Changes(_))
+            && !cx.policy.may_scan(cx.now)
+        {
+            return Err(Refusal::Throttled);
+        }
         let answer = match target {
             Target::Counter { key, at: time } if at.is_none() => {
                 Answer::Entry(cx.ledger.counter_at(key, *time))

@@ -74,9 +74,10 @@ impl Locks {
             // Adding its lock, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
             let within = self.keys_in(&scan.range).inspect(|_| self.pass(1));
-            within
-                .filter_map(|key| self.on(key))
-                .for_each(|on| on.conflicts(Access::Read, &mut visit));
+            for on in within.filter_map(|key| self.on(key)) {
+                self.pass(on.count(Access::Read));
+                on.conflicts(Access::Read, &mut visit);
+            }
         }
         for (key, _) in part.writes().filter(|_| !self.ranges.is_empty()) {
             let locks = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
@@ -84,6 +85,11 @@ impl Locks {
                 locks.inspect(|_| self.pass(1)).filter(|(range, ..)| range.contains(key.as_str()));
             covering.for_each(|(_, other, lock)| visit(*other, Access::Read, *lock));
         }
+    }
+
+    /// How many of those are undecided, and on keys that several parts use. It visits none.
+    pub fn count(&self, part: &Part) -> usize {
+        part.items.iter().filter_map(|item| Some(self.on(&item.key)?.count(item.access()))).sum()
     }
 
     /// The worst of them for the voting rules.

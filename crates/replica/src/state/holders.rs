@@ -104,6 +104,13 @@ impl<'a> OnKey<'a> {
         }
     }
 
+    /// How many undecided locks conflict with `mine`, if the key is shared.
+    pub fn count(self, mine: Access) -> usize {
+        let kinds = ACCESSES.into_iter().filter(|theirs| mine.conflicts_with(*theirs));
+        self.shared()
+            .map_or(0, |it| kinds.map(|kind| it.locks[kind as usize].undecided.len()).sum())
+    }
+
     pub fn undecided(self, access: Access) -> impl Iterator<Item = (Stamp, Lock)> {
         let is_one = |(holder, item): &(&Holder, &Item)| {
             holder.lock != Lock::Committed && item.access() == access

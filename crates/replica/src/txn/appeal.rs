@@ -71,6 +71,10 @@ impl Appeals {
         are_all
     }
 
+    pub fn count_locks(&self, part: &Part) -> usize {
+        self.keys.count(part)
+    }
+
     pub fn end(&mut self, stamp: Stamp) {
         if let Some(Case { entry: Some((part, mut handle)), .. }) = self.open.remove(&stamp) {
             self.keys.change(stamp, &part, &mut handle, Lock::Prepared, Lock::None);

@@ -163,14 +163,16 @@ impl Transactions {
     pub(super) fn answer_with_vote(&mut self, cx: &mut Context, to: Address, header: &Header) {
         let transaction = self.load_or_add(cx, header);
         let (vote, outcome) = (transaction.state.vote(), transaction.outcome_statement());
-        // Who is asking may decide whether a part may go on waiting.
-        let is_waiting = transaction.pending.is_held_back || transaction.lock == Lock::Queued;
-        let is_urged = is_waiting && matches!(to, Address::Replica(_));
-        let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_urged;
+        let askers = transaction.pending.vote_askers.len();
         match vote {
             Some(vote) => cx.send_vote(to, header, vote),
             None => add_asker(&mut transaction.pending.vote_askers, to),
         }
+        // Who is asking may decide whether a part may go on waiting. How often does not.
+        let is_waiting = transaction.pending.is_held_back || transaction.lock == Lock::Queued;
+        let is_new = transaction.pending.vote_askers.len() > askers;
+        let is_urged = is_waiting && is_new && matches!(to, Address::Replica(_));
+        let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_urged;
         if transaction.state.has_late_vote() {
             cx.send_vote(to, header, Vote::Slow);
         }
@@ -283,6 +285,12 @@ impl Transactions {
         if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
         }
+        let locks = || cx.ledger.locks().count(part) + self.appeals.count_locks(part);
+        if cx.policy.is_swamped(part, locks) {
+            cx.events.note(Event::Swamped);
+            keep_place(cx, header, part);
+            return abort(Reason::Overtaken);
+        }
         // It might be prepared where the appealed one needs a late vote, and wait here for that one.
         let appealed = self.appeals.rival_of(stamp, part);
         if let Some(appealed) = appealed
@@ -295,7 +303,7 @@ impl Transactions {
             .let_add(stamp, part, cx.clock)
             .inspect_err(|_| self.say_blocked(cx, header, None))?;
         let pending = &mut self.load_or_add(cx, header).pending;
-        cx.policy.check(author, cx.now)?;
+        cx.policy.check(author, part, cx.now)?;
         cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;
 
         let awaited = pending.awaited_writer;
@@ -334,7 +342,7 @@ impl Transactions {
             .charter_record()
             .map_or_else(|| part.rule_work_bytes(&cx.charter), |_| CHANGE_WORK_BYTES);
         if work_bytes > 0 {
-            cx.policy.check(author, cx.now)?;
+            cx.policy.check(author, part, cx.now)?;
             cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
         }
         Ok(*kept.insert(Verdict::of(&cx.charter, cx.me.shard, header, part)))

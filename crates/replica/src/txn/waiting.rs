@@ -8,7 +8,7 @@ use super::Transactions;
 use super::prepare::freshness;
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::Objection;
+use crate::policy::{Objection, Work};
 use crate::safety::vote_rules::{self, Freshness, Lock, Obstacle, Ruling, Vote};
 
 /// What the locks that conflict with a part come to.
@@ -40,7 +40,7 @@ impl Rivals {
 
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
 pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
-    let may_check = cx.policy.check(Party::Member(header.author()), cx.now).is_ok();
+    let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
     if may_check && freshness(cx, part) == Freshness::Current {
         cx.policy.reservations(cx.now).reserve(header.author(), part, cx.now);
     }
@@ -129,11 +129,16 @@ impl Transactions {
     /// Those before a part may be many, and must not be finished one after another. Most of them are
     /// honest and about to be decided, so each is left alone until it has stalled.
     fn hasten_all_before(&mut self, cx: &mut Context, stamp: Stamp) {
-        let Some(part) = &self.table[&stamp].part else { return };
+        let known = &self.table[&stamp];
+        let Some(part) = &known.part else { return };
         let mut holders = Vec::new();
         cx.ledger.locks().conflicts(part, |other, _, lock| {
             holders.extend((lock == Lock::Prepared).then_some(other));
         });
+        let work_bytes = cx.ledger.locks().take_work_bytes();
+        cx.policy.spend(Party::Member(known.header.author()), Work::Checking, work_bytes, cx.now);
+        holders.sort_unstable();
+        holders.dedup();
         for holder in holders {
             let stalls_at = cx.policy.stalls_at(holder, cx.now, cx.clock);
             self.hasten_from(cx, holder, true, stalls_at);
