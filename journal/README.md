@@ -37,6 +37,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Three stages side by side](pipeline.md)
 - [Taking pure work off the thread that votes](screening.md)
 - [Less work for each part](less-for-each-part.md)
+- [Letting the stages run freely](free-running-stages.md)
+- [Counting packets, and sending fewer](packets.md)
 - [The benchmark across hosts](fleet.md)
 - [Verifying from tables, with arithmetic of our own](curve.md)
 - [A hundred processes on one machine](sharing-one-machine.md)

@@ -54,6 +54,23 @@ hold the rate, while we were killing other clusters beside it. About 2% is withi
 Ed25519 is 19% of the clients' samples, the allocator 6%, all of `commit` 6%, and copying 5%. Before couriers the kernel was 33%. The allocator's
 hottest function spends 91% of its samples just after loading the next free block: a cache miss.
 
+## Batches in the client: what a second look found
+
+We meant to rebuild the client's path as we had the replica's. A profile of Harbor traffic on 4 shards, with whole call stacks, said not to.
+
+| share of a client's time | |
+|---|---|
+| verifying Ed25519, already in batches | 26% |
+| writing and reading sockets, with TLS | 26% |
+| building a transaction and checking its rules | 12% |
+| the session's state machines | 11% |
+| decoding, and encoding | 4% |
+| tokio, the application and the generator | the rest |
+
+The driver already takes all that has arrived, verifies it as one batch, and writes to each connection once. Encoding a part once for its six replicas would save under 1%.
+Splitting a draft was made cheaper (d55a022), and nothing else was worth a mechanism. A client that is busy shares its roots and its writes, and then spends 158 µs on a transaction of
+`--traffic one-member`. That is about 6,000 a second for its one task, so a member who sends more runs several clients, as the benchmark's members do.
+
 ## A hot record's queue in an outage
 
 Once, on a loaded machine, 200 updates of one record took 1,520 attempts instead of 400. We could not make that test fail again, in 39 runs that were

@@ -79,6 +79,7 @@ slow. That is not proven. [Three other causes were found](long-overload.md).
 effort on it: [three stages](pipeline.md), [screening](screening.md) and [fetching ahead](off-the-voting-thread.md). At 60,000 a second it was 71% busy, and the
 other two stages were hardly used. The delay was in the generators' network, which we had not made any lighter. The next design should send fewer packets, by having
 a client talk to fewer replicas, since [waiting for more to gather](pipeline.md#fewer-packets-by-waiting-built-and-removed) does not work.
+*That diagnosis was wrong: [the count of packets was](packets.md), and [the limit was the slowest machine of each shard](free-running-stages.md).*
 
 **Four of eight runs never began**, because their loading did not end. An insurer writes its offers 250 to a transaction, and hospitals on other hosts ask for those
 offers once a second until they are there. The insurers' transactions then conflicted for a minute on end. We infer that the readers overtook each attempt, but did not trace it.

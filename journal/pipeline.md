@@ -1,5 +1,7 @@
 # Three stages side by side
 
+*The stages no longer meet at the end of each beat: [they now run freely](free-running-stages.md).*
+
 **The problem.** A busy replica had one thread that stepped, encoded, synced and signed, and a second that did a part of the network's work.
 On machines of their own, the first was full while half of the processors were idle.
 
@@ -45,4 +47,4 @@ Single runs so near a collapse rank nothing. But there were only 5 to 15% fewer 
 for the same one. The collapses had another cause: fixed timers sent finishers after transactions whose authors were alive, which made ticks longer still. Those timers now
 scale with the measured round trip (c80180c, 85d571b).
 
-One part of the experiment stayed. Side by side a batch takes three beats, so the stages now part only when one thread is falling behind, and not whenever it is busy.
+Those counts of packets [were wrong](packets.md#we-had-counted-the-wrong-thing). One part of the experiment stayed. Side by side a batch takes three beats, so the stages now part only when one thread is falling behind, and not whenever it is busy.
