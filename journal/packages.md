@@ -26,3 +26,18 @@ Its one `RUN` line worked in the new Debian.
 test has a real Prometheus scrape a replica and a gateway, and asks it for every selector in the rules and every query in the dashboard.
 A counter's series begins with its first request, which `increase` does not see, so the rule for unknown outcomes also looks for
 a series that is new. Grafana was not to be had: its Python SDK reads the dashboard, but no one has seen it drawn.
+
+**An independent trial** used only the packages and the guides, with 837 files of its own. Odd delimiters, wrapped and padded lines, dependants,
+denials, corrections and bad claims all did as the guides say. A file of 3,600 claims, replacements and voids was killed three times, and then sent twice at once,
+while the mirror was killed nine times. The 2,674 claims that stood were each paid once, and the 835, the mirror and the account all said $2,133,688.47.
+Every 835 balanced, and pyx12 accepted the four that it was given. FHIR over TLS and the wheel worked. It did not try PostgreSQL or an issuer. It found:
+
+| | now |
+|---|---|
+| A replacement that brought a new `CLM01` did not take it. An original with that number was **billed and paid again** | The new number is noted like an original's |
+| A secondary claim for $180, of which the first plan had paid $140, was **paid $100.50 more** | A ruling shares out only what is left. To reject such claims would have left no way to bill them |
+| `--ack` could overwrite the 837 itself | It is refused |
+| `MUÑOZ` was `MU OZ` in the 835 | `MUNOZ` |
+| Several errors did not say which patient was looked for, or what to do | They do |
+
+A secondary claim that comes as FHIR is still priced as if no one had paid. A partial refund is still in no 835.

@@ -32,15 +32,24 @@ pub struct Bill {
     /// The digest of what it says, and of what the directory made of that.
     pub(crate) content: [u8; 32],
     pub(crate) purpose: Purpose,
+    /// What a replacement's billing system calls the claim from now on, if that is not its `name`.
+    pub(crate) alias: Option<Name>,
 }
 
-/// The ids are those that the earlier claim may have, the likeliest first. Whichever version of it is
+/// Each lists what the earlier claim may be, the likeliest first. Whichever version of it is
 /// named, it is the latest that is replaced or voided.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Purpose {
     Original,
-    Replace(Vec<u64>),
-    Void(Vec<u64>),
+    Replace(Vec<Earlier>),
+    Void(Vec<Earlier>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub(crate) enum Earlier {
+    Numbered(u64),
+    /// By a name or an alias that the hospital has noted.
+    Named(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -76,23 +85,38 @@ impl Bill {
         &self.submit.claim
     }
 
-    /// Where the hospital notes the content that it has sent under this name, and the id that came
+    /// Where the hospital notes the content that it has sent under a name, and the id that came
     /// of it. The claim's own key would not do, since it changes with the patient and the insurer.
-    fn note_key(&self) -> Key {
-        let (hospital, name) = (&self.id().provider, hex::encode(self.name.0));
+    fn note_key(&self, name: Name) -> Key {
+        let (hospital, name) = (&self.id().provider, hex::encode(name.0));
         format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into()
     }
 
-    async fn earlier(&self, transaction: &Transaction, ids: &[u64]) -> Result<Story, Error> {
-        for id in ids.iter().map(|id| self.id().numbered(*id)) {
-            if transaction.get(id.claim_key()).await?.is_some() {
+    fn note(&self, transaction: &Transaction, name: Name, id: u64) {
+        transaction.create(self.note_key(name), [&self.content[..], &id.to_be_bytes()].concat());
+    }
+
+    async fn noted(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
+        let note = transaction.get(self.note_key(name)).await?;
+        Ok(note.and_then(|note| note.last_chunk().copied()).map(u64::from_be_bytes))
+    }
+
+    async fn earlier(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Story, Error> {
+        for earlier in ids {
+            let id = match *earlier {
+                Earlier::Numbered(id) => Some(id),
+                Earlier::Named(name) => self.noted(transaction, name).await?,
+            };
+            if let Some(id) = id.map(|id| self.id().numbered(id))
+                && transaction.get(id.claim_key()).await?.is_some()
+            {
                 return Story::read(transaction, id).await;
             }
         }
         Err(Error::NoOriginal)
     }
 
-    async fn void(&self, transaction: &Transaction, ids: &[u64]) -> Result<Billed, Error> {
+    async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let story = self.earlier(transaction, ids).await?;
         let claim = story.latest().id.clone();
         if story.latest().void.is_some() {
@@ -102,7 +126,7 @@ impl Bill {
         Ok(Billed { claim, effect: Effect::Voided })
     }
 
-    async fn replace(&self, transaction: &Transaction, ids: &[u64]) -> Result<Billed, Error> {
+    async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let story = self.earlier(transaction, ids).await?;
         let (latest, with) = (story.latest(), self.submit.clone());
         let standing = &latest.claim.record;
@@ -112,6 +136,15 @@ impl Bill {
             && standing.lines == with.lines
         {
             return Ok(Billed { claim: latest.id.clone(), effect: Effect::Repeated });
+        }
+        // A replacement that renames its claim takes the new name, or an original could bill it again.
+        let is_renamed =
+            story.versions.iter().all(|it| it.claim.record.reference != with.reference);
+        if let Some(alias) = self.alias.filter(|_| is_renamed) {
+            if self.noted(transaction, alias).await?.is_some() {
+                return Err(Error::IdentifierReused);
+            }
+            self.note(transaction, alias, self.id().id);
         }
         Correct { replaces: latest.id.id, with }.run(transaction).await?;
         Ok(Billed { claim: self.id().clone(), effect: Effect::Corrected })
@@ -123,7 +156,7 @@ impl Bill {
             Purpose::Replace(ids) => Some(ids),
             Purpose::Original => None,
         };
-        match &transaction.get_many([self.note_key(), self.id().claim_key()]).await?[..] {
+        match &transaction.get_many([self.note_key(self.name), self.id().claim_key()]).await?[..] {
             [None, None] => {}
             [Some(note), _] => {
                 let id = note.strip_prefix(&self.content).and_then(|id| id.try_into().ok());
@@ -139,8 +172,7 @@ impl Bill {
                 Billed { claim: self.id().clone(), effect: Effect::Submitted }
             }
         };
-        let note = [&self.content[..], &billed.claim.id.to_be_bytes()].concat();
-        transaction.create(self.note_key(), note);
+        self.note(transaction, self.name, billed.claim.id);
         Ok(billed)
     }
 }

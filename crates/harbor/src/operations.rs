@@ -156,6 +156,10 @@ impl Operation for Adjudicate {
             deductible.iter_mut().for_each(|deductible| deductible.restore(taken));
         }
 
+        // With what other plans have paid, the insurer and the patient never owe more than was billed.
+        let billed = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
+        let mut unpaid = billed.saturating_sub(crate::x12::paid_by_others(&claim.document));
+
         // The hospital may have skipped its checks, so only the insurer's own records count: a
         // patient who was never enrolled has no deductible.
         let rule = |(line, number)| match (
@@ -166,7 +170,11 @@ impl Operation for Adjudicate {
             (Some(reason), ..) => LineRuling::denied(reason),
             (_, None, _) => LineRuling::denied(Reason::new(Group::Contractual, NOT_INSURED)),
             (_, _, None) => LineRuling::denied(Reason::new(Group::Contractual, NOT_COVERED)),
-            (_, Some(deductible), Some(allowed)) => deductible.share(allowed),
+            (_, Some(deductible), Some(allowed)) => {
+                let owed = allowed.min(unpaid);
+                unpaid -= owed;
+                LineRuling { adjustment: allowed - owed, ..deductible.share(owed) }
+            }
         };
         let lines = claim.lines.iter().zip(1..).map(rule).collect();
         let response = Response { lines, document: self.document.clone() };

@@ -8,8 +8,8 @@ use ledgerline_x12::{Claim, Frequency, Party, Service};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
-use crate::bill::{Name, Purpose};
-use crate::{Bill, ClaimId, Directory, Line, Patient, Submit, Units};
+use crate::bill::{Earlier, Name, Purpose};
+use crate::{Bill, Cents, ClaimId, Directory, Line, Patient, Submit, Units};
 
 pub use remitting::{Remitted, remittances};
 
@@ -39,10 +39,12 @@ pub fn bill(claim: &Claim, batch: &str, directory: &Directory) -> Result<Bill, U
     // A patient control number is reused for a patient's other plan, and for each interim bill.
     let name = |parts: &[&str]| Name::of(&format!("X12*{payer}*{}", parts.join("*")));
     let earlier = || {
-        let names = claim.original.iter().chain([&claim.account]).map(|it| name(&[it]).id());
-        claim.original.iter().filter_map(|number| number.parse().ok()).chain(names).collect()
+        let names = claim.original.iter().chain([&claim.account]).map(|it| name(&[it]));
+        let number = claim.original.iter().filter_map(|number| number.parse().ok());
+        number.map(Earlier::Numbered).chain(names.map(Earlier::Named)).collect()
     };
     let (account, code) = (claim.account.as_str(), claim.facility.1.as_str());
+    let alias = (claim.frequency == Frequency::Replacement).then(|| name(&[account]));
     let (purpose, name) = match claim.frequency {
         Frequency::Original if code == "1" => (Purpose::Original, name(&[account])),
         Frequency::Original => {
@@ -58,7 +60,13 @@ pub fn bill(claim: &Claim, batch: &str, directory: &Directory) -> Result<Bill, U
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
-    Ok(Bill { submit, name, content, purpose })
+    Ok(Bill { submit, name, content, purpose, alias })
+}
+
+/// What the patient's other plans have paid, if a claim's document is an 837's and says so.
+pub(crate) fn paid_by_others(document: &[u8]) -> Cents {
+    let text = str::from_utf8(document).ok().filter(|text| text.contains("~AMT*D*"));
+    text.and_then(Claim::from_text).map_or(0, |claim| claim.paid_by_others)
 }
 
 fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {

@@ -87,6 +87,8 @@ pub struct Claim {
     /// `P` if this payer is the primary one, `S` if the secondary, and so on.
     pub responsibility: String,
     pub filing_indicator: String,
+    /// The cents that the patient's other plans have paid.
+    pub paid_by_others: u32,
     pub currency: Option<String>,
     pub provider: Party,
     pub payer: Party,
@@ -178,9 +180,9 @@ fn required(segment: &Segment, element: usize, what: &str) -> Result<String, Fau
 
 fn cents(segment: &Segment, element: usize) -> Result<u32, Fault> {
     let wrong = || {
-        segment.wrong(element, Wrong::Character, "a charge is whole cents, from 0 to 42949672.95")
+        segment.wrong(element, Wrong::Character, "an amount is whole cents, from 0 to 42949672.95")
     };
-    scaled(&required(segment, element, "the charge")?, 2).ok_or_else(wrong)
+    scaled(&required(segment, element, "the amount")?, 2).ok_or_else(wrong)
 }
 
 /// The first day of a date or a range.
@@ -245,6 +247,7 @@ impl Claim {
             facility,
             responsibility: policy(1).into(),
             filing_indicator: policy(9).into(),
+            paid_by_others: paid_by_others(run)?,
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,
             subscriber: Party::read(insured, "IL", "subscriber", clm)?,
@@ -284,6 +287,11 @@ fn text_of(Above(levels): Above, run: &[Segment]) -> Result<String, Fault> {
     }
     text.extend(run.iter().map(Segment::to_string));
     Ok(text)
+}
+
+fn paid_by_others(run: &[Segment]) -> Result<u32, Fault> {
+    let mut amounts = run.iter().filter(|segment| segment.is("AMT", "D"));
+    amounts.try_fold(0, |sum, amount| Ok(cents(amount, 2)?.saturating_add(sum)))
 }
 
 fn frequency(clm: &Segment) -> Result<(Frequency, (String, String)), Fault> {

@@ -3,6 +3,9 @@
 use std::fmt::Write;
 use std::time::SystemTime;
 
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
 use crate::segment::{COMPONENT, ELEMENT, REPETITION, TERMINATOR};
 use crate::values::day_and_time;
 
@@ -22,12 +25,13 @@ impl Address {
     }
 }
 
-/// At most `most` characters, all of which X12 allows in data.
+/// At most `most` characters, all of which X12 allows in data. A letter loses its accents.
 pub(crate) fn clean(text: &str, most: usize) -> String {
     let is_allowed = |it: char| {
         it.is_ascii_graphic() && ![ELEMENT, COMPONENT, REPETITION, TERMINATOR].contains(&it)
     };
-    let kept = text.trim().chars().take(most).map(|it| if is_allowed(it) { it } else { ' ' });
+    let plain = text.trim().nfd().filter(|it| !is_combining_mark(*it));
+    let kept = plain.take(most).map(|it| if is_allowed(it) { it } else { ' ' });
     kept.collect::<String>().trim().to_owned()
 }
 

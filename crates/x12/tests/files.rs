@@ -119,8 +119,8 @@ fn a_name_may_hold_our_delimiters_and_be_in_latin_1() {
 fn a_bad_claim_is_rejected_with_its_position_and_the_other_is_kept() {
     for (right, wrong, why) in [
         ("2035.57", "2035.58", "segment 22, CLM02: the total is not that of the lines, 2035.57"),
-        ("*135.57", "*135.575", "segment 26, SV102: a charge is whole cents"),
-        ("*135.57", "*-135.57", "segment 26, SV102: a charge is whole cents"),
+        ("*135.57", "*135.575", "segment 26, SV102: an amount is whole cents"),
+        ("*135.57", "*-135.57", "segment 26, SV102: an amount is whole cents"),
         ("UN*2.5", "UN*0", "segment 34, SV104: units must be above 0"),
         ("HC:J1100", "HC", "segment 34, SV101: the procedure is missing"),
         ("20270104-20270105", "20270230", "segment 35, DTP03: there is no such date"),

@@ -9,7 +9,9 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use ledgerline_client::Error::{BrokenRule, Denied};
 use ledgerline_harbor::x12::{self, Remitted};
-use ledgerline_harbor::{Bill, Billed, ContractId, Directory, Effect, Error};
+use ledgerline_harbor::{
+    Bill, Billed, ClaimId, ContractId, Coverage, Directory, Effect, Error, Record,
+};
 use ledgerline_x12::{Found, Interchange, acknowledge};
 use serde_json::json;
 
@@ -97,6 +99,10 @@ async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
         return Err(failure.advise("To bill it anyway, add --bill-test-data.").into());
     }
     let ack = ack.unwrap_or_else(|| file.with_added_extension("999"));
+    let is_the_file = fs::canonicalize(&ack)
+        .ok()
+        .is_some_and(|ack| fs::canonicalize(&file).is_ok_and(|file| file == ack));
+    ensure!(!is_the_file, "nothing was billed: the 999 would overwrite {}", file.display());
     write(&ack, &acknowledge(&interchanges, member.client.now().date()))?;
 
     let sets = interchanges.iter().flat_map(Interchange::sets);
@@ -159,7 +165,24 @@ async fn save_one(member: &Member, bill: &Fate<Bill>) -> Result<Fate<Billed>, Er
         Err(Error::Ledger(error)) if !matches!(error, Denied(_) | BrokenRule { .. }) => {
             Err(error.into())
         }
-        saved => Ok(saved.map_err(|error| error.to_string())),
+        saved => Ok(saved.map_err(|error| explain(&error, bill.id()))),
+    }
+}
+
+/// Harbor's errors name no patient, but whoever mends the file must know what was looked for.
+fn explain(error: &Error, ClaimId { region, patient, payer, .. }: &ClaimId) -> String {
+    match error {
+        Error::Missing(Coverage::NAME) => {
+            format!("{error}: {payer} has not enrolled `{patient}` in {region}")
+        }
+        Error::Ledger(_) if patient.contains('/') => {
+            format!(
+                "{error}: a patient's id cannot have a `/`, so list `{patient}` in the directory"
+            )
+        }
+        Error::NoOriginal => format!("{error}: give the 835's CLP07 in REF*F8"),
+        Error::IdentifierReused => format!("{error}: replace that one, or use a new CLM01"),
+        _ => error.to_string(),
     }
 }
 
@@ -206,10 +229,9 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let now = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + 1);
     let period = since.unwrap_or(SystemTime::UNIX_EPOCH)..before.unwrap_or(now);
-    ensure!(
-        period.start <= period.end && period.end <= now,
-        "the period must be in order, and over"
-    );
+    let utc = humantime::format_rfc3339(now);
+    ensure!(period.start.max(period.end) <= now, "the period is not over: it is now {utc}");
+    ensure!(period.start <= period.end, "--since is later than --before");
     if let Some(name) = &with {
         ensure!(
             member.charter().member_named(name).is_some(),

@@ -137,6 +137,49 @@ fn an_old_correction_that_is_sent_again_does_not_undo_a_newer_one() {
 }
 
 #[test]
+fn a_replacement_that_renames_its_claim_takes_the_new_name() {
+    let desk = open();
+    let stay = |account: &str, frequency: &str, replaces: &str| {
+        let text = sample("institutional").replace("H-2001", account);
+        let text = text.replace("A:1", &format!("A:{frequency}"));
+        if replaces.is_empty() {
+            text
+        } else {
+            text.replace("CL1*1*1*01", &format!("REF*F8*{replaces}"))
+        }
+    };
+    let steps = [
+        (stay("A", "1", ""), "submitted"),
+        (stay("OTHER", "1", ""), "submitted"),
+        (stay("B", "7", "A"), "corrected"),
+        (stay("B", "7", "A"), "repeated"),
+        (stay("B", "1", ""), "rejected"),
+        (stay("OTHER", "7", "A"), "rejected"),
+        (stay("C", "7", "B"), "corrected"),
+        (stay("A", "7", "C"), "corrected"),
+        (stay("B", "8", ""), "voided"),
+    ];
+    let results = desk.submit(&String::from_iter(steps.iter().map(|it| &*it.0)));
+    assert_eq!(words(&results), steps.map(|it| it.1));
+    assert_eq!(results[8]["claim"], results[7]["claim"]);
+}
+
+#[test]
+fn a_secondary_insurer_pays_no_more_than_the_other_plans_have_left() {
+    let desk = open();
+    let file = sample("professional").replace("OI***Y***Y", "AMT*D*120");
+    let billed = desk.submit(&file.replace("OKAFOR*CLEO", "MUÑOZ*CLEO"));
+    desk.settle(&billed[1], "");
+    desk.said("x12 remit out");
+    assert_eq!((desk.check_x12("out"), desk.balance()), (4_000, 4_000));
+    assert_eq!(desk.segments("out", "CAS"), ["CAS*CO*45*10~", "CAS*OA*23*110~"]);
+    assert_eq!(desk.segments("out", "NM1*QC"), ["NM1*QC*1*MUNOZ*CLEO~"]);
+
+    let unreadable = desk.submit(&file.replace("D*120", "D*1,20"));
+    assert!(unreadable[1]["reason"].as_str().unwrap().contains("AMT02"), "{unreadable:?}");
+}
+
+#[test]
 fn a_bad_claim_is_rejected_with_its_position_and_its_reason_and_the_rest_go_in() {
     let desk = open();
     let stay = sample("institutional");
@@ -144,8 +187,11 @@ fn a_bad_claim_is_rejected_with_its_position_and_its_reason_and_the_rest_go_in()
     let spoilt = [
         (stay.replace("4650", "4651"), "CLM02: the total is not that of the lines, 4650"),
         (stay.replace("DA*2", "DA*3"), "a different claim with this identifier"),
-        (stay.replace("H-2001", "H2").replace("W1001", "W404"), "no such coverage"),
-        (stay.replace("H-2001", "H3").replace("W1001", "W/1"), "does not fit its table"),
+        (
+            stay.replace("H-2001", "H2").replace("W1001", "W404"),
+            "no such coverage: m0 has not enrolled `W404` in r0",
+        ),
+        (stay.replace("H-2001", "H3").replace("W1001", "W/1"), "list `W/1` in the directory"),
         (stay.replace("60054", "99999"), "the directory's members do not list `99999`"),
         (stay.replace("1234567893", "1245319599"), "its billing provider is m6"),
         (stay.replace("H-2001", "H4").replace("A:1", "A:7"), "none to correct or void"),
@@ -167,6 +213,10 @@ fn a_bad_claim_is_rejected_with_its_position_and_its_reason_and_the_rest_go_in()
     desk.fails("x12 submit in --directory directory --as m7", 1, "--bill-test-data");
     desk.write("in", "claim,amount\n");
     desk.fails("x12 submit in --directory directory --as m7", 1, "it is not an X12 file");
+
+    desk.write("in", &stay);
+    desk.fails("x12 submit in --directory directory --ack ./in --as m7", 1, "would overwrite");
+    assert_eq!(fs::read_to_string(desk.file("in")).unwrap(), stay);
 }
 
 #[test]
@@ -179,7 +229,10 @@ fn a_remittance_is_valid_whatever_the_other_party_wrote_and_however_the_claim_ca
     desk.said("claim void claim/r0/W1001/m7/m0/1 --as m7");
     desk.said("x12 remit out");
     assert_eq!(desk.check_x12("out"), 0);
-    assert_eq!(desk.segments("out", "CLP"), ["CLP*SE*4*100*0**ZZ*1~", "CLP*SE*22*-100*0**ZZ*1~"]);
+    assert_eq!(
+        desk.segments("out", "CLP"),
+        ["CLP*SE e*4*100*0**ZZ*1~", "CLP*SE e*22*-100*0**ZZ*1~"]
+    );
 }
 
 #[test]

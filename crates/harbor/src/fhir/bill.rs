@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 
 use super::bundle::Entries;
 use super::resource::{Item, Reference, Resource};
-use crate::bill::{Name, Purpose};
+use crate::bill::{Earlier, Name, Purpose};
 use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit};
 
 /// The systems of identifiers that need no directory: a name in the charter, and `REGION/PATIENT`.
@@ -152,12 +152,14 @@ fn map(
     let claim = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
-    Ok(Bill { submit, name, content, purpose })
+    Ok(Bill { submit, name, content, purpose, alias: None })
 }
 
 fn purpose(resource: &Resource, own: &str) -> Result<Purpose, Flaw> {
     let prior = resource.prior()?;
-    let ids = |names: Vec<String>| names.iter().flat_map(|name| ids_for(name)).collect();
+    let ids = |names: Vec<String>| {
+        names.iter().flat_map(|name| ids_for(name)).map(Earlier::Numbered).collect()
+    };
     if resource.is_cancelled() {
         let served = resource.id.iter().map(|id| format!("Claim/{id}"));
         let names = [own.to_owned()].into_iter().chain(served).chain(prior);

@@ -3,7 +3,7 @@ use std::time::SystemTime;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::bill::Purpose;
+use crate::bill::{Earlier, Purpose};
 use crate::{
     Bill, ClaimId, Dated, Directory, LINES, LineRuling, Payment, Response, Stage, Status, Version,
 };
@@ -98,11 +98,11 @@ fn only_a_prior_claim_is_replaced_and_a_cancelled_one_is_voided() {
     let by_id = json!({ "reference": format!("Claim/{}", resource_id(first.id())) });
     for reference in [&by_identifier, &by_id] {
         let Purpose::Replace(ids) = related("prior", reference).purpose else { panic!() };
-        assert!(ids.contains(&first.id().id));
+        assert!(ids.contains(&Earlier::Numbered(first.id().id)));
     }
     assert_eq!(related("associated", &by_id).purpose, Purpose::Original);
     let cancelled = changed("/status", json!("cancelled")).unwrap();
-    assert_eq!(cancelled.purpose, Purpose::Void(vec![first.id().id]));
+    assert_eq!(cancelled.purpose, Purpose::Void(vec![Earlier::Numbered(first.id().id)]));
 }
 
 #[test]

@@ -107,13 +107,15 @@ fn named(name: &str) -> Party {
 
 fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice {
     let (id, record) = (&version.id, &version.claim.record);
+    let is_secondary = sent.as_ref().is_some_and(|claim| claim.paid_by_others > 0);
     let paid = |(place, (line, ruling)): (usize, (&Line, Option<&LineRuling>))| {
         let service = sent.as_ref().map_or_else(|| service(line), |it| it.services[place].clone());
         let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
-        let adjustment = |(reason, cents): (Reason, _)| Adjustment {
-            group: reason.group().code(),
-            reason: reason.code().into(),
-            cents,
+        let adjustment = |(reason, cents): (Reason, _)| match (reason.group().code(), reason.code())
+        {
+            // A billing system would write this off, though another plan has paid it.
+            ("PI", "45") if is_secondary => Adjustment { group: "OA", reason: "23".into(), cents },
+            (group, code) => Adjustment { group, reason: code.into(), cents },
         };
         Paid { service, adjustments: reductions.map(adjustment).collect() }
     };
