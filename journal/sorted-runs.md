@@ -114,7 +114,7 @@ two thirds of all bytes at 4.5 KB. A replica with a disk of its own does not nee
 - **They wake each other.** With the store's files dropped from the page cache twice a second, the thread that votes took 46 µs a transaction when it woke them all, and 39 when
   it woke one. The readers took 85 and 97.
 - **16 pages on their way, not 8.** No thread of a rebuilding replica was over a third busy: it was waiting for round trips. One run each, on a machine with a load of 55 to 60,
-  under 1,000 transactions a second, with the peers' documents dropped from the page cache twice a second: 1.14 GB took 13.3 s before and 10.7 s after, which is 86 and 107 MB/s.
+  under 1,000 transactions a second, with the peers' documents dropped from the page cache twice a second: 1.2 GB took 13.3 s before and 10.7 s after, which is 90 and 112 MB/s.
 - **A copy could fail to end**, as the simulator showed. With two replicas out, its only two sources had pruned their history unequally, and it insisted on what only one had.
   After a failed page it now leaves out whatever a source has pruned, if that is past the retention period. A replica that is only behind, and needs such an epoch, still waits
   for a third source: the other way on is to empty its store, which must not rest on one peer's word.
