@@ -23,8 +23,6 @@ pub const PARKED_FOR: Duration = Duration::from_secs(1);
 pub enum Breadth {
     /// Two, and more only if need be. The answer was committed, but may be old.
     Narrow,
-    /// The same, but of four at once. A check of sealed records then has no one left to ask.
-    Confirming,
     /// All, for the newest answer that two vouch for. A liar and a laggard cannot keep it old.
     Wide,
 }
@@ -188,7 +186,6 @@ impl Read {
     fn start(&mut self, context: &mut Context) {
         let (asked, full) = match (self.breadth, &self.query.target) {
             (Breadth::Narrow, _) => (VOUCH, 1),
-            (Breadth::Confirming, _) => (OVERLAP, 1),
             // Only the answers themselves show which of them is the newest.
             (Breadth::Wide, Target::Key(_) | Target::Turn { .. }) => (REPLICAS, REPLICAS),
             _ => (REPLICAS, 1),
@@ -303,7 +300,6 @@ impl Read {
             || self.timeouts >= 2;
         match self.breadth {
             Breadth::Narrow => Some(best),
-            Breadth::Confirming if self.replies() >= OVERLAP || self.timeouts > 0 => Some(best),
             _ if self.support(best) >= OVERLAP => Some(best),
             Breadth::Wide if heard_enough => {
                 // Absences, counters and scans carry no stamp to order them by.

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     AuditQuery, Charter, Check, ClockOffset, Header, Query, Refusal, ReplicaId, Reply, Request,
-    ShardId, Stamp, Subject, Submission, Tag, Target, Timestamp, TransactionId, Verifier,
+    ShardId, Stamp, Subject, Submission, Tag, Timestamp, TransactionId, Verifier,
 };
 
 use crate::announcements::Announcements;
@@ -30,9 +30,6 @@ const REPLIES_PER_TASK: usize = 8;
 
 /// The least that the first retry adds to a timestamp's lead. Each further one doubles it.
 const RETRY_LEAD: Duration = Duration::from_millis(2);
-
-/// After so many checks of sealed records in a row, another is expected.
-const SEALED_CHECKS: u32 = 4;
 
 /// What one call of [`Session::step`] asks of its caller.
 #[derive(Debug, Default)]
@@ -129,8 +126,6 @@ pub struct Session {
     stirred: Vec<Tag>,
     /// Tasks that were over before they began.
     rejected: Vec<(Tag, Done)>,
-    /// How many checks in a row have been of sealed records, with no commit between them.
-    sealed_checks: u32,
     last_tag: Tag,
     last_step: Timestamp,
     /// Every time that a session is given is by its own clock. Only a header's is by the replicas'.
@@ -154,7 +149,6 @@ impl Session {
             rejected: Vec::new(),
             // Far from an earlier session's tags, whose replies may still be on their way.
             last_tag: seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 1,
-            sealed_checks: 0,
             last_step: Timestamp::default(),
             clock_offset: ClockOffset::default(),
         }
@@ -195,7 +189,6 @@ impl Session {
 
     /// Takes a transaction to its outcome as its author, and if it commits, to its proof.
     pub fn commit(&mut self, submission: Submission, deadline: Timestamp) -> Tag {
-        self.sealed_checks = 0;
         self.settle(submission, Goal::Proof, deadline)
     }
 
@@ -221,10 +214,6 @@ impl Session {
     /// Ends in [`Done::Read`].
     pub fn read(&mut self, query: Query, breadth: Breadth, deadline: Timestamp) -> Tag {
         let tag = self.new_tag();
-        let expects_check = self.sealed_checks >= SEALED_CHECKS
-            && matches!(query, Query { target: Target::Key(_), at: None });
-        let breadth =
-            if breadth == Breadth::Narrow && expects_check { Breadth::Confirming } else { breadth };
         match query.target.shard(&self.charter) {
             Ok(shard) => {
                 let read = Read::new(
@@ -254,7 +243,6 @@ impl Session {
         let tag = self.new_tag();
         let sealed_time = self.quiet_reads.sealed_time(&check, after, &self.charter);
         (check.at, check.is_sealed) = (sealed_time.unwrap_or(check.at), sealed_time.is_some());
-        self.sealed_checks = if check.is_sealed { self.sealed_checks.saturating_add(1) } else { 0 };
         let Ok(shares) = check.split(&self.charter) else {
             return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
         };
