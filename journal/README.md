@@ -58,6 +58,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md)
 - [Reading without locks](reading-without-locks.md)
 - [Why a writer's reads still take locks](read-locks.md)
+- [Turns at a record that many members update](turns.md)
 - [Why a long overload fed on itself](long-overload.md)
 - [One concurrency limit in the client](concurrency-limit.md)
 - [Attackers that work](raids.md)

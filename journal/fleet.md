@@ -83,8 +83,8 @@ a client talk to fewer replicas, since [waiting for more to gather](pipeline.md#
 
 **Four of eight runs never began**, because their loading did not end. An insurer writes its offers 250 to a transaction, and hospitals on other hosts ask for those
 offers once a second until they are there. The insurers' transactions then conflicted for a minute on end. We infer that the readers overtook each attempt, but did not trace it.
-Hosts now wait before they first ask (d0d6970). That mends the benchmark and not the cause: **a large write can be starved by many readers of its keys.**
-It still failed once with a short wait, and once on a ledger that earlier runs had used.
+For a while hosts waited before they first asked (d0d6970), and it still failed twice. That wait is gone, now that
+[a write keeps its place against readers](read-locks.md#a-large-write-among-polling-readers).
 
 ## Mistakes in measuring
 

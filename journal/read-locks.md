@@ -35,8 +35,61 @@ write's attempts, its median time in ms, and one replica's abort votes.
 We kept the first two. They more than halve the attempts, after each of which a real client backs off for longer. The last gains little beside stallers, and
 gives up the rule that nothing passes a waiting write.
 
-**The aim of 500 ms under attack is missed.** The slowest write took 944 ms in the simulator. A staller that withholds its part cannot be aborted within its grace of
-200 ms, and a write that is prepared where a reader needs a late vote costs another. We have no run on an idle machine since the change.
+That was not enough. The slowest write took 944 ms in the simulator, and on an idle machine the run above saved 58.6% of
+its calls and 4 of 19 updates.
+
+## What a trace of real processes showed
+
+We logged every step of every part that touched the record, at every replica. Nearly every attempt at the write was turned away
+within a tick of its arrival, by an appeal.
+
+- **The grace was counted from the oldest appeal.** With hundreds of stalls a second there is always one older than that, since no one
+  finishes a stalled reader for 500 ms unless it is in someone's way.
+- **A write that was turned away hastened only one of them.** By its next attempt another had come of age.
+- **Its reservation made readers abort, and not wait.** They read the record, were refused, and tried again: 26,933 aborts for 4,703
+  saved, in a run that collapsed.
+
+So a part that has to wait, or is turned away, now has everything before it finished once that is 100 ms old. Reads of a reserved key are
+parked, and stay parked for as long as the write may wait. An update that is next [in line](turns.md) goes before the parked readers, finds
+the key clear, and took 11 ms in one trace.
+
+When should the write give way to an appeal? It has to only if it is prepared where that reader needs a late vote. We tried these in
+the simulator, with one reader in 16 stalling and 40 writes each:
+
+| the write gives way | attempts | median, slowest in ms |
+|---|---|---|
+| once it is 100 ms old | 125 | 414, 658 |
+| once it is 200 ms old | 94 | 446, 806 |
+| once it is 300 ms old | 91 | 434, 842 |
+| only at the end of its wait, 400 ms | 103 | 410, 954 |
+| **once it is 100 ms old, and 2 finishers ask for its vote** | 91 | 434, 818 |
+
+**A wrong guess** was that this choice would matter. We took the last, which gives way only on a sign of the deadlock. (With no stallers, the finishers' word alone took 35
+attempts for 12 writes, against 18 before: a write is often prepared at two replicas just before the rest.) What mattered was the first attempt, which a
+later reader overtook, and which left no reservation. With one, the 12 writes of the test took 208 to 454 ms, where they had taken 246 to 1,012.
+
+On a busy machine, `--rate 3000 --shards 2 --traffic hot-read-stalls --liars mixed` then saved every call and all 12 updates, the slowest in 387 ms. Side by side
+on a starved one, the old code saved 59% and 5 of 17 updates, and the new 85% and 6.
+
+**What is left.** A write still waits about one grace, for readers whose parts were withheld, and honest readers wait with it. So their p99 cannot be under 250 ms while
+that goes on. Lock time would end it only once every staller is overdrawn at every replica.
+
+## A large write among polling readers
+
+Loading [failed on the fleet](fleet.md#a-machine-for-each-replica), where hospitals polled for the offers that insurers were writing 250 at a time.
+A reader that is cleared or prepared at a later time turns a write away, and the only remedy was for the next attempt to aim further ahead. That
+lead stops at 125 ms. So a write that takes longer than that to arrive is refused by every reader in between, each time.
+
+The simulator shows it with parts that take 300 ms, for checks and for voted readers alike. We could not make local processes do it, even with
+both rounds of loading at once on two cores: loopback is too quick. So that this was the fleet's cause is still an inference.
+
+| option | verdict |
+|---|---|
+| A longer lead | Any lead has a write that is too slow for it, and a part may be only 500 ms ahead. |
+| **Reserve its keys, against checks too** | Chosen. It is the limit that we had, and the second attempt gets in however late it is. |
+
+A write of many shards wins its reservations a few at a time, so an attempt that is prepared and then aborts renews them. The price is that a write
+which is never tried again keeps other members from reading its keys for a second. Whoever may write a key could do that already.
 
 ## Two keys of a million, Zipf 0.9
 
@@ -46,4 +99,4 @@ Here every key that is read is also written, so read locks play no part. The hot
 up to half a second, which we suspect of setting that p99. With rests that begin at 4 ms and only double, and commits in one round, 98.7% of 4,500 a second were saved. That does not
 hold either, and on a busy machine the shorter rests did worse, so we left them as they were.
 
-What we would try next is a queue at the replicas: a read that means to update gets the key's next turn, so that there is no race to lose.
+The rests have since given way to [turns at the replicas](turns.md).
