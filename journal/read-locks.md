@@ -88,7 +88,8 @@ both rounds of loading at once on two cores: loopback is too quick. So that this
 | A longer lead | Any lead has a write that is too slow for it, and a part may be only 500 ms ahead. |
 | **Reserve its keys, against checks too** | Chosen. It is the limit that we had, and the second attempt gets in however late it is. |
 
-A write of many shards wins its reservations a few at a time, so an attempt that is prepared and then aborts renews them. The price is that a write
+A write of many shards wins its reservations a few at a time, so an attempt that is prepared and then aborts renews them. Without that, 2 of 7 such writes
+of 12 or 16 shards were still out after 12 attempts, and with it none took over 6. The price is that a write
 which is never tried again keeps other members from reading its keys for a second. Whoever may write a key could do that already.
 
 ## Two keys of a million, Zipf 0.9

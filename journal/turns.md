@@ -50,4 +50,4 @@ replicas. The trace showed the client: a call that updates a stuck record and a 
 for both, through 3 s of retries and pauses. Another call for the free record waited behind it until its own time was up. Now a call
 that is overtaken twice gives up its places while it pauses.
 
-STRANDED
+On a busy machine, side by side for 70 s, `stranded` then saved all of its 32,596 other calls, and its control all but 3.

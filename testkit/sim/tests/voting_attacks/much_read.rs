@@ -178,8 +178,10 @@ fn readers_that_are_voted_on_turn_a_slow_write_away_only_once() {
 
 #[test]
 fn a_slow_write_keeps_its_place_in_each_shard_until_it_has_one_in_all() {
-    let attempts = write_slowly(6, 17, check);
-    assert!((4..=7).contains(&attempts), "{attempts}");
+    for (shards, ticks_apart) in [(12, 5), (12, 7), (16, 5)] {
+        let attempts = write_slowly(shards, ticks_apart, check);
+        assert!((3..=7).contains(&attempts), "{attempts}");
+    }
 }
 
 #[test]
