@@ -8,7 +8,9 @@ timed single ticks of one replica in the simulator, on a busy machine. A lease l
 | 408 parts that write 1,000 keys, behind 408 that read them | 17.8 s | 0.14 s |
 | 816 checks, each of 16 scans over 20,000 locked keys | 17.8 s | 0.31 s |
 | the same as parts | 9.5 s | 0.19 s |
-| 816 reads of that range | 0.78 s | 0.10 s |
+| 102 parts that write 1,000 keys, under 6,528 locks on ranges | 12.3 s | 0.05 s |
+| 816 checks of 1,000 counters, each with 816 undecided adds | 7.4 s | 0.35 s |
+| 816 reads of the range with 20,000 locked keys | 0.78 s | 0.10 s |
 
 **The first row was not metered at all.** Locks on keys were thought to be few, since the windows bound the parts. But readers and writers cost their
 product, times the keys. To charge the writer for each lock would let readers, who pay nothing, have an honest writer throttled. So a part that would meet too many
@@ -22,6 +24,10 @@ is turned away after counting them, which takes one look at each key, and a rese
 
 **Chosen: a limit for each tick,** as the transport has. Past 64 MiB, a member may only be 2 ms in debt, so one that asks for little is still served. Ranges are refused
 outright, since one can cost a whole burst and that shows only afterwards. Nothing carries over to the next tick, and a tick that reads less is not affected.
+
+**The first cure missed two rows,** the ranges and the counters, whose "before" is with it in place. Each member still gets one request in a long tick, so any
+request that can cost a tenth of a second must be cheapened or refused. A write now passes each lock on a range once, and not once for each key. A check of many keys
+counts as a scan.
 
 **What is left.** Under such an attack an honest scan competes with the crowd's, and usually loses. One scan has no bound but the keys that are locked in its range.
 

@@ -151,6 +151,24 @@ fn attack_48_a_crowd_makes_a_tick_long_with_large_values() {
     assert!((102..200).contains(&served), "{served}");
 }
 
+#[test]
+fn attack_48_a_crowd_checks_many_counters_that_have_many_undecided_adds() {
+    let mut world = crowded_world();
+    world.hold_if(|packet| packet.request().is_some());
+    let counters = Vec::from_iter((1..1_000).map(|it| Key::from(format!("acct/m0/{it}"))));
+    for payer in (0..8).map(MemberId).cycle().take(64) {
+        let mut payment = writing(counters.clone(), &Write::Add(1));
+        payment.writes.insert(format!("acct/m{}/own", payer.0).into(), Write::Add(-999));
+        let request = prepare(world.build(payer, &payment));
+        world.send(raw(payer), replica(0, 0), request);
+    }
+    world.run_for(ms(5));
+    let check = Arc::new(Check { at: world.now(), counters, ..Check::default() });
+    let request = Request::Check { tag: 0, round: 0, check };
+    let served = served_to_a_crowd(&mut world, 2, |_, _| request.clone());
+    assert!((1..70).contains(&served), "{served}");
+}
+
 /// Each of the writes would otherwise pass every reader's lock on every key, whenever it was judged.
 #[test]
 fn attack_48_large_writes_queue_behind_a_crowds_large_reads() {

@@ -399,6 +399,11 @@ impl Policy {
         !self.buckets.is_tick_long(now)
     }
 
+    /// So may a check of many keys, which passes every undecided write of each.
+    pub fn may_examine(&self, check: &Check, now: Timestamp) -> bool {
+        check.scans.is_empty() && check.key_count() <= FEW_KEYS || self.may_scan(now)
+    }
+
     pub fn spend(&mut self, party: Party, work: Work, amount: usize, now: Timestamp) {
         self.buckets.spend(party, work, amount as u64, now);
     }

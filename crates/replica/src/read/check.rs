@@ -85,7 +85,7 @@ impl Checks {
                 return cx.effects.reply(from, Reply::Refused { subject, refusal });
             }
         };
-        let Inspection { mut finding, newest, awaited, .. } = Inspection::of(cx, check);
+        let Inspection { mut finding, newest, mut awaited, .. } = Inspection::of(cx, check);
         if finding == Finding::Clear && !check.is_sealed && is_reserved(cx, member, check) {
             finding = Finding::Pending;
         } else if finding == Finding::Clear && cx.policy.would_pass_an_add(check, cx.clock) {
@@ -103,6 +103,8 @@ impl Checks {
         let (is_cleared, leaves_marks) = (finding == Finding::Clear, !check.is_sealed);
         if !check.counters.is_empty() && (finding == Finding::Pending || is_cleared && round > 0) {
             if cx.policy.pause(member, pause, check, cx.clock) {
+                awaited.sort_unstable();
+                awaited.dedup();
                 awaited.into_iter().for_each(|add| txns.hasten(cx, add, true));
                 self.waiting.insert((pause, from, tag), Waiting { request, member, is_cleared });
             } else if !is_cleared {
@@ -151,7 +153,7 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;
-    if !check.scans.is_empty() && !cx.policy.may_scan(cx.now) {
+    if !cx.policy.may_examine(check, cx.now) {
         return Err(Refusal::Throttled);
     }
     cx.spend_work(from.party(), ANSWER_WORK_BYTES * (1 + check.key_count()));

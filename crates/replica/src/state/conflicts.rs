@@ -79,11 +79,28 @@ impl Locks {
                 on.conflicts(Access::Read, &mut visit);
             }
         }
-        for (key, _) in part.writes().filter(|_| !self.ranges.is_empty()) {
-            let locks = key.prefixes().filter_map(|prefix| self.ranges.get(prefix)).flatten();
-            let covering =
-                locks.inspect(|_| self.pass(1)).filter(|(range, ..)| range.contains(key.as_str()));
-            covering.for_each(|(_, other, lock)| visit(*other, Access::Read, *lock));
+        if !self.ranges.is_empty() {
+            self.covering(part, |other, lock| visit(other, Access::Read, lock));
+        }
+    }
+
+    /// Visits the locks on ranges that hold any of a part's writes. It passes each lock once, however
+    /// many keys the part writes.
+    fn covering(&self, part: &Part, mut visit: impl FnMut(Stamp, Lock)) {
+        let mut written = Vec::new();
+        for (key, _) in part.writes() {
+            let locked = key.prefixes().filter(|prefix| self.ranges.contains_key(*prefix));
+            written.extend(locked.map(|prefix| (prefix, key)));
+        }
+        written.sort_unstable();
+        for keys in written.chunk_by(|one, next| one.0 == next.0) {
+            for (range, other, lock) in &self.ranges[keys[0].0] {
+                self.pass(1);
+                let first = keys.partition_point(|(_, key)| Some(*key) <= range.after.as_ref());
+                if keys.get(first).is_some_and(|(_, key)| range.contains(key.as_str())) {
+                    visit(*other, *lock);
+                }
+            }
         }
     }
 
@@ -145,7 +162,7 @@ mod tests {
     use std::hash::BuildHasher;
 
     use foldhash::quality::FixedState;
-    use ledgerline_protocol::{Contents, Item, Timestamp, Version};
+    use ledgerline_protocol::{Contents, Item, Scan, Timestamp, Version};
 
     use super::*;
 
@@ -160,6 +177,30 @@ mod tests {
         };
         let items = KEYS.into_iter().zip(0..).filter_map(item).collect();
         Arc::new(Part::new(Contents { items, ..Contents::default() }))
+    }
+
+    #[test]
+    fn a_write_meets_exactly_the_ranges_that_hold_its_keys_and_passes_each_once() {
+        let bounds = || KEYS.map(|key| Some(Key::from(key))).into_iter().chain([None]);
+        let ranges = Vec::from_iter(bounds().flat_map(|after| {
+            let range = KeyRange { after, ..KeyRange::prefix("a/") };
+            bounds().map(move |through| KeyRange { through, ..range.clone() })
+        }));
+        let mut locks = Locks::default();
+        for (range, number) in ranges.iter().cloned().zip(0..) {
+            let scans = vec![Scan { range, version: Default::default() }];
+            let scanner = Arc::new(Part::new(Contents { scans, ..Contents::default() }));
+            let stamp = Stamp { ts: Timestamp(number), ..Stamp::default() };
+            locks.change(stamp, &scanner, &mut Handle::default(), Lock::None, Lock::Prepared);
+        }
+        for draw in 0..1_000 {
+            let (part, mut met) = (part(FixedState::default().hash_one(draw)), Vec::new());
+            locks.conflicts(&part, |other, _, _| met.push(&ranges[other.ts.0 as usize]));
+            let is_written =
+                |range: &&KeyRange| part.writes().any(|(key, _)| range.contains(key.as_str()));
+            assert_eq!(met, Vec::from_iter(ranges.iter().filter(is_written)));
+            assert!(locks.take_work_bytes() <= ranges.len() * LOCK_WORK_BYTES);
+        }
     }
 
     /// Few parts are held at once, so keys keep passing between no user, one and several.
