@@ -60,6 +60,9 @@ pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
 /// The keys and ranges in all of a member's checks that are waiting for a pause.
 pub(super) const PAUSED_ITEMS: usize = 2_048;
 
+/// The reservations that one member may have made, or renewed, within the life of one.
+pub(super) const RESERVED_KEYS: usize = 4_096;
+
 /// What a transaction takes in memory beyond its part.
 pub(crate) const TRANSACTION_BYTES: usize = 1 << 10;
 

@@ -9,12 +9,16 @@ use std::ops::Bound;
 
 use ledgerline_protocol::{Access, Key, KeyRange, MemberId, Part, Timestamp};
 
+use super::limits::RESERVED_KEYS;
+
 #[derive(Default)]
 pub(crate) struct Reservations {
     /// For whom, and since when.
     kept: BTreeMap<Key, (MemberId, Timestamp)>,
     /// The same, oldest first.
-    made: VecDeque<(Timestamp, Key)>,
+    made: VecDeque<(Timestamp, MemberId, Key)>,
+    /// How many of those are each member's. A part that is turned away takes no slot and no room.
+    counts: BTreeMap<MemberId, usize>,
 }
 
 fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
@@ -23,9 +27,11 @@ fn with(part: &Part, access: Access) -> impl Iterator<Item = &Key> {
 
 impl Reservations {
     pub fn reserve(&mut self, author: MemberId, part: &Part, now: Timestamp) {
-        for key in with(part, Access::Write) {
+        let count = self.counts.entry(author).or_default();
+        for key in with(part, Access::Write).take(RESERVED_KEYS - *count) {
             self.kept.insert(key.clone(), (author, now));
-            self.made.push_back((now, key.clone()));
+            self.made.push_back((now, author, key.clone()));
+            *count += 1;
         }
     }
 
@@ -45,7 +51,8 @@ impl Reservations {
 
     /// Ends those that were made at this time or before.
     pub(super) fn end_through(&mut self, time: Timestamp) {
-        while let Some((made_at, key)) = self.made.pop_front_if(|(made_at, _)| *made_at <= time) {
+        while let Some((made_at, owner, key)) = self.made.pop_front_if(|it| it.0 <= time) {
+            *self.counts.entry(owner).or_default() -= 1;
             if self.kept.get(&key).is_some_and(|(_, since)| *since == made_at) {
                 self.kept.remove(&key);
             }

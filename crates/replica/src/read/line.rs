@@ -38,7 +38,8 @@ pub(super) struct Line {
 struct Turn {
     /// `None` once its holder's part has come.
     holder: Option<Place>,
-    /// By the shard's clock.
+    /// Both by the shard's clock.
+    began_at: Timestamp,
     ends_at: Timestamp,
 }
 
@@ -61,15 +62,17 @@ impl Line {
     }
 
     /// Adds a read, which is to update the record if it says `since` when it has been trying.
-    pub fn join(&mut self, parked: Parked, since: Option<Timestamp>) {
+    pub fn join(&mut self, parked: Parked, since: Option<Timestamp>, calls: &mut Calls) {
         self.expires_at = self.expires_at.min(parked.until);
         let Some(since) = since.filter(|_| self.updaters.len() < PLACES) else {
             return self.readers.push(parked);
         };
         let place = (since, parked.read.from, parked.read.tag);
+        // If it has asked again, it has missed our answer. Its turn gets no longer for that.
+        if self.turn.as_ref().is_some_and(|turn| turn.holder == Some(place)) {
+            calls.turns.push(parked.clone());
+        }
         self.updaters.insert(place, parked);
-        // If it has asked again, it has missed our answer.
-        self.turn.take_if(|turn| turn.holder == Some(place));
     }
 
     /// A client has sent a write of the key, stamped `ts`, and so needs its place no longer. Other
@@ -118,10 +121,10 @@ impl Line {
     }
 
     fn call_next(&mut self, cx: &mut Context, key: &Key, calls: &mut Calls) {
-        let ended = self.turn.take_if(|turn| turn.ends_at <= cx.clock);
-        if let Some(unused) = ended.and_then(|turn| turn.holder) {
-            self.updaters.remove(&unused);
-            self.wasted += cx.policy.turn();
+        // A part that came and took no lock has not used it either.
+        if let Some(unused) = self.turn.take_if(|turn| turn.ends_at <= cx.clock) {
+            unused.holder.inspect(|place| _ = self.updaters.remove(place));
+            self.wasted += cx.clock.since(unused.began_at);
         }
         if self.wasted >= cx.charter.timing().grace() {
             return self.dismiss(Timestamp::NEVER, calls);
@@ -130,7 +133,7 @@ impl Line {
             (Some(_), _) => {}
             (None, Some((place, parked))) => {
                 let ends_at = cx.clock + cx.policy.turn();
-                self.turn = Some(Turn { holder: Some(*place), ends_at });
+                self.turn = Some(Turn { holder: Some(*place), began_at: cx.clock, ends_at });
                 calls.turns.push(parked.clone());
             }
             (None, None) if cx.policy.reservations(cx.now).owner(key).is_some() => {

@@ -224,7 +224,7 @@ impl Reads {
             return Some(parked);
         }
         self.in_line += 1;
-        self.lines.entry(key.clone()).or_default().join(parked, since);
+        self.lines.entry(key.clone()).or_default().join(parked, since, &mut self.calls);
         None
     }
 

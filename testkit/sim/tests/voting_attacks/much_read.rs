@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, Target, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, Weather, World, ms};
+use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -199,4 +199,28 @@ fn a_read_of_a_reserved_key_waits_for_the_write_unless_it_is_its_authors() {
     world.run(HONEST, draft([], [(X, put("in time"))]));
     let done = world.wait(ticket);
     assert!(matches!(done, Done::Read(Ok(Answer::Entry(Entry::Record { .. })))), "{done:?}");
+}
+
+#[test]
+fn a_member_that_has_its_own_writes_turned_away_reserves_only_so_many_keys() {
+    let (mut world, all) = one_shard();
+    let key = |part: usize, place: usize| format!("rec/r0/g/{part}-{place}");
+    let before_the_marks = world.now();
+    world.run_for(ms(10));
+    for part in 0..20 {
+        let check = Check::new(world.now(), [(key(part, 0).into(), Absent)].into(), vec![]);
+        let mark = Request::Check { tag: 0, round: 0, check: check.into() };
+        all.into_iter().for_each(|to| world.send(raw(ATTACKER), to, mark.clone()));
+        world.run_for(ms(2));
+        let writes = (0..1_000).map(|place| (key(part, place).into(), put(""))).collect();
+        let late =
+            world.build_at(ATTACKER, &Draft { writes, ..Draft::default() }, before_the_marks);
+        world.prepare(&late, all);
+    }
+    let is_reserved = |part: &usize| {
+        let reader = world.build(HONEST, &draft([(&key(*part, 999), Absent)], []));
+        matches!(world.commit(&reader), Done::Aborted { .. })
+    };
+    assert_eq!(Vec::from_iter((0..20).filter(is_reserved)), [0, 1, 2, 3]);
+    world.settle();
 }

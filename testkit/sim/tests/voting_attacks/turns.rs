@@ -122,6 +122,30 @@ fn turns_that_go_unused_hold_a_line_up_for_one_grace() {
 }
 
 #[test]
+fn a_turn_cannot_be_kept_by_asking_again_or_by_sending_a_part_that_is_refused() {
+    for sends_parts in [false, true] {
+        let (mut world, all) = one_shard();
+        hold_finishers(&mut world);
+        let write = crowd_out(&mut world, X);
+        let ticket = world.start_read(RIVAL, turn_at(X, world.now()), Breadth::Narrow);
+        world.run_for(ms(5));
+        world.commit(&write);
+        let (saved_at, anothers) =
+            (world.now(), world.build_at(RIVAL, &draft([], [(X, put(""))]), world.now()));
+        while world.done(ticket).is_none() {
+            let again = Request::Read { tag: 0, query: turn_at(X, Timestamp(0)), full: false };
+            let requests = sends_parts.then(|| prepare(&anothers)).into_iter().chain([again]);
+            for request in requests {
+                all.into_iter().for_each(|to| world.send(raw(ATTACKER), to, request.clone()));
+            }
+            world.run_for(ms(5));
+        }
+        let waited = world.now().since(saved_at);
+        assert!(waited < world.charter().timing().grace() + ms(50), "{waited:?}");
+    }
+}
+
+#[test]
 fn a_member_that_may_not_write_a_record_gets_no_turn_at_it() {
     let owned = TableTerms::new("own/{member}/{id}", Kind::Record, &["member"]);
     let tables = vec![owned.read_by(&["anyone"]).written_by(&["{member}"])];
