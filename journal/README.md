@@ -61,6 +61,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Turns at a record that many members update](turns.md)
 - [Why a long overload fed on itself](long-overload.md)
 - [One concurrency limit in the client](concurrency-limit.md)
+- [Why overload left outcomes unknown](unknown-outcomes.md)
 - [Attackers that work](raids.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Ending calls in time when every replica restarts](redialling.md)

@@ -46,7 +46,7 @@ fed on itself. [Their timers now grow with the measured round trip](windows.md#l
 | `skewed`, at 86114cf | 16,199 | 4.2 s | 118 | 5.1 s |
 | Harbor, at 0c970f7, on a busy host | 11,564 | 4.2 s | 1 | 4.5 s |
 
-That load is two and a half times the rate that holds. **The aim was none unknown, and we still miss it.** We have not found what those few waited for, and `even`, which was the worst, was not run again.
+That load is two and a half times the rate that holds. **The aim was none unknown, and this missed it.** [The causes were found later](unknown-outcomes.md). `even`, which was the worst, was not run again.
 
 ## The other choices
 

@@ -83,6 +83,11 @@ latency, witnesses and excuses, a cap on queueing behind oneself, finishers and 
 stuck transactions, lock time, room, finishers and token buckets. The lines are those of `policy/`, the finishers and the waiting, and of what they replaced.
 **There are more of them**, where we had hoped for fewer. The transport also gained about 50 lines and 4 constants.
 
+**We then tried to get under 1,060 lines, and failed.** Two things went: the scaling of finishers with the round trip, whose gain had been less than the noise, and a second
+list of witnesses. Overload ran about as many finishers without the first (4,500 to 5,100 in 12 s, against 4,200 to 5,100). Every larger piece has an attack that
+succeeds without it, and a planted bug that shows so. Lock time is the largest, at about 150 lines, and attacks 28 and 44 need it. Meanwhile the same files gained the pauses for
+readers of counters, and more ways to a reservation. At e21f7de they hold **11 mechanisms, 34 constants and 1,484 lines**.
+
 ## An independent attack
 
 Someone who wrote none of this redid the sum, and attacked it in the simulator. Three scripts kept a seal over 6 s old.
@@ -96,14 +101,22 @@ Someone who wrote none of this redid the sum, and attacked it in the simulator. 
 The lesson of 46 is that a bound on how much is in line says nothing about one entry's wait, unless nothing can pass it.
 
 What did not work: appealing readers against an add, which gets no reservation (the slowest of 66 took 0.9 s). On paper, a liar cannot stretch the round trip, which is that of the
-third fastest of five peers. Two attacks work and are [left as limits](../docs/threat-model.md#what-is-not-promised). With the shared room full of junk, a member's fifth write of 1 MiB in a row
+third fastest of five peers. Two more attacks worked. With the shared room full of junk, a member's fifth write of 1 MiB in a row
 was refused. And a replica's word that it lacks a part is never taken back, so a liar and two replicas that got the part 20 ms late got an honest member charged, for a commit that took 145 ms.
+
+| attack | options | the limit that ends it |
+|---|---|---|
+| 43: junk that is dated ahead fills the shared room | Checking rule 1 on arrival stops only junk that breaks it, and a stale read does as well. Not counting what has committed leaves open epochs unbounded | What has not committed may take only a third of the shared room. Twelve writes of 1 MiB in a row now get in, and the sum is unchanged |
+| 27: a liar joins two replicas that are a little late | Dropping the rule that 2 suffice after the grace failed attack 44 | A lack counts only once the keys have been held for 100 ms, and 2 suffice only for an abort |
+
+The second has a price: with partial deliveries, attack 44 holds the key for 1.15 s of 10, where it was 0.8 s. `zipf-stalls`
+saved the same within the noise. [What remains of both](../docs/threat-model.md#what-is-not-promised) is in the threat model.
 
 ## What is left open
 
 - Lock time is learned one member at a time, and only when someone waits. So every hostile member gets at least one stall of a grace in each shard.
   `--shards 3 --members 256 --rate 1450 --traffic zipf-stalls` saved 98.4% over 60 s on an idle machine, at f915653. The aim was 99.5%.
 - With a silent liar among them, only 2 replicas say that a part is missing. A member that then delivers it just in time is not charged.
-- An honest member whose parts reach 3 replicas over 100 ms late, while someone waits, is charged like any other.
+- An honest member whose parts reach 3 replicas, or 2 beside a liar, over 100 ms late, while someone waits, is charged like any other.
 - Transactions that wait for two dead shards fill a small member's own window, until finishers give up on them a second or two later.
 - A member may commit as fast as it can, and its share of a busy replica is the same as anyone's. A crowd that does so is an overload.

@@ -26,6 +26,7 @@ pub struct Options {
     /// left out if the closure reads nothing, and is then what the closure writes.
     pub request: Option<Vec<u8>>,
     /// By when it ends. Nothing is sent in the last 40%, so that what was sent is decided in time.
+    /// While commits are slow that grows to as much as 2.5 s, and a call with less is shed.
     /// Only a shard without its quorum is waited for longer, until the last 20%.
     pub timeout: Duration,
     /// Lets it commit as one transaction with the other calls that this client has queued for this
