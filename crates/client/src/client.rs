@@ -58,7 +58,7 @@ impl Client {
         let concurrency = ConcurrencyLimit::new(charter.shards().len());
         let chain = Arc::new(SharedChain::new(charter));
         let clock = Arc::default();
-        let driver = Handle::spawn(&chain, &clock, &concurrency, key)?;
+        let driver = Handle::spawn(&chain, &clock, key)?;
         Ok(Client(Arc::new(Shared {
             chain,
             clock,

@@ -10,6 +10,7 @@
 //! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,7 @@ pub(crate) struct Slots {
     limit: ConcurrencyLimit,
     /// Locked while the attempt waits, so that its concurrent reads take one place in one line.
     priority: tokio::sync::Mutex<Priority>,
+    has_waited_for_key: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +92,7 @@ impl Scope {
 }
 
 /// Given out in order of admission.
-pub(crate) type Ticket = u64;
+type Ticket = u64;
 
 struct State {
     /// By [`Scope::place`].
@@ -132,12 +134,11 @@ impl ConcurrencyLimit {
 
     /// For a new attempt, which holds none yet.
     pub fn slots(&self, rank: Rank) -> Arc<Slots> {
-        Arc::new(Slots { limit: self.clone(), priority: Priority { rank, ticket: None }.into() })
-    }
-
-    /// Gives an attempt's slots to others. It asks again for any that it goes on to need.
-    pub fn release(&self, ticket: Ticket) {
-        self.lock().release(ticket, Instant::now());
+        Arc::new(Slots {
+            limit: self.clone(),
+            priority: Priority { rank, ticket: None }.into(),
+            has_waited_for_key: false.into(),
+        })
     }
 
     /// Notes a round trip that no other transaction held up.
@@ -165,7 +166,7 @@ impl ConcurrencyLimit {
 
 impl Slots {
     /// Adds a slot in each of `shards` where it has none, waiting for no longer than `patience`.
-    pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<Ticket, Outage> {
+    pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
         let give_up = tokio::time::Instant::now() + patience;
         let mut priority = self.priority.lock().await;
         let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
@@ -183,19 +184,28 @@ impl Slots {
             },
         };
         *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
-        Ok(ticket)
+        Ok(())
     }
 
-    /// Its ticket, unless it is waiting in line or has never had one.
-    pub fn ticket(&self) -> Option<Ticket> {
-        self.priority.try_lock().ok()?.ticket
+    /// Gives its slots to others, since it has to wait for a key. It asks again for any that it goes
+    /// on to need.
+    pub fn make_way(&self) {
+        self.has_waited_for_key.store(true, Ordering::Relaxed);
+        // If that is locked it is waiting in line, and so has none.
+        if let Some(ticket) = self.priority.try_lock().ok().and_then(|it| it.ticket) {
+            self.limit.lock().release(ticket, Instant::now());
+        }
+    }
+
+    pub fn has_waited_for_key(&self) -> bool {
+        self.has_waited_for_key.load(Ordering::Relaxed)
     }
 }
 
 impl Drop for Slots {
     fn drop(&mut self) {
         if let Some(ticket) = self.priority.get_mut().ticket {
-            self.limit.release(ticket);
+            self.limit.lock().release(ticket, Instant::now());
         }
     }
 }

@@ -41,12 +41,12 @@ impl Client {
     ) -> Result<Turn<'_>, Error> {
         let mut turn = None;
         for debit in self.debits(draft) {
-            let mut entry = self.round_entry(&debit.line.round, reading).await?;
-            let mut joins = self.has_room(&debit, &entry, reading, refusals).await?;
+            let mut entry = self.round_entry(&debit.line.round, reading.clone()).await?;
+            let mut joins = self.has_room(&debit, &entry, reading.clone(), refusals).await?;
             if !joins && turn.is_none() {
                 let waiting = timeout(reading.deadline.since(now()), self.round_turn().lock());
                 let taken = waiting.await.map_err(|_| Error::Conflict)?;
-                let afresh = Reading { recall: Recall::Nothing, ..reading };
+                let afresh = Reading { recall: Recall::Nothing, ..reading.clone() };
                 let before =
                     replace(&mut entry, self.round_entry(&debit.line.round, afresh).await?);
                 joins = entry != before && debit.round(&entry).is_some();
@@ -55,7 +55,7 @@ impl Client {
             if joins {
                 draft.read(debit.line.round, &entry);
             } else {
-                self.begin_round(draft, debit, reading).await?;
+                self.begin_round(draft, debit, reading.clone()).await?;
             }
         }
         Ok(turn)
@@ -117,7 +117,7 @@ impl Client {
     ) -> Result<(), Error> {
         let Debit { account, amount, line: CreditLine { limit, round, debits, .. } } = debit;
         let (debited, mut balance) = try_join!(
-            self.read_entry(debits.clone(), reading),
+            self.read_entry(debits.clone(), reading.clone()),
             self.read_entry(account.clone(), reading)
         )?;
         if total_of(&balance) + limit < amount {

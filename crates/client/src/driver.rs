@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::chain::SharedChain;
 use crate::clock::Clock;
-use crate::concurrency::{ConcurrencyLimit, Ticket};
+use crate::concurrency::Slots;
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -60,8 +60,8 @@ type Command = Box<dyn FnOnce(&mut Driver, Timestamp) + Send>;
 /// Whoever has started a task.
 struct Waiter {
     tell: Box<dyn FnOnce(Result<Done, Error>) + Send>,
-    /// For its slots, which go to others if the task has to wait for a key.
-    ticket: Option<Ticket>,
+    /// Its slots, which go to others if the task has to wait for a key.
+    slots: Weak<Slots>,
 }
 
 /// The way to a driver, which runs until every handle is dropped and its work is done.
@@ -75,10 +75,9 @@ impl Handle {
     pub fn spawn(
         chain: &Arc<SharedChain>,
         clock: &Arc<Clock>,
-        concurrency: &ConcurrencyLimit,
         key: &SecretKey,
     ) -> Result<Handle, Error> {
-        let driver = Driver::new(chain, clock, concurrency, key)?;
+        let driver = Driver::new(chain, clock, key)?;
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
         let (verifications, last_tag) = (driver.verifications.clone(), driver.last_tag.clone());
         tokio::spawn(driver.run(queue));
@@ -115,7 +114,7 @@ impl Handle {
     /// is left stalled. If the driver stops first, a started task's result is [`Outage::Stopped`].
     pub async fn run<T: Send + 'static>(
         &self,
-        ticket: Option<Ticket>,
+        slots: Weak<Slots>,
         start: impl FnOnce(&mut Session, Timestamp) -> Result<(Tag, T), Error> + Send + 'static,
     ) -> Result<(Result<Done, Error>, T), Error> {
         let (sender, receiver) = oneshot::channel();
@@ -128,7 +127,7 @@ impl Handle {
             match started {
                 Ok((tag, kept)) => {
                     let tell = Box::new(move |done| drop(sender.send(Ok((done, kept)))));
-                    driver.waiters.insert(tag, Waiter { tell, ticket });
+                    driver.waiters.insert(tag, Waiter { tell, slots });
                 }
                 Err(error) => drop(sender.send(Err(driver.explain(error)))),
             }
@@ -142,7 +141,7 @@ impl Handle {
         &self,
         start: impl FnOnce(&mut Session) -> Tag + Send + 'static,
     ) -> Result<Done, Error> {
-        self.run(None, |session, _| Ok((start(session), ()))).await?.0
+        self.run(Weak::new(), |session, _| Ok((start(session), ()))).await?.0
     }
 
     /// A stopped driver drops the command, which its caller sees as a closed channel.
@@ -154,7 +153,6 @@ impl Handle {
 struct Driver {
     chain: Arc<SharedChain>,
     clock: Arc<Clock>,
-    concurrency: ConcurrencyLimit,
     endpoint: AsyncFd<Endpoint>,
     session: Session,
     verifier: Verifier,
@@ -168,12 +166,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(
-        chain: &Arc<SharedChain>,
-        clock: &Arc<Clock>,
-        concurrency: &ConcurrencyLimit,
-        key: &SecretKey,
-    ) -> Result<Driver, Error> {
+    fn new(chain: &Arc<SharedChain>, clock: &Arc<Clock>, key: &SecretKey) -> Result<Driver, Error> {
         let charter = chain.newest();
         let endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
@@ -184,7 +177,6 @@ impl Driver {
         Ok(Driver {
             chain: chain.clone(),
             clock: clock.clone(),
-            concurrency: concurrency.clone(),
             endpoint,
             session: Session::new(charter.clone(), rand::random()),
             verifier: Verifier::new(charter.clone(), rand::random()),
@@ -309,8 +301,8 @@ impl Driver {
             });
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
-        let held = step.held.iter().filter_map(|tag| self.waiters.get_mut(tag)?.ticket.take());
-        held.for_each(|ticket| self.concurrency.release(ticket));
+        let slots_of = |tag| std::mem::take(&mut self.waiters.get_mut(tag)?.slots).upgrade();
+        step.held.iter().filter_map(slots_of).for_each(|slots| slots.make_way());
         self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
         step.done
     }
@@ -364,7 +356,7 @@ mod tests {
     use ledgerline_samples::{charter, key, payment, replica};
 
     use super::*;
-    use crate::concurrency::Rank;
+    use crate::concurrency::{ConcurrencyLimit, Rank};
 
     const LONG: Duration = Duration::from_secs(60);
 
@@ -372,7 +364,7 @@ mod tests {
     async fn assert_makes_way(start: fn(&mut Session) -> Tag, kept: fn(Tag) -> Reply) {
         let (chain, limit) =
             (Arc::new(SharedChain::new(charter().clone())), ConcurrencyLimit::new(2));
-        let mut driver = Driver::new(&chain, &Arc::default(), &limit, &key("m0")).unwrap();
+        let mut driver = Driver::new(&chain, &Arc::default(), &key("m0")).unwrap();
         let attempts = [(); 9].map(|()| limit.slots(Rank::New));
         for slots in &attempts[..8] {
             slots.cover(&[ShardId(0)], LONG).await.unwrap();
@@ -381,15 +373,17 @@ mod tests {
         assert!(poll!(&mut next).is_pending());
 
         let (tag, (_, mut queue)) = (start(&mut driver.session), mpsc::channel(1));
-        driver.waiters.insert(tag, Waiter { tell: Box::new(drop), ticket: attempts[0].ticket() });
+        driver
+            .waiters
+            .insert(tag, Waiter { tell: Box::new(drop), slots: Arc::downgrade(&attempts[0]) });
         driver.step(&mut queue, &mut Vec::new());
         // The first may be a liar.
         for seat in 0..6 {
             driver.session.receive(replica(0, seat), kept(tag));
             driver.step(&mut queue, &mut Vec::new());
-            assert!(seat > 0 || driver.waiters[&tag].ticket.is_some());
+            assert!(seat > 0 || !attempts[0].has_waited_for_key());
         }
-        assert!(poll!(&mut next).is_ready());
+        assert!(poll!(&mut next).is_ready() && attempts[0].has_waited_for_key());
     }
 
     #[tokio::test]

@@ -1,5 +1,6 @@
 //! Reading from replicas, for a transaction, a snapshot or a feed.
 
+use std::sync::Weak;
 use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Done, ReadError, Session};
@@ -8,12 +9,12 @@ use ledgerline_protocol::{
     limits,
 };
 
-use crate::concurrency::Ticket;
+use crate::concurrency::Slots;
 use crate::driver::{in_time, now};
 use crate::{Client, Error, Expiry};
 
 /// How to read.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Reading {
     pub breadth: Breadth,
     pub at: Option<Epoch>,
@@ -21,8 +22,8 @@ pub(crate) struct Reading {
     pub counters_as_of: Option<Timestamp>,
     pub deadline: Timestamp,
     pub recall: Recall,
-    /// For the slots that it is made under.
-    pub ticket: Option<Ticket>,
+    /// Those of its attempt. They are gone once that is over, however long the caller keeps this.
+    pub slots: Weak<Slots>,
     /// When the call began, which is its place in any line for a record.
     pub since: Timestamp,
 }
@@ -45,7 +46,7 @@ impl Reading {
             counters_as_of: None,
             deadline: now() + timeout,
             recall: Recall::Nothing,
-            ticket: None,
+            slots: Weak::new(),
             since: now(),
         }
     }
@@ -89,12 +90,12 @@ impl Client {
     }
 
     pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
-        let Reading { breadth, at, deadline, ticket, .. } = reading;
+        let Reading { breadth, at, deadline, slots, .. } = reading;
         in_time(deadline)?;
         let query = Query { target, at };
         let start =
             move |session: &mut Session, _| Ok((session.read(query, breadth, deadline), ()));
-        match self.driver().run(ticket, start).await?.0? {
+        match self.driver().run(slots, start).await?.0? {
             Done::Read(Err(ReadError::Refused(Refusal::NotKept))) if at.is_some() => {
                 Err(Error::Expired(Expiry::Snapshot))
             }

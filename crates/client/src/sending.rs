@@ -42,7 +42,7 @@ impl Client {
         build: impl FnOnce(&Session, Timestamp) -> Result<Submission, Error> + Send + 'static,
     ) -> Result<Commit, Setback> {
         in_time(send_by)?;
-        let ticket = slots.ticket();
+        let held = Arc::downgrade(&slots);
         let start = move |session: &mut Session, now| {
             in_time(send_by).map_err(|_| Outage::Overloaded)?;
             let submission = build(session, now)?;
@@ -53,7 +53,7 @@ impl Client {
             }
         };
         let sent_at = Instant::now();
-        let (done, (submission, _slots)) = self.driver().run(ticket, start).await?;
+        let (done, (submission, _slots)) = self.driver().run(held, start).await?;
         self.adjust_limits(&submission, &done, sent_at.elapsed());
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {

@@ -64,7 +64,7 @@ impl Snapshot {
         let (mut records, mut rest, reading) = (Vec::new(), Some(range), self.reading());
         while let Some(range) = rest.take().filter(|_| records.len() < limit) {
             let wanted = limit - records.len();
-            let found = self.client.fetch_range(range.clone(), wanted, reading).await?;
+            let found = self.client.fetch_range(range.clone(), wanted, reading.clone()).await?;
             rest = found.rest_of(range);
             records.extend(found.rows.into_iter().map(|row| (row.key, row.value)));
         }

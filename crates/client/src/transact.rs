@@ -197,7 +197,7 @@ impl Client {
     {
         let (reading, slots) =
             (Reading::within(TIMEOUT, Breadth::Narrow), self.concurrency().slots(Rank::New));
-        let transaction = Transaction::new(self.clone(), reading, Arc::downgrade(&slots));
+        let transaction = Transaction::new(self.clone(), reading.clone(), Arc::downgrade(&slots));
         let value = work(transaction.clone()).await?;
         let mut rw_set = transaction.end();
         transaction.consult(&mut rw_set).await;

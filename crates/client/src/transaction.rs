@@ -28,14 +28,13 @@ pub struct Transaction(Arc<Shared>);
 struct Shared {
     client: Client,
     reading: Reading,
-    /// Gone once the attempt is over, however long the caller keeps this.
-    slots: Weak<Slots>,
     rw_set: Mutex<ReadWriteSet>,
 }
 
 impl Transaction {
     pub(crate) fn new(client: Client, reading: Reading, slots: Weak<Slots>) -> Transaction {
-        Transaction(Arc::new(Shared { client, reading, slots, rw_set: Mutex::default() }))
+        let reading = Reading { slots, ..reading };
+        Transaction(Arc::new(Shared { client, reading, rw_set: Mutex::default() }))
     }
 
     pub(crate) fn rw_set(&self) -> MutexGuard<'_, ReadWriteSet> {
@@ -215,15 +214,16 @@ impl Transaction {
         target: Target,
         read: impl FnOnce(Reading) -> Read,
     ) -> Result<T, Error> {
-        let Shared { client, reading, slots, .. } = &*self.0;
+        let Shared { client, reading, .. } = &*self.0;
         // A target that has no shard is denied by the read itself.
-        let (Some(slots), Ok(shard)) = (slots.upgrade(), target.shard(client.charter())) else {
-            return self.note(read(*reading).await);
+        let (Some(slots), Ok(shard)) = (reading.slots.upgrade(), target.shard(client.charter()))
+        else {
+            return self.note(read(reading.clone()).await);
         };
         let covered = slots.cover(&[shard], reading.deadline.since(now())).await;
-        let ticket = Some(self.note(covered.map_err(Error::from))?);
+        self.note(covered.map_err(Error::from))?;
         let asked_at = Instant::now();
-        let answer = self.note(read(Reading { ticket, ..*reading }).await)?;
+        let answer = self.note(read(reading.clone()).await)?;
         client.concurrency().observe_read(shard, asked_at.elapsed());
         Ok(answer)
     }

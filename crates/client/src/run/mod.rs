@@ -5,7 +5,7 @@ mod checking;
 mod retry;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use ledgerline_commit::{Breadth, Session};
 use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Violation, Write, limits};
@@ -119,7 +119,7 @@ impl<'a> Run<'a> {
             counters_as_of: self.counters_as_of(),
             deadline: self.deadlines.sending,
             recall,
-            ticket: None,
+            slots: Weak::new(),
             since: self.called_at,
         }
     }

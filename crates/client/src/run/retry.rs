@@ -63,7 +63,7 @@ impl Run<'_> {
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { error, reason, source } = setback;
-        self.slots = None;
+        let has_waited_for_key = self.slots.take().is_some_and(|it| it.has_waited_for_key());
         self.uncovered += u32::from(reason == Some(Reason::Uncovered));
         self.stale = match (source, reason) {
             (Source::Votes, Some(Reason::StaleRead)) => self.stale + 1,
@@ -96,9 +96,11 @@ impl Run<'_> {
                 self.contest(source, reason, rw_set).await?;
                 Duration::ZERO
             }
-            // The time ran out in the middle of an attempt, because conflicts had used it up.
+            // The time ran out in the middle of an attempt, because conflicts or waits for keys had used it up.
             Error::Unavailable(Outage::TimedOut | Outage::Overloaded)
-                if self.conflicts > 0 && !self.met_outage && now() >= self.deadlines.sending =>
+                if (self.conflicts > 0 || has_waited_for_key)
+                    && !self.met_outage
+                    && now() >= self.deadlines.sending =>
             {
                 return Err(Error::Conflict);
             }
@@ -218,7 +220,7 @@ impl Run<'_> {
     ) -> Result<Option<Key>, Error> {
         let keys = &rw_set.assumed_absent;
         let reading = self.reading();
-        let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading));
+        let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading.clone()));
         let (mut unreadable, mut all_known) = (None, true);
         for (key, entry) in keys.iter().zip(join_all(reads).await) {
             match entry {
@@ -242,5 +244,27 @@ impl Run<'_> {
             }
         }
         Ok(unreadable.filter(|_| all_known).cloned())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_samples::{charter, key};
+
+    use super::*;
+    use crate::{Client, Options};
+
+    #[tokio::test]
+    async fn a_call_that_has_spent_its_time_waiting_for_keys_does_not_blame_the_replicas() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        let timed_out = Error::from(Outage::TimedOut);
+        for (has_waited, expected) in [(false, timed_out.clone()), (true, Error::Conflict)] {
+            let mut run =
+                Run::new(&client, &Options { timeout: Duration::ZERO, ..Options::default() });
+            run.begin().unwrap();
+            run.slots.iter().filter(|_| has_waited).for_each(|slots| slots.make_way());
+            let ended = run.recover(timed_out.clone().into(), &ReadWriteSet::default()).await;
+            assert_eq!(ended, Err(expected));
+        }
     }
 }
