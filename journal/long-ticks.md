@@ -29,6 +29,9 @@ outright, since one can cost a whole burst and that shows only afterwards. Nothi
 request that can cost a tenth of a second must be cheapened or refused. A write now passes each lock on a range once, and not once for each key. A check of many keys
 counts as a scan.
 
+**Decoding added up too.** A list of 262,000 empty keys is 1 MB on the wire, 25 MB in memory and 22 ms of work, and is charged only afterwards. Equal shares
+bring a crowd's frames to an end together. Past 64 MiB of charges, a poll now leaves large frames for the next.
+
 **What is left.** Under such an attack an honest scan competes with the crowd's, and usually loses. One scan has no bound but the keys that are locked in its range.
 
 **Two smaller holes** showed on the way. What it cost to queue a part was left on the meter, for whoever was judged next to pay. And a liar could have a waiting part

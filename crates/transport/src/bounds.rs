@@ -51,6 +51,10 @@ pub const MESSAGE_CHARGE_BYTES: usize = 512;
 pub const FIELD_CHARGE_BYTES: usize = 64;
 pub const FREE_FIELDS: usize = 512;
 
+/// Once members have been charged this much in one poll, their large frames wait for the next. A
+/// crowd could otherwise have all of its long lists end in the same one.
+pub const LONG_POLL_BYTES: usize = 64 << 20;
+
 /// What a step of a handshake costs of the one share that all handshakes have between them. At
 /// a client the last step costs the whole share.
 pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;

@@ -11,7 +11,7 @@ use std::time::Instant;
 use common::*;
 use ledgerline_protocol::limits::{FRAME_BYTES, PART_ITEMS};
 use ledgerline_protocol::{
-    Address, ConsortiumId, Contents, Item, Key, MemberId, Message, Part, Party, Peer, Query,
+    Address, Check, ConsortiumId, Contents, Item, Key, MemberId, Message, Part, Party, Peer, Query,
     Request, SecretKey, Submission, Target,
 };
 use ledgerline_transport::bounds::{
@@ -356,6 +356,32 @@ fn a_member_pays_for_long_lists_of_empty_fields() {
         server.turn();
         assert!(server.messages().count() <= 4);
         heard += server.messages().count();
+    }
+}
+
+/// Each frame is a megabyte on the wire, and 25 in memory. Equal shares bring them all to an end together.
+#[test]
+fn a_crowds_long_lists_are_decoded_a_few_at_a_time() {
+    let mut server = Node::server();
+    let mut members: Vec<Node> = (0..MEMBERS).map(|number| server.member(number)).collect();
+    for member in &mut members {
+        introduce(&mut server, member, 0);
+        server.events.clear();
+    }
+    let check = Arc::new(Check { counters: vec![Key::from(""); 250_000], ..Check::default() });
+    let junk = Message::from(Request::Check { tag: 0, round: 0, check });
+    let (honest, crowd) = members.split_last_mut().unwrap();
+    crowd.iter_mut().for_each(|member| member.tell_server(&junk));
+    let mut heard = 0;
+    while heard < crowd.len() {
+        server.events.clear();
+        honest.tell_server(&health(1));
+        crowd.iter_mut().chain([&mut *honest]).for_each(Node::turn);
+        server.turn();
+        assert!(server.sender_of(&health(1)).is_some());
+        let lists = server.messages().filter(|(_, message)| **message != health(1)).count();
+        assert!(lists <= 3, "{lists} in one poll");
+        heard += lists;
     }
 }
 

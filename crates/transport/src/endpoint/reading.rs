@@ -7,8 +7,8 @@ use ledgerline_protocol::{Address, Message, Party};
 use super::{Endpoint, Event};
 use crate::Rejection;
 use crate::bounds::{
-    FIELD_CHARGE_BYTES, HANDSHAKE_CHARGE_BYTES, LEAST_SHARE_BYTES, PARTY_INPUT_BYTES, POLL_BYTES,
-    SHARE_BYTES,
+    FIELD_CHARGE_BYTES, HANDSHAKE_CHARGE_BYTES, LEAST_SHARE_BYTES, LONG_POLL_BYTES,
+    PARTY_INPUT_BYTES, POLL_BYTES, SHARE_BYTES,
 };
 use crate::connection::Stage;
 use crate::fault::Fault;
@@ -71,6 +71,9 @@ impl Endpoint {
                 _ => party,
             };
             let is_member = matches!(payer, Some(Party::Member(_)));
+            if is_member && self.spent > LONG_POLL_BYTES && held_before > LEAST_SHARE_BYTES {
+                return Ok(turn);
+            }
             let share = if is_member { member_share } else { SHARE_BYTES };
             let account = self.accounts.of(payer);
             if !account.may_read(self.round, share.saturating_sub(account.owed(self.offered))) {
