@@ -86,7 +86,7 @@ stuck transactions, lock time, room, finishers and token buckets. The lines are 
 **We then tried to get under 1,060 lines, and failed.** Two things went: the scaling of finishers with the round trip, whose gain had been less than the noise, and a second
 list of witnesses. Overload ran about as many finishers without the first (4,500 to 5,100 in 12 s, against 4,200 to 5,100). Every larger piece has an attack that
 succeeds without it, and a planted bug that shows so. Lock time is the largest, at about 150 lines, and attacks 28 and 44 need it. Meanwhile the same files gained the pauses for
-readers of counters, and more ways to a reservation. At e21f7de they hold **11 mechanisms, 34 constants and 1,484 lines**.
+readers of counters, more ways to a reservation, and [a limit on long ticks](long-ticks.md). At ddcd0c8 they hold **12 mechanisms, 39 constants and 1,542 lines**.
 
 ## An independent attack
 
