@@ -37,7 +37,7 @@ fn no_other_crate_of_ours_has_a_symbol_in_it() {
 #[test]
 fn the_service_runs_it_with_flags_that_it_has() {
     let unit = include_str!("../../../deploy/ledgerline-replica@.service").replace("\\\n", " ");
-    let start = "ExecStart=/usr/local/bin/ledgerline-replica ";
+    let start = "ExecStart=ledgerline-replica ";
     let flags = unit.lines().find_map(|line| line.strip_prefix(start)).unwrap();
     let output = Command::new(BINARY).args(flags.split_whitespace()).output().unwrap();
     let complaint = String::from_utf8_lossy(&output.stderr);
