@@ -18,6 +18,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Changing the charter](changing-the-charter.md)
 - [Transactions that no one may decide](stranded-transactions.md)
 - [A commit on five votes, and deciding with four replicas](four-replicas.md)
+- [A second fault that lasts, and the replica that comes back](coming-back.md)
 - [A feed that is cut on demand](change-feed.md)
 - [Backup, audit and formats](backup-and-audit.md)
 - [Giving the replica rooms](replica-layout.md)

@@ -70,7 +70,7 @@ The drafts that the model had broken are now planted bugs, in `testkit/sim/plant
 
 ## Left out
 
-- **Announcing a planned stop.** A replica is stopped by killing it, and a rolling restart lost nothing without.
+- **Announcing a planned stop.** A rolling restart lost nothing without. [It was built later](coming-back.md#the-planned-stop).
 - **Stamping further ahead while two are out.** It would avoid splits, and late votes were under 0.4% without.
 - **Seals with exceptions,** which would let seals pass a tie. An epoch could then have several seals, which changes
   snapshots, feeds and catch-up.
