@@ -26,7 +26,27 @@ again just then. That may be why calls failed for 8 s there. We have not shown i
 
 Our first guess was that its copying loaded its peers. Pages are cut on other threads, and we saw no sign of that.
 
-RESULTS
+## The result: the dip is shallower, and no smaller
+
+**The target is still missed.** It is 90% of the throughput, and no second with a p99 over 1 s. We ran three variants of cb0ca6f side by side on an idle machine, each with its
+replicas and clients on 10 cores, three times at each rate. The command is the one above with `--seconds 50`, so the outage lasts 20 s. Every audit was clean.
+
+| late epochs are applied | offered | the worst second saved | not saved, in thousands | seals are fresh after |
+|---|---|---|---|---|
+| at once, with none of the changes above | 3,200/s | 16% | 11.4 | 8 s |
+| **over 0.4 s each: kept** | | 50, 62, 62% | 11.7, 7.9, 8.3 | 14 to 18 s |
+| over 0.6 s each, and the replica that is back warns only once it is 3 seals behind | | 38, 59, 47% | 12.0, 7.3, 9.8 | over 24 s |
+| at once | 4,400/s | 9, 9, 5% | 34, 38, 52 | 12 to over 24 s |
+| **over 0.4 s** | | 16, 11, 11% | 41, 37, 45 | 16 to 20 s |
+| over 0.6 s | | 23, 25, 27% | 39, 49, 44 | over 24 s |
+
+The first row has one run, because in the other two no tie held up the seals. **Those two saved every call, and their worst second's p99 was under 300 ms.** So four
+replicas and a restart are not the trouble. The backlog behind a tie is.
+
+We had expected pacing to remove the loss. It only spreads it: as many calls fail, over a longer time. These cores are nearly full with four replicas, since every
+commit takes the slow path. The backlog must be read back, applied and copied on top of that, and we think that no pace hides it without processors to spare. We kept
+0.4 s for its better worst second at the lower rate, and its sooner seals. The differences in calls not saved are within the spread of the runs. The variant of 0.6 s was only
+ever a switch for this trial. What to try next is to make the backlog cheaper, by spilling later where memory allows, or to have none.
 
 ## The planned stop
 

@@ -4,7 +4,7 @@
 Thirty members that announced outcomes without evidence stopped a shard's seals for 100 s, and none was suspended. One backdated reader froze a record for 44 s.
 Junk filled the room for parts. Each score had been added to catch what the last one missed ([1](abusing-the-budgets.md), [2](hot-keys.md), [3](overload.md)).
 
-We wanted limits that hold without catching anyone. [The protocol](../docs/protocol.md#what-one-member-can-hold) has the result, and the sum. The attacks
+We wanted limits that hold without catching anyone. [The protocol](../docs/protocol/stalls.md#what-one-member-can-hold) has the result, and the sum. The attacks
 are 41 to 45 in [the list](../docs/attacks.md). Of the first eight scripts, seven failed on the old code.
 
 ## The window

@@ -1,4 +1,4 @@
-//! Every number of the policy. Section 5 of the protocol adds them up to the bound of promise 4.
+//! Every number of the policy. `docs/protocol/stalls.md` adds them up to the bound of promise 4.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! What holds a hostile party back. It can refuse a request, delay a vote or have us vote abort, and
-//! nothing else, so only promise 4 rests on it. Section 5 of the protocol.
+//! nothing else, so only promise 4 rests on it. See `docs/protocol/stalls.md`.
 //!
 //! [`Policy`] is the only way in, and `limits` has every number. It is made of:
 //!
