@@ -33,12 +33,12 @@ replicas and clients on 10 cores, three times at each rate. The command is the o
 
 | late epochs are applied | offered | the worst second saved | not saved, in thousands | seals are fresh after |
 |---|---|---|---|---|
-| at once, with none of the changes above | 3,200/s | 16% | 11.4 | 8 s |
-| **over 0.4 s each: kept** | | 50, 62, 62% | 11.7, 7.9, 8.3 | 14 to 18 s |
-| over 0.6 s each, and the replica that is back warns only once it is 3 seals behind | | 38, 59, 47% | 12.0, 7.3, 9.8 | over 24 s |
-| at once | 4,400/s | 9, 9, 5% | 34, 38, 52 | 12 to over 24 s |
-| **over 0.4 s** | | 16, 11, 11% | 41, 37, 45 | 16 to 20 s |
-| over 0.6 s | | 23, 25, 27% | 39, 49, 44 | over 24 s |
+| at once, with none of the changes above | 3,200/s | 16% | 11.4 | 7 s |
+| **over 0.4 s each: kept** | | 50, 62, 62% | 11.7, 7.9, 8.3 | 13 to 17 s |
+| over 0.6 s each, and the replica that is back warns only once it is 3 seals behind | | 38, 59, 47% | 12.0, 7.3, 9.8 | over 23 s |
+| at once | 4,400/s | 9, 9, 5% | 34, 38, 52 | 11 to over 23 s |
+| **over 0.4 s** | | 16, 11, 11% | 41, 37, 45 | 15 to 19 s |
+| over 0.6 s | | 23, 25, 27% | 39, 49, 44 | over 23 s |
 
 The first row has one run, because in the other two no tie held up the seals. **Those two saved every call, and their worst second's p99 was under 300 ms.** So four
 replicas and a restart are not the trouble. The backlog behind a tie is.
