@@ -178,7 +178,7 @@ fn readers_that_are_voted_on_turn_a_slow_write_away_only_once() {
 
 #[test]
 fn a_slow_write_keeps_its_place_in_each_shard_until_it_has_one_in_all() {
-    for (shards, ticks_apart) in [(12, 5), (12, 7), (16, 5)] {
+    for (shards, ticks_apart) in [(6, 17), (12, 5), (12, 7), (16, 5)] {
         let attempts = write_slowly(shards, ticks_apart, check);
         assert!((3..=7).contains(&attempts), "{attempts}");
     }
