@@ -71,6 +71,11 @@ later reader overtook, and which left no reservation. With one, the 12 writes of
 On a busy machine, `--rate 3000 --shards 2 --traffic hot-read-stalls --liars mixed` then saved every call and all 12 updates, the slowest in 387 ms. Side by side
 on a starved one, the old code saved 59% and 5 of 17 updates, and the new 85% and 6.
 
+**The aim is still missed at full size.** Three runs of `--rate 10000` on 16 shards, on an idle machine at d02808e, saved 62.8, 96.3 and 59.8% of their calls, and 6, 17
+and 2 of 19 updates. The last had a busy host, on which `--rate 7000` then did no better and left 812 calls unknown. We have no trace of these. The suspect is
+[the herd](early-timestamps.md#why-a-much-read-record-collapsed): a wait of 200 ms parks a thousand readers, whose release slows the shard and lengthens the next wait. In a small run that was short of
+processors, stalled readers took 300 to 1,100 ms to finish, and writes ran out of their 400 ms.
+
 **What is left.** A write still waits about one grace, for readers whose parts were withheld, and honest readers wait with it. So their p99 cannot be under 250 ms while
 that goes on. Lock time would end it only once every staller is overdrawn at every replica.
 

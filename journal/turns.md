@@ -32,10 +32,23 @@ turn if it loses. The benchmark's `update` now uses it. The rests and their four
 In the simulator, 40 members begin an update of one record 2 ms apart. Racing, with no rests, they took 438 attempts and
 322 ms. In turns they took 43 and 287 ms, and 43 to 46 beside each kind of liar.
 
+On an idle machine, at d02808e, with `--shards 3 --members 256 --traffic zipf --seconds 10`. The first row is an earlier run of the old code, and did not alternate with these.
+
+| rate | saved | p99 | attempts each |
+|---|---|---|---|
+| 3,000, with rests | 99.7% | 1.0 s | |
+| 2,500 | 100% | 32 ms | 1.05 |
+| 3,000, three runs, the last on a busy host | 99.98, 99.93, 96.5% | 1.9 s, 2.4 s, never | 1.12 to 1.15 |
+| 3,600 | 97.7% | never | 1.14 |
+
+So 2,500 holds and 3,000 still does not: the hottest key's line grows all through the run. A fair line loses fewer calls than rests did, and makes more of them wait.
+`zipf-stalls` saved 97.4 and 96.7% over 20 s, where the aim is 99.5. In a trace on a busy machine, writes that held the hottest key for over 100 ms took 15 to 50% of
+most seconds. Turns do nothing about those.
+
 ## Why it does not double the rate
 
 A turn ends the waste and the unfairness, and leaves the cycle: an outcome reaches the replicas, the next read is answered,
-its part comes back, the votes are synced and verified. That is two round trips and a sync, about 4 ms on loopback. Twice
+its part comes back, the votes are synced and verified. That is two round trips and a sync, 4 to 5 ms on loopback. Twice
 2,970 a second would need 2.5 ms with no idle moment.
 
 A long line also wastes turns. A call reads both its keys at once, and the cooler one can change while it waits for the hotter.
