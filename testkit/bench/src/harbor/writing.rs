@@ -129,9 +129,14 @@ impl Record {
                     .await?;
             }
             Record::Acceptance { payer, provider } => {
-                harbor::Accept { contract: names.contract(payer, provider), offer: None }
-                    .run(transaction)
-                    .await?;
+                // On a ledger that has been used before, another host may have yet to make this run's offer.
+                let contract = names.contract(payer, provider);
+                let terms = transaction.get(contract.key()).await?;
+                let terms = terms.and_then(|it| harbor::Contract::from_value(&it));
+                if terms.is_none_or(|terms| terms.agreed == terms.offered) {
+                    return Err(harbor::Error::Missing("offer"));
+                }
+                harbor::Accept { contract, offer: None }.run(transaction).await?;
             }
             Record::Claim { claim, bytes } => {
                 bill(random, names.claim(claim), bytes).run(transaction).await?;
