@@ -201,7 +201,11 @@ async fn transact(
     static NEXT_TURN: AtomicU64 = AtomicU64::new(1);
     let id = made.call.id;
     // Some of those that only read still ask for a proof, so that both ways are checked.
-    let prove = plan.purpose != Purpose::Contended || id.is_multiple_of(4);
+    let prove = match plan.purpose {
+        Purpose::Contended => id.is_multiple_of(4),
+        Purpose::Tally | Purpose::Recall => false,
+        _ => true,
+    };
     let skip_local_checks = match plan.purpose {
         Purpose::Forbidden | Purpose::Probe | Purpose::Unbacked => true,
         Purpose::Debit => id.is_multiple_of(3),
@@ -257,6 +261,9 @@ async fn attempt(
 async fn read(transaction: &Transaction, step: &Step) -> Result<Vec<(String, Held)>, Error> {
     Ok(match step {
         Step::Get(key) => vec![(key.clone(), held(transaction.get(key.as_str()).await?))],
+        Step::GetForUpdate(key) => {
+            vec![(key.clone(), held(transaction.get_for_update(key.as_str()).await?))]
+        }
         Step::Counter(key) => {
             vec![(key.clone(), Held::total(transaction.counter(key.as_str()).await?))]
         }

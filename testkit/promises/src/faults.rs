@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::disk;
 use crate::fleet::{Fleet, Replica};
 use crate::network::Site;
-use crate::record::{Outage, Recovery, Span, now};
+use crate::record::{Outage, Recovery, Span, Stop, now};
 
 #[rustfmt::skip]
 pub const LIES: [&str; 9] = [
@@ -35,7 +35,7 @@ const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 const LIAR_RANK: usize = 5;
 
 /// Those up to `Corrupt` strike the victim of every shard at once.
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
 pub enum Fault {
     Kill,
     Pause,
@@ -55,6 +55,10 @@ pub enum Fault {
     SilentAndKill,
     /// The same, but the victim is paused.
     SilentAndPause,
+    /// The same, but the victim is sent SIGTERM, and the shards must seal without it.
+    SilentAndStop,
+    /// The victims are sent SIGTERM, as in a rolling restart.
+    Stop,
 }
 
 pub struct Saboteur {
@@ -64,6 +68,7 @@ pub struct Saboteur {
     pub outages: Vec<Outage>,
     pub with_four: Vec<Span>,
     pub recoveries: Vec<Recovery>,
+    pub stops: Vec<Stop>,
     pub monitor: Client,
     random: StdRng,
     /// Whether every shard has a liar throughout, so that the victim is its second fault.
@@ -92,6 +97,7 @@ impl Saboteur {
             outages,
             with_four: Vec::new(),
             recoveries,
+            stops: Vec::new(),
             monitor,
             random,
             has_liars,
@@ -101,12 +107,12 @@ impl Saboteur {
     }
 
     /// Goes through all of `faults` in a random order, and again until `duration` is up.
-    /// Those with a silent liar come last, and once.
+    /// Those with a silent liar or SIGTERM come last, and once.
     pub async fn run(&mut self, mut faults: Vec<Fault>, duration: Duration) -> Result<()> {
         let end = now() + duration;
         // Two liars in one shard are beyond every promise.
         faults.retain(|&fault| !(self.has_liars && fault == Fault::Lie));
-        let is_last = |it: &mut Fault| matches!(it, Fault::SilentAndKill | Fault::SilentAndPause);
+        let is_last = |it: &mut Fault| *it >= Fault::SilentAndKill;
         let last: Vec<Fault> = faults.extract_if(.., is_last).collect();
         for round in 0.. {
             faults.shuffle(&mut self.random);
@@ -132,6 +138,11 @@ impl Saboteur {
     pub async fn inflict(&mut self, fault: Fault) -> Result<()> {
         let start = now();
         println!("{start:>7.1?}  {fault:?}");
+        match fault {
+            Fault::SilentAndStop => return self.leave_four(Signal::TERM).await,
+            Fault::Stop => return self.restart_victims().await,
+            _ => {}
+        }
         let all: BTreeSet<u16> = self.monitor.charter().shards().map(|shard| shard.0).collect();
         let one = self.random.random_range(0..all.len() as u16);
         let lose =
@@ -188,6 +199,9 @@ impl Saboteur {
         let start = now();
         if signal == Signal::KILL {
             self.fleet.kill(victim)?;
+        } else if signal == Signal::TERM {
+            self.stops.extend(self.fleet.stop(victim, RECOVERY_LIMIT).await?);
+            self.await_seals("a stop beside a silent liar").await;
         }
         self.fleet.signal(victim, signal)?;
         self.with_four.push(hold(LONG).await);
@@ -197,6 +211,18 @@ impl Saboteur {
         self.outages.push(Outage { shards: BTreeSet::new(), span: Span::since(start), dark: None });
         self.stop_to_be(liar, |_| lie.clone())?;
         self.recover("a silence").await
+    }
+
+    async fn restart_victims(&mut self) -> Result<()> {
+        let start = now();
+        self.stops.extend(self.fleet.stop(victim, RECOVERY_LIMIT).await?);
+        sleep(SHORT).await;
+        self.recover("a stop").await?;
+        if self.has_liars {
+            let span = Span::since(start);
+            self.outages.push(Outage { shards: BTreeSet::new(), span, dark: None });
+        }
+        Ok(())
     }
 
     /// Beside a liar, what was in flight when a disk went stale may stay undecided until the silent

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
 use ledgerline_client::{Charter, Client, ReplicaId, SecretKey, read_charter, read_key};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -14,7 +15,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::machine;
 use crate::network::{Network, Site, own_host};
-use crate::record::{ProcessorTime, now};
+use crate::record::{ProcessorTime, Span, Stop, now};
 use crate::workload::FOUNDERS;
 
 const FIRST_PORT: u16 = 9_000;
@@ -229,6 +230,30 @@ impl Fleet {
             replica.process.take().map(|mut process| process.wait()).transpose()?;
         }
         Ok(())
+    }
+
+    /// Sends SIGTERM, and kills those that have not exited within `limit`.
+    pub async fn stop(
+        &mut self,
+        chosen: fn(&Replica) -> bool,
+        limit: Duration,
+    ) -> Result<Vec<Stop>> {
+        self.note_crashes()?;
+        let start = now();
+        self.signal(chosen, Signal::TERM)?;
+        let waits = self.replicas.iter_mut().filter(|it| chosen(it)).map(|replica| async move {
+            let mut status = None;
+            while let Some(process) = replica.process.as_mut().filter(|_| now() < start + limit) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                status = process.try_wait()?;
+                replica.process.take_if(|_| status.is_some());
+            }
+            let clean = status.is_some_and(|status| status.success());
+            anyhow::Ok(Stop { replica: replica.name(), span: Span::since(start), clean })
+        });
+        let stops = try_join_all(waits).await;
+        self.kill(chosen)?;
+        stops
     }
 
     fn note_crashes(&mut self) -> Result<()> {

@@ -16,6 +16,7 @@ mod network;
 mod probes;
 mod races;
 mod record;
+mod rounds;
 mod run;
 mod visits;
 mod workload;

@@ -25,6 +25,7 @@ pub struct Record {
     pub machine_stalls: Vec<Span>,
     pub processor: ProcessorTime,
     pub recoveries: Vec<Recovery>,
+    pub stops: Vec<Stop>,
     /// The honest replicas that exited without being told to.
     pub crashes: Vec<String>,
     pub offline_checks: Vec<OfflineCheck>,
@@ -191,6 +192,12 @@ pub enum Purpose {
     Debit,
     /// A receipt without its transfer, sent with the client's own checks off.
     Unbacked,
+    /// A transaction that only reads counters, while they are paid into.
+    Tally,
+    /// A transaction that only reads records that were left to be sealed.
+    Recall,
+    /// An update of a record that others update too, which it reads with `get_for_update`.
+    Turn,
     LoneRead,
     /// Reads of the state before this timestamp, which is the newest that was on offer.
     Snapshot(u64),
@@ -313,6 +320,15 @@ pub struct Recovery {
     pub span: Span,
     /// The replicas that were still not serving when the wait ran out.
     pub missing: Vec<String>,
+}
+
+/// A replica that was sent SIGTERM.
+#[derive(Serialize)]
+pub struct Stop {
+    pub replica: String,
+    pub span: Span,
+    /// Whether it exited by itself, and with success.
+    pub clean: bool,
 }
 
 /// What `ledgerline verify` made of a proof, and of a copy with one bit changed.

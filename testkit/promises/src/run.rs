@@ -23,7 +23,7 @@ use crate::followers::{FOLLOWED, Follower};
 use crate::network::Site;
 use crate::record::{Answer, Calendar, Door, Link, Purpose, Record, now};
 use crate::workload::{DEED, MEMBERS, Plan, Step, VANISHING, Workload};
-use crate::{Arguments, audit, check, load, machine, races, visits};
+use crate::{Arguments, audit, check, load, machine, races, rounds, visits};
 
 type Loads = JoinSet<Result<Vec<Made>>>;
 
@@ -108,7 +108,10 @@ impl Run<'_> {
         let (_, mut loads) = self.start_main_load(&stopped).await?;
         let random = StdRng::seed_from_u64(self.arguments.seed.rotate_left(32) ^ 1);
         let for_races = Workload::new(self.saboteur.monitor.charter(), random);
-        loads.spawn(races::race(self.home.clone(), for_races, stopped));
+        loads.spawn(races::race(self.home.clone(), for_races, stopped.clone()));
+        let random = StdRng::seed_from_u64(self.arguments.seed.rotate_left(32) ^ 2);
+        let for_rounds = Workload::new(self.saboteur.monitor.charter(), random);
+        loads.spawn(rounds::play(self.home.clone(), for_rounds, stopped));
         let chosen = &self.arguments.faults;
         let faults = if chosen.is_empty() { Fault::value_variants() } else { chosen };
         let duration = Duration::from_secs(self.arguments.seconds);
@@ -184,6 +187,7 @@ impl Run<'_> {
             disks: audit::search_disks(&self.saboteur.fleet, &charter)?,
             outages: self.saboteur.outages,
             with_four: self.saboteur.with_four,
+            stops: self.saboteur.stops,
             processor: self.saboteur.fleet.processor,
             recoveries: self.saboteur.recoveries,
             crashes: self.saboteur.fleet.crashes.clone(),

@@ -35,6 +35,7 @@ pub fn visitor(door: Door) -> u16 {
 #[derive(Clone, Debug, Serialize)]
 pub enum Step {
     Get(String),
+    GetForUpdate(String),
     Counter(String),
     Scan(String),
     Put(String),
@@ -53,6 +54,7 @@ impl Step {
         match self {
             Step::Scan(list) => format!("{list}0"),
             Step::Get(key)
+            | Step::GetForUpdate(key)
             | Step::Counter(key)
             | Step::Put(key)
             | Step::PutOversized(key)
@@ -67,7 +69,7 @@ impl Step {
     /// What it writes in an attempt whose text this is.
     pub fn write(&self, text: &str) -> Option<(String, Write)> {
         let write = match *self {
-            Step::Get(_) | Step::Counter(_) | Step::Scan(_) => return None,
+            Step::Get(_) | Step::GetForUpdate(_) | Step::Counter(_) | Step::Scan(_) => return None,
             Step::Put(_) => Write::Put(text.into()),
             Step::PutOversized(_) => Write::Put("one byte over the limit".into()),
             Step::Create(_) => Write::Create(text.into()),

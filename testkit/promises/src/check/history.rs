@@ -132,7 +132,7 @@ pub fn writers(record: &Record) -> Writers<'_> {
 }
 
 /// Runs all that committed on a map, in stamp order, and compares the reads of the `judged` calls.
-fn replay(record: &Record, judged: impl Fn(&Call) -> bool) -> Finding {
+pub fn replay(record: &Record, judged: impl Fn(&Call) -> bool) -> Finding {
     let place = |call: &Call| match call.purpose {
         Purpose::Snapshot(ts) | Purpose::Revisit(ts) if call.answer == Answer::Read => {
             Some(Stamp { ts, id: [0; 32] })

@@ -7,6 +7,7 @@ mod feeds;
 mod history;
 mod money;
 mod progress;
+mod reads;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,7 @@ type Check = fn(&Record) -> Finding;
 /// A promise, what is counted as evidence for it, and its check.
 type Promise = (&'static str, &'static str, Check);
 
-const CORE: [Promise; 16] = [
+const CORE: [Promise; 17] = [
     ("A proof has a quorum of every shard", "proofs", answers::proofs_have_quorums),
     ("A proof verifies offline, unless altered", "proofs", answers::proofs_verify_offline),
     ("Outcomes can be learned, and never change", "outcomes", answers::outcomes_are_final),
@@ -39,6 +40,7 @@ const CORE: [Promise; 16] = [
     ("With a quorum, unopposed ones are saved", "calls", progress::unopposed_are_saved),
     ("Four replicas go on beside a silent liar", "calls", progress::four_go_on),
     ("Replicas stay up, and come back", "recoveries", progress::replicas_come_back),
+    ("A replica stops cleanly on SIGTERM", "stops", progress::replicas_stop),
     ("Records stay in their region", "disks", answers::records_stay_in_region),
 ];
 
@@ -46,6 +48,12 @@ const RACES: [Promise; 3] = [
     ("A batch is its calls, run in turn", "batched calls", history::batches_run_in_turn),
     ("No account passes its credit limit", "denials", money::credit_limits_hold),
     ("A payment's record matches its transfer", "denials", money::receipts_match_transfers),
+];
+
+const READS: [Promise; 3] = [
+    ("A busy counter is read in real time", "paused reads", reads::counters_are_strict),
+    ("Sealed records are read in real time", "sealed reads", reads::sealed_reads_are_strict),
+    ("Updates in turn lose none", "updates", reads::turns_lose_no_update),
 ];
 
 const DOORS: [Promise; 5] = [
@@ -73,10 +81,11 @@ const CHARTER: [Promise; 5] = [
 ];
 
 /// A slow machine can break these, so they are judged only on request.
-const TIMED: [Promise; 3] = [
+const TIMED: [Promise; 4] = [
     ("Doors and changes keep to seconds too", "calls", progress::the_rest_end_too),
     ("Snapshots are fresh, and stay readable", "snapshots", progress::snapshots_are_on_offer),
     ("Feeds are seconds behind", "changes", progress::feeds_keep_up),
+    ("A stop takes at most 6 s", "stops", progress::stops_are_prompt),
 ];
 
 #[derive(Debug, Default)]
@@ -102,7 +111,8 @@ impl Finding {
 
 pub fn all(record: &Record, timed: bool) -> Vec<(&'static str, &'static str, Finding)> {
     let promises =
-        [&CORE[..], &RACES, &DOORS, &FEEDS, &CHARTER, if timed { &TIMED } else { &[] }].concat();
+        [&CORE[..], &RACES, &READS, &DOORS, &FEEDS, &CHARTER, if timed { &TIMED } else { &[] }]
+            .concat();
     promises.into_iter().map(|(promise, unit, check)| (promise, unit, check(record))).collect()
 }
 

@@ -9,10 +9,15 @@ use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
 const LIMIT: Duration = Duration::from_millis(5_500);
 /// "A few seconds" behind: the 3 that a seal takes, and time for a follower to be restarted.
 const LAG_LIMIT: Duration = Duration::from_secs(10);
+/// The 6 that a replica may serve on, and time to close its files.
+const STOP_LIMIT: Duration = Duration::from_secs(7);
+/// The calls that may lose to a rival.
+const OPPOSED: [Purpose; 5] =
+    [Purpose::Contended, Purpose::Debit, Purpose::Tally, Purpose::Recall, Purpose::Turn];
 
 /// A contended transaction may end in a conflict, but must end, and must know how.
 pub fn transactions_end(record: &Record) -> Finding {
-    let mut finding = judge(record, &[Purpose::Contended, Purpose::Debit], is_main);
+    let mut finding = judge(record, &OPPOSED, is_main);
     let hung = record.calls.iter().filter(|call| call.answer == Answer::Never);
     finding.violations.extend(hung.map(describe));
     finding
@@ -91,6 +96,24 @@ pub fn replicas_come_back(record: &Record) -> Finding {
     finding
 }
 
+pub fn replicas_stop(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    for stop in &record.stops {
+        finding
+            .expect(stop.clean, || format!("{} failed or hung, {:.1?}", stop.replica, stop.span));
+    }
+    finding
+}
+
+pub fn stops_are_prompt(record: &Record) -> Finding {
+    let mut finding = Finding::default();
+    for stop in &record.stops {
+        let took = stop.span.length();
+        finding.expect(took <= STOP_LIMIT, || format!("{} took {took:.1?}", stop.replica));
+    }
+    finding
+}
+
 pub fn summary(record: &Record) -> String {
     let calls = [Purpose::Contended, Purpose::Private].map(|purpose| promised(record, purpose));
     let calls: Vec<&Call> = calls.into_iter().flatten().collect();
@@ -136,9 +159,10 @@ fn promised(record: &Record, purpose: Purpose) -> impl Iterator<Item = &Call> {
 fn ended_well(call: &Call) -> bool {
     let decided = match call.answer {
         Answer::Saved => true,
-        Answer::Conflict | Answer::Denied if call.purpose == Purpose::Debit => true,
+        Answer::Conflict => OPPOSED.contains(&call.purpose),
+        Answer::Denied => call.purpose == Purpose::Debit,
         Answer::Read => call.checked_at.is_some(),
-        Answer::Conflict | Answer::Taken(_) | Answer::AlreadySaved | Answer::KeyReused => {
+        Answer::Taken(_) | Answer::AlreadySaved | Answer::KeyReused => {
             call.purpose == Purpose::Contended
         }
         _ => false,

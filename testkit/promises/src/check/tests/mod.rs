@@ -4,6 +4,7 @@ mod charter;
 mod doors;
 mod feeds;
 mod races;
+mod reads;
 mod timed;
 
 use std::time::Duration;
@@ -95,6 +96,7 @@ fn honest() -> Record {
         }],
         with_four: vec![seconds(39, 45)],
         recoveries: vec![Recovery { after: "Kill".into(), span: seconds(72, 75), missing: vec![] }],
+        stops: vec![Stop { replica: "s0-0".into(), span: seconds(76, 79), clean: true }],
         offline_checks: vec![OfflineCheck {
             call: 0,
             accepts_genuine: true,
@@ -306,6 +308,12 @@ fn only_a_long_stall_of_the_machine_during_the_call_excuses_it() {
 fn a_replica_that_crashes_or_stays_away() {
     catches(replicas_come_back, |record| record.crashes.push("s0-0 panicked".into()));
     catches(replicas_come_back, |record| record.recoveries[0].missing.push("s0-0".into()));
+}
+
+#[test]
+fn a_replica_that_fails_or_lingers_when_told_to_stop() {
+    catches(replicas_stop, |record| record.stops[0].clean = false);
+    catches(stops_are_prompt, |record| record.stops[0].span = seconds(76, 84));
 }
 
 #[test]

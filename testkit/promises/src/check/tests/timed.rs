@@ -17,7 +17,8 @@ fn honest() -> Record {
     ];
     let (feeds, second_act) =
         (vec![feed("rec", vec![change("rec/a", 11)])], Duration::from_secs(5));
-    Record { calls, feeds, second_act, calendar: calendar(), ..Record::default() }
+    let stops = vec![Stop { replica: "s0-0".into(), span: seconds(40, 43), clean: true }];
+    Record { calls, feeds, stops, second_act, calendar: calendar(), ..Record::default() }
 }
 
 #[test]
