@@ -63,6 +63,13 @@ an answer, and broke another promise once: a call whose first attempt spent all 
 `TimedOut`, which blames the replicas. An attempt now remembers that it has waited for a key, and such a call ends as a
 conflict. The run after that fix kept all 37, but replicas waited only half as long for a core.
 
+## A reserve that took the whole call
+
+The reserve could reach 2.5 s whatever the call's timeout. On 2 cores the check of the promises, whose calls have 3 s, then had honest calls refused as
+`Overloaded` at 100 a second. One commit of 0.6 s, as across an outage, was enough to leave that client's next calls 0.2 s in which to be sent.
+And a call that had spent its time on conflicts was reported as shed. That is now a conflict, and a call keeps at most half of its time, or 1.5 s if that is more.
+We first tried half alone, but then a call of 1 s is sent with no hope of an outcome, and a test said so.
+
 ## The result
 
 Alternating runs of 12 s on 32 idle cores. The second commit also has other work, which made transactions cheaper, so
@@ -83,5 +90,5 @@ At one and a half times the rate that holds, the cluster saves as much as at tha
   longest call took 5.4 s. One in a hundred had begun 2 s late.
 - The reserve is a forecast. A client that has seen nothing slow, and whose thread then stops for longer than a call has
   left, still ends that call as unknown.
-- A call with a short timeout is shed for up to 10 s after one very slow commit.
+- A call with a timeout under 1.7 s is shed for up to 10 s after one very slow commit.
 - At 24,000 a second under attack, a quarter of commits still took a second round. That was before the change to doubt.

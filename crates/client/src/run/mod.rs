@@ -131,7 +131,8 @@ impl<'a> Run<'a> {
         let had_time = self.began < self.deadlines.sending;
         self.deadlines.keep(self.client.concurrency().reserve());
         if had_time && self.began >= self.deadlines.sending {
-            return Err(Outage::Overloaded.into());
+            let was_opposed = self.conflicts > 0 && !self.met_outage;
+            return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });
         }
         let rank = if self.attempts == 1 { Rank::New } else { Rank::Begun };
         let slots = self.client.concurrency().slots(rank);

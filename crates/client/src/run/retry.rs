@@ -21,6 +21,9 @@ const BACK_OFF_LAST: Duration = Duration::from_millis(500);
 /// An outage does not end as soon as a conflict does.
 const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
+/// What a call of the usual length always leaves for its outcome.
+const USUAL_RESERVE: Duration = Duration::from_millis(1_500);
+
 /// How a transaction's timeout is spent.
 #[derive(Clone, Copy)]
 pub(super) struct Deadlines {
@@ -31,18 +34,25 @@ pub(super) struct Deadlines {
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
     /// if its thread is busy with the backlog of an outage.
     pub outcome: Timestamp,
+    /// Or one slow commit would leave a short call no time to be sent, for seconds afterwards.
+    most_reserved: Duration,
 }
 
 impl Deadlines {
     pub fn within(timeout: Duration) -> Deadlines {
         let began = now();
         let after = |share| began + timeout.mul_f64(share);
-        Deadlines { sending: after(0.6), sending_after_outage: after(0.8), outcome: after(0.9) }
+        Deadlines {
+            sending: after(0.6),
+            sending_after_outage: after(0.8),
+            outcome: after(0.9),
+            most_reserved: USUAL_RESERVE.max(timeout / 2),
+        }
     }
 
     /// Stops sending sooner if need be, so that `reserve` is left for the outcome.
     pub fn keep(&mut self, reserve: Duration) {
-        self.sending = self.sending.min(self.outcome - reserve);
+        self.sending = self.sending.min(self.outcome - reserve.min(self.most_reserved));
     }
 
     /// Those of a batch that this call has joined. It has a little longer to be sent, or a call that
@@ -266,5 +276,15 @@ mod tests {
             let ended = run.recover(timed_out.clone().into(), &ReadWriteSet::default()).await;
             assert_eq!(ended, Err(expected));
         }
+    }
+
+    #[test]
+    fn a_slow_commit_takes_only_half_of_a_call_unless_that_is_too_little_for_an_outcome() {
+        let reserved_ms = |timeout| {
+            let mut deadlines = Deadlines::within(Duration::from_secs(timeout));
+            deadlines.keep(Duration::from_millis(2_500));
+            deadlines.outcome.since(deadlines.sending).as_millis()
+        };
+        assert_eq!([1, 3, 4, 5].map(reserved_ms), [1_500, 1_500, 2_000, 2_500]);
     }
 }
