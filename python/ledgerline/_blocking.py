@@ -32,10 +32,6 @@ class _Reader:
         """Reads a record."""
         return _wait(self._native.get(key))
 
-    def get_for_update(self, key: str) -> bytes | None:
-        """Reads a record that is about to be written, taking turns with others who update it."""
-        return _wait(self._native.get_for_update(key))
-
     def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
         """Reads several records in one round trip."""
         return _wait(self._native.get_many(list(keys)))
@@ -53,6 +49,10 @@ class Transaction(BaseTransaction, _Reader):
     """One attempt at a transaction. It reads its own writes, which stay here until the end."""
 
     _native: _native.Transaction
+
+    def get_for_update(self, key: str) -> bytes | None:
+        """Reads a record that is about to be written, taking turns with others who update it."""
+        return _wait(self._native.get_for_update(key))
 
     def run(self, operation: Operation[T]) -> T:
         """Makes one of Harbor's operations part of this transaction."""

@@ -34,10 +34,6 @@ class _Reader:
         """Reads a record."""
         return await _wait(self._native.get(key))
 
-    async def get_for_update(self, key: str) -> bytes | None:
-        """Reads a record that is about to be written, taking turns with others who update it."""
-        return await _wait(self._native.get_for_update(key))
-
     async def get_many(self, keys: Iterable[str]) -> list[bytes | None]:
         """Reads several records in one round trip."""
         return await _wait(self._native.get_many(list(keys)))
@@ -57,6 +53,10 @@ class Transaction(BaseTransaction, _Reader):
     """One attempt at a transaction. It reads its own writes, which stay here until the end."""
 
     _native: _native.Transaction
+
+    async def get_for_update(self, key: str) -> bytes | None:
+        """Reads a record that is about to be written, taking turns with others who update it."""
+        return await _wait(self._native.get_for_update(key))
 
     async def run(self, operation: Operation[T]) -> T:
         """Makes one of Harbor's operations part of this transaction."""
