@@ -48,6 +48,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [The hottest record is the fleet's ceiling](hottest-record.md)
 - [Batches: many calls, one transaction](batches.md)
 - [The first touch of memory](first-touch.md)
+- [How the number fell on one machine](the-number-fell.md)
 
 ## Liars, overload and faults
 
