@@ -41,6 +41,7 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)
 - [The benchmark across hosts](fleet.md)
+- [Earlier runs across machines](earlier-fleets.md)
 - [Verifying from tables, with arithmetic of our own](curve.md)
 - [A hundred processes on one machine](sharing-one-machine.md)
 - [Passing over a replica that keeps lapsing](passing-over.md)

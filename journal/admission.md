@@ -22,7 +22,7 @@ We also tried 32 and 48 generators, and sharing members among them by cost and n
 
 ## It did not see one shard drown
 
-On [four shards of VMs](../docs/fleet.md#one-replica-to-a-vm) offered more than they could take, a tenth of all transactions ended as unknown, and the seals fell 19 s behind. One replica was losing over three cores to the hypervisor,
+On [four shards of VMs](earlier-fleets.md#one-replica-to-a-vm) offered more than they could take, a tenth of all transactions ended as unknown, and the seals fell 19 s behind. One replica was losing over three cores to the hypervisor,
 and beside a liar every ack needs it. Our reading is that the commits of the other shards kept the mean quick, so that the window stayed open. On a real fleet that is the usual overload: the busiest shard fills first.
 
 | option | verdict |

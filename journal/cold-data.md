@@ -1,6 +1,6 @@
 # Data that is not in memory
 
-The figures are from [one shard of VMs](../docs/fleet.md#more-data-than-memory), each with 2 GB for its replica and its page cache. Each is one run.
+The figures are from [one shard of VMs](earlier-fleets.md#more-data-than-memory), each with 2 GB for its replica and its page cache. Each is one run.
 The hypervisor stole from nothing to 1.8 of a VM's 4 cores, and that changed by the minute, so only large differences mean anything.
 
 Before this, the ticking thread read the disk itself, a row at a time. Old claims were adjudicated at 2,400 a second, and a rebuild went at 10 MB/s under

@@ -44,7 +44,7 @@ loop is the next suspect, and is not proven.
 
 ## A second thread for the network
 
-We meant to run 16 shards on 136 VMs, and could get 16, later 25. [The results](../docs/fleet.md#what-has-been-measured) are of those.
+We meant to run 16 shards on 136 VMs, and could get 16, later 25. [The results](earlier-fleets.md#earlier-runs-on-up-to-4-shards) are of those.
 
 The guess was that the cadence should space ticks out on these VMs, where every packet is dear. It does not: a replica waited about 20 µs for a processor, and a
 client 60 to 170, since half of each VM is idle and stolen time does not show as waiting. We left it so. A saturated thread makes its own ticks long, and what it
@@ -75,7 +75,7 @@ slow. That is not proven. [Three other causes were found](long-overload.md).
 
 ## A machine for each replica
 
-[The runs on 144 VMs](../docs/fleet.md#one-replica-to-a-machine-on-144-vms) held 30,000 a second. We had expected the voting thread to be the limit, and had spent our
+[The runs on 144 VMs](earlier-fleets.md#one-replica-to-a-machine-on-144-vms) held 30,000 a second. We had expected the voting thread to be the limit, and had spent our
 effort on it: [three stages](pipeline.md), [screening](screening.md) and [fetching ahead](off-the-voting-thread.md). At 60,000 a second it was 71% busy, and the
 other two stages were hardly used. The delay was in the generators' network, which we had not made any lighter. The next design should send fewer packets, by having
 a client talk to fewer replicas, since [waiting for more to gather](pipeline.md#fewer-packets-by-waiting-built-and-removed) does not work.
@@ -86,7 +86,20 @@ offers once a second until they are there. The insurers' transactions then confl
 For a while hosts waited before they first asked (d0d6970), and it still failed twice. That wait is gone, now that
 [a write keeps its place against readers](read-locks.md#a-large-write-among-polling-readers).
 
+## 60,000 a second
+
+[The next fleet](../docs/fleet.md#the-fleet) held the target. We had first run it at an eighth of its size, which costs an eighth as much and showed [what the medians had hidden](free-running-stages.md).
+We cannot divide the gain among its causes, for the fleet was not run with the old code on the same VMs. The stages run freely, a part and an epoch cost less, and clients wait
+longer for a fifth vote: 98% of commits took one round, where 66% had. These VMs also had far less time stolen than the last.
+
 ## Mistakes in measuring
+
+A run on one shard reported 1,998 reads of values that no transaction had written. All that it listed were of offer number 3, on a ledger whose fourth run this was. That offer was there, committed
+by the run before. We had just taken out the pause between the rounds of loading, so a hospital could accept the last run's offer before its insurer, on another host, had made this run's.
+The audit knows only its own run's offers. A hospital now waits for an offer that is open (a7b9130). We did not repeat the run.
+
+We twice failed to limit a replica's memory as we meant to. Filling 30 GB of a VM's memory takes over a minute, so one run had ended before the limit came. And a limit of 1.6 GB
+before a bulk load killed half of the shard.
 
 The growth run's audit read 7.7 million records back for over five minutes. We took it that accounts were read first, and started another run beside it; they are read member by member,
 and the balances no longer matched. Runs on one cluster must not overlap, and a lock in the cluster's folder now sees to it. Repeated alone, and larger, the run was clean. And 300,000 claims had made 1.04 million records, so we expected 10 million from ten times as many, but patients repeat.

@@ -1,6 +1,6 @@
 # The hottest record is the fleet's ceiling
 
-**How we knew.** Our first run of [16 shards across machines](../docs/fleet.md#sixteen-shards-on-24-vms) saved all but 0.2% of 20,000 a second, with half of the cores idle. At 14,000 it still
+**How we knew.** Our first run of [16 shards across machines](earlier-fleets.md#sixteen-shards-on-24-vms) saved all but 0.2% of 20,000 a second, with half of the cores idle. At 14,000 it still
 lost 0.104%, where 0.1% is allowed. Nothing was shed, and nothing ended as unknown: the losses were conflicts, and the payments that they orphaned. On one saturated machine the same begins at about 20,000.
 
 **A wrong guess.** p50 was 70 ms at either rate, just as on a full machine, so we suspected that stolen time had set off [the cadence](cadence.md). It had not: replicas synced 230 to 1,330 times a second.

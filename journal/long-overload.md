@@ -38,7 +38,7 @@ A budget for all members together would let the hostile use it up. So this is no
 
 ## The result
 
-[A minute at 20,000 a second](../docs/fleet.md#a-long-overload) no longer lowers what is saved by much, and on 2 shards it was over 2 s after it ended. `testkit/sim/tests/overload.rs` has a script for each cause.
+[A minute at 20,000 a second](earlier-fleets.md#a-long-overload) no longer lowers what is saved by much, and on 2 shards it was over 2 s after it ended. `testkit/sim/tests/overload.rs` has a script for each cause.
 
 ## What is left
 
