@@ -65,7 +65,7 @@ faults had ended a new member could not read an account. A write had reserved it
 trips if that is longer, and its end was fixed when it was made. One answer that a partition had delayed had raised the round trip to 250 ms, so it
 lasted 2 s in place of 0.2 s. By default it could have lasted 8 s. Now its age is judged by the round trip of the moment. A fixed second would be simpler,
 but under load a writer needs longer than that to learn of its abort and try again. After that, 100,000 new seeds passed: 25,000 from 1000000300000 at 4e2f154,
-45,000 from 1000000400000 at cb0ca6f, and 30,000 from 1000000500000 at d02808e.
+45,000 from 1000000400000 at cb0ca6f, and 30,000 from 1000000500000 at d02808e. So did 100,000 from 1000000800000, all at 37afda5.
 
 The drafts that the model had broken are now planted bugs, in `testkit/sim/planted/quorums.toml`.
 
