@@ -8,7 +8,7 @@ ifeq ($(MAKELEVEL),0)
 export PATH := $(PATH):$(HOME)/.cargo/bin
 endif
 
-.PHONY: dist test-dist test-fresh-system install-python planted matrix promises fuzz build quick test test-python lint demo setup
+.PHONY: slow-tests dist test-dist test-fresh-system install-python planted matrix promises fuzz build quick test test-python lint demo setup
 
 build: setup
 	cargo build $(CARGO_FLAGS)
@@ -38,6 +38,11 @@ test: lint build
 	cargo test $(CARGO_FLAGS) --doc --quiet
 	$(MAKE) test-python test-dist
 	target/release/ledgerline-promises
+
+# The tests that take minutes, or that time real replicas against a control. They run one at a time, and want an idle machine.
+SLOW_TESTS :=
+slow-tests: build
+	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --run-ignored only --test-threads 1 $(SLOW_TESTS)
 
 # A tarball, a Debian package and a wheel, in dist/.
 dist: build
