@@ -79,8 +79,10 @@ impl Declared {
             None => is_guarded.then_some(("it is never deleted", "0 = 1")),
         };
         let deletion = deletion.map(|(name, text)| {
-            Ok(Rule::new(table, name, names.condition(text).map_err(at(&["delete"]))?))
+            let condition = deletion_condition(text, &names, &consults);
+            Ok(Rule::new(table, name, condition.map_err(at(&["delete"]))?))
         });
+        let deletion = deletion.transpose()?;
         let transfer = terms.transfer.as_ref().map(|terms| transfer(terms, &names, tables));
         let index = |name| {
             let rows = tables.iter().find(|rows| rows.name == format!("{}.{name}", table.name));
@@ -89,7 +91,7 @@ impl Declared {
         Ok(Declared {
             consults,
             rules,
-            deletion: deletion.transpose()?,
+            deletion,
             transfer: transfer.transpose()?,
             indexes: terms.indexes.keys().map(index).collect(),
             credit: Credit::compile(terms, table, members).map_err(at(&["credit"]))?,
@@ -195,11 +197,27 @@ fn any_change(names: &Names, field: &str, changes: &[String]) -> Result<Expressi
     changes.into_iter().reduce(either).ok_or("it lists no change".into())
 }
 
+fn deletion_condition(
+    text: &str,
+    names: &Names,
+    consults: &[Template],
+) -> Result<Expression, String> {
+    let condition = names.condition(text)?;
+    if condition.uses_new_record(consults) {
+        return Err("a deletion has no fields: use those of `old`, in consulted keys too".into());
+    }
+    Ok(condition)
+}
+
+/// Its accounts are named in every part of the transaction, even if they lie beside their record.
 fn transfer(terms: &TransferTerms, names: &Names, tables: &[Table]) -> Result<Transfer, Mistake> {
     let accounts = table_of(&terms.from, tables).map_err(at(&["transfer", "from"]))?;
     let account = |key: &str| {
         if accounts.kind != Kind::ZeroSum || table_of(key, tables)?.name != accounts.name {
             return Err("both accounts must be in one zero-sum table".into());
+        }
+        if accounts.region.is_some() {
+            return Err("every shard is shown the accounts, so they can have no region".into());
         }
         let template = names.template(key, accounts)?;
         require_reachable(names.table, accounts, &template).map(|()| template)

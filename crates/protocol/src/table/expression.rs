@@ -39,6 +39,25 @@ pub(crate) enum Expression {
     Each(Box<Expression>),
 }
 
+impl Expression {
+    /// Whether it rests on a field of the record that is being written, even through a key.
+    pub fn uses_new_record(&self, consults: &[Template]) -> bool {
+        use Expression::*;
+        let uses = |inner: &Expression| inner.uses_new_record(consults);
+        match self {
+            Own(_) => true,
+            Number(_) | Word(_) | Segment(_) | Author => false,
+            Field(Source::Old, _) | Exists(Source::Old) => false,
+            Field(Source::Consulted(number), _) | Exists(Source::Consulted(number)) => {
+                consults[*number].segments.iter().any(uses)
+            }
+            IsMember(inner, _) | Not(inner) | AsNumber(inner) => uses(inner),
+            Entries(inner) | Sum(inner) | Each(inner) => uses(inner),
+            Binary(_, operands) => operands.iter().any(uses),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Source {
     /// The record that the write replaces.
@@ -184,6 +203,16 @@ impl<'a> Subject<'a> {
         found.map_err(|violation| self.failure.set(violation)).ok()?
     }
 
+    /// A record whose key is unknown was never looked up, so it may well exist.
+    fn exists(&self, source: Source) -> Term<'a> {
+        match (self.record(source), source) {
+            (None, Source::Consulted(number)) if self.key(&self.consults[number]).is_none() => {
+                Term::Unknown
+            }
+            (record, _) => Term::Truth(record.is_some()),
+        }
+    }
+
     /// The key that `template` names, unless one of its segments is unknown.
     fn key(&self, template: &'a Template) -> Option<Key> {
         let mut key = Key::from(template.table.as_str());
@@ -210,7 +239,7 @@ impl<'a> Subject<'a> {
             Expression::Field(source, name) => {
                 self.record(*source).and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
             }
-            Expression::Exists(source) => Term::Truth(self.record(*source).is_some()),
+            Expression::Exists(source) => self.exists(*source),
             Expression::IsMember(inner, _)
             | Expression::Not(inner)
             | Expression::AsNumber(inner) => self.convert(expression, self.term(inner)),

@@ -116,6 +116,10 @@ pub(crate) fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
 
 /// The price of `code` in a list that [`fits`](FieldType::fits).
 pub(crate) fn price(list: &str, code: &str) -> Option<i128> {
+    // With a comma in it, a code would match across entries.
+    if !is_word(code) {
+        return None;
+    }
     let starts = memchr::memmem::find_iter(list.as_bytes(), code.as_bytes());
     starts
         .filter(|start| *start == 0 || list.as_bytes()[start - 1] == b',')

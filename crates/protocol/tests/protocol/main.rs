@@ -8,6 +8,7 @@ mod declared;
 mod evidence;
 mod forgery;
 mod limits;
+mod loopholes;
 mod merkle;
 mod relay;
 mod rules;
