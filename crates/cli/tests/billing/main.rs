@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod desk;
 mod life;
 
 use common::TestCluster;

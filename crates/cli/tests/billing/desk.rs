@@ -1,0 +1,195 @@
+//! A billing office and its insurer, who work through the shell and the gateway.
+
+#![allow(dead_code)]
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Output, Stdio};
+
+use ledgerline_cluster::Plan;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::common::tools::{repository, succeed};
+use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
+
+/// The insurer `m0` and the hospital `m7`, with a contract, and `W1001` enrolled at no cost to her.
+pub struct Desk {
+    pub cluster: TestCluster,
+    pub folder: TempDir,
+}
+
+impl Desk {
+    pub fn open() -> Desk {
+        let (cluster, folder) =
+            (TestCluster::start(&Plan::default()), tempfile::tempdir().unwrap());
+        std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
+        let desk = Desk { cluster, folder };
+        desk.said("claim contract m7 99213=150 73721=1200 0120=1500 00142=60");
+        desk.said("claim accept m0 --as m7");
+        desk.said("claim enrol r0 W1001");
+        desk.list(json!({}));
+        desk
+    }
+
+    /// Writes the directory, with these fields in place of the usual ones.
+    pub fn list(&self, fields: Value) {
+        let mut directory = json!({
+            "members": {
+                "1234567893": "m7", "60054": "m0", "70000": "m1",
+                "Organization/1": "m7", "Organization/2": "m0", "Organization/3": "m1",
+            },
+            "region": "r0",
+            "patients": { "Patient/1": { "region": "r0", "id": "W1001" } },
+        });
+        directory.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        fs::write(self.folder.path().join("directory"), directory.to_string()).unwrap();
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.args(words.split(' ')).current_dir(&self.folder).env_clear();
+        command.env("LEDGERLINE_TIMEOUT", format!("{}s", PATIENCE.as_secs()));
+        command
+    }
+
+    pub fn run(&self, words: &str) -> Output {
+        self.command(words).output().unwrap()
+    }
+
+    #[track_caller]
+    pub fn said(&self, words: &str) -> String {
+        succeed(&mut self.command(words))
+    }
+
+    /// The result of each claim in a file, of `x12` or `fhir`. What is refused as a whole has none.
+    pub fn submit(&self, format: &str, file: impl ToString) -> Vec<Value> {
+        fs::write(self.folder.path().join("in"), file.to_string()).unwrap();
+        let output = self.run(&format!("{format} submit in --directory directory --json --as m7"));
+        let lines = String::from_utf8(output.stdout).unwrap();
+        let all = lines.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        all.filter(|line| line.get("result").is_some()).collect()
+    }
+
+    /// The key of the claim that one claim in a file has made.
+    #[track_caller]
+    pub fn bill(&self, format: &str, file: impl ToString) -> String {
+        let results = self.submit(format, file);
+        results[0]["claim"].as_str().unwrap_or_else(|| panic!("{results:?}")).into()
+    }
+
+    /// Rules and pays, as far as the insurer's commands will.
+    pub fn settle(&self, claim: &str) {
+        self.run(&format!("claim adjudicate {claim}"));
+        self.run(&format!("claim pay {claim}"));
+    }
+
+    /// The last version in a claim's history.
+    pub fn latest(&self, claim: &str) -> Value {
+        let story = self.said(&format!("claim history {claim} --json --as m7"));
+        let mut story: Value = serde_json::from_str(&story).unwrap();
+        story["versions"].as_array_mut().unwrap().pop().unwrap()
+    }
+
+    /// The hospital's, in cents.
+    pub fn balance(&self) -> i64 {
+        self.said("get account/m7 --as m7").trim().parse().unwrap()
+    }
+
+    pub fn remitted(&self, id: &str) -> Vec<String> {
+        self.said("x12 remit out");
+        let text = fs::read_to_string(self.folder.path().join("out")).unwrap();
+        text.lines().filter(|line| line.starts_with(id)).map(String::from).collect()
+    }
+
+    pub fn gateway(&self, member: &str) -> Gateway {
+        let words = format!(
+            "gateway --listen 127.0.0.1:0 --access-log access.log --directory directory \
+             --charter cluster/charter.toml --key cluster/keys/{member}.key"
+        );
+        let mut process = self.command(&words).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(process.stdout.as_mut().unwrap()).lines();
+        let line = lines.map(Result::unwrap).find(|line| line.contains(" is at ")).unwrap();
+        let token = fs::read_to_string(self.folder.path().join("gateway.token")).unwrap();
+        let url = line.rsplit(' ').next().unwrap().into();
+        let gateway = Gateway { process, url, token: token.trim().into() };
+        eventually("it is ready", || {
+            gateway.curl("/readyz").arg("-f").output().unwrap().status.success()
+        });
+        gateway
+    }
+}
+
+pub struct Gateway {
+    process: Child,
+    pub url: String,
+    pub token: String,
+}
+
+impl Gateway {
+    pub fn curl(&self, path: &str) -> Command {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--noproxy", "*", "--oauth2-bearer", &self.token]);
+        curl.arg(format!("{}{path}", self.url));
+        curl
+    }
+
+    pub fn get(&self, path: &str) -> Value {
+        serde_json::from_str(&succeed(&mut self.curl(path))).unwrap()
+    }
+
+    pub fn post(&self, path: &str, body: &Value) -> Value {
+        serde_json::from_str(&succeed(self.curl(path).args(["--json", &body.to_string()]))).unwrap()
+    }
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+/// A Claim for a scan, which the contract allows in full up to $1,200.
+pub fn resource(identifier: &str, dollars: u32) -> Value {
+    json!({
+        "resourceType": "Claim", "status": "active", "use": "claim",
+        "identifier": [{ "system": "urn:claims", "value": identifier }],
+        "type": { "coding": [{ "code": "institutional" }] },
+        "patient": { "reference": "Patient/1" },
+        "provider": { "reference": "Organization/1" },
+        "insurer": { "reference": "Organization/2" },
+        "item": [{
+            "sequence": 1, "net": { "value": dollars, "currency": "USD" },
+            "productOrService": { "coding": [{ "system": "http://www.ama-assn.org/go/cpt", "code": "73721" }] },
+        }],
+    })
+}
+
+pub fn replacing(earlier: &str, mut resource: Value) -> Value {
+    resource["related"] = json!([{
+        "claim": { "identifier": { "system": "urn:claims", "value": earlier } },
+        "relationship": { "coding": [{ "code": "prior" }] },
+    }]);
+    resource
+}
+
+/// An 837P for the subscriber `W1001`. Each claim is its segments, from `CLM` on, with `~` between them.
+pub fn file(batch: &str, claims: &[&str]) -> String {
+    let sample = fs::read_to_string(repository().join("crates/x12/samples/professional.837"));
+    let sample = sample.unwrap().replace("B1011", batch);
+    let mut text = sample[..sample.find("CLM").unwrap()].to_owned();
+    claims.iter().flat_map(|it| it.split('~')).for_each(|it| text += &format!("{it}~\n"));
+    let segments = text.lines().count() - 1;
+    text + &format!("SE*{segments}*0001~\nGE*1*101~\nIEA*1*000000101~\n")
+}
+
+/// A claim for a scan. The `original` goes in `REF*F8`, unless it is empty.
+pub fn scan(account: &str, frequency: u8, original: &str, dollars: u32) -> String {
+    let original = if original.is_empty() { String::new() } else { format!("REF*F8*{original}~") };
+    format!(
+        "CLM*{account}*{dollars}***11:B:{frequency}*Y*A*Y*Y~{original}\
+         LX*1~SV1*HC:73721*{dollars}*UN*1***1~DTP*472*D8*20270104"
+    )
+}
+
+pub const CLAIM: &str = "claim/r0/W1001/m7/m0/1";
