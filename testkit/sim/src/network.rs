@@ -40,6 +40,11 @@ impl Packet {
         if let Message::Peer(peer) = &self.message { Some(peer) } else { None }
     }
 
+    /// Whether this is all that a liar says that wants to seem well, and to help with nothing.
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.peer(), Some(Peer::Beacon(_) | Peer::Position(_) | Peer::Witnessed(_)))
+    }
+
     /// What the sender says here over its own signature.
     pub fn statement(&self) -> Option<&Statement> {
         signed_in(&self.message).map(|signed| &signed.statement)

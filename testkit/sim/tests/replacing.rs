@@ -18,17 +18,34 @@ fn cast(shard: u16) -> [ReplicaId; 6] {
     std::array::from_fn(|seat| replica(shard, seat as u64))
 }
 
-/// Commits the replacement in every shard, silences the liars, and says when it takes effect.
-fn replace_beside_liars(world: &mut World) -> Timestamp {
-    let casts = Vec::from_iter(world.charter().shards().map(|shard| cast(shard.0)));
+fn casts(world: &World) -> Vec<[ReplicaId; 6]> {
+    world.charter().shards().map(|shard| cast(shard.0)).collect()
+}
+
+/// Commits the replacement in every shard, and says when it takes effect.
+fn replace(world: &mut World) -> Timestamp {
     let mut terms = world.next_terms(world.now() + ms(500));
-    casts.iter().for_each(|[_, replaced, ..]| World::replace_in(&mut terms, *replaced));
+    casts(world).iter().for_each(|[_, replaced, ..]| World::replace_in(&mut terms, *replaced));
     let version = terms.version;
     let submission = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
     world.commit(&submission);
     world.run_until(|world| world.charter().version() == version);
-    casts.iter().for_each(|[liar, ..]| world.take_over(*liar));
     world.charter().begins()
+}
+
+/// The same, and then the liars fall silent.
+fn replace_beside_liars(world: &mut World) -> Timestamp {
+    let begins = replace(world);
+    casts(world).iter().for_each(|[liar, ..]| world.take_over(*liar));
+    begins
+}
+
+/// The same, but the first shard's liar goes on sending heartbeats, and so seems well.
+fn replace_beside_a_liar_that_seems_well(world: &mut World) -> Timestamp {
+    let ([liar, ..], begins) = (cast(0), replace(world));
+    world.corrupt(liar);
+    world.drop_if(move |packet| packet.is_from(liar) && !packet.is_heartbeat());
+    begins
 }
 
 fn run_to(world: &mut World, time: Timestamp) {
@@ -98,6 +115,55 @@ fn nor_one_that_needs_the_old_keys_of_two_shards() {
     let stalled = deletion(&mut world, &[KEY, "rec/r1/g/x"], begins - ms(1));
     world.prepare(&stalled, [0, 1].into_iter().flat_map(|shard| cast(shard).into_iter().skip(3)));
     assert_goes_on(&mut world, &stalled.header);
+}
+
+/// A successor and two others vote for a transaction that is dated so long after its first moment.
+/// Its clock is behind, within the charter's bound, so that epoch is open when its hand-over ends.
+/// One of the two objectors may then go down, before any finisher has had its vote.
+fn appeal_on_a_successors_vote(after_us: u64, loses_an_objector: bool) {
+    let mut world = World::new(Setup::default());
+    let [_, replaced, b, c, _, e] = cast(0);
+    world.set_clock(replaced, -240);
+    world.run_for(ms(1_000));
+    let begins = replace_beside_a_liar_that_seems_well(&mut world);
+    run_to(&mut world, begins);
+    world.run_until(|world| world.is_seated(replaced));
+    world.run_for(ms(50));
+    world.drop_if(move |it| loses_an_objector && it.is_to(e) && it.request().is_some());
+    let stalled = deletion(&mut world, &[KEY], Timestamp(begins.0 + after_us));
+    world.prepare(&stalled, [b, c]);
+    let (header, part) = (stalled.header, stalled.parts[0].1.clone());
+    let prepare = Request::Prepare { header: header.clone(), part, slow: false };
+    while world.vote(replaced, &header).is_none() && world.now() < begins + ms(10_000) {
+        world.send(raw(COLLUDER), replaced, prepare.clone());
+        world.run_for(ms(1));
+    }
+    assert_eq!(world.vote(replaced, &header), Some(Commit));
+    if loses_an_objector {
+        world.crash(e);
+    }
+    world.run_until_sealed(header.ts());
+    world.settle();
+}
+
+#[test]
+fn a_successors_vote_on_its_very_first_moment_counts_in_an_appeal() {
+    appeal_on_a_successors_vote(0, false);
+}
+
+#[test]
+fn a_successors_vote_on_the_microsecond_after_that_counts_in_an_appeal() {
+    appeal_on_a_successors_vote(1, false);
+}
+
+#[test]
+fn four_count_a_successors_vote_on_its_very_first_moment() {
+    appeal_on_a_successors_vote(0, true);
+}
+
+#[test]
+fn four_count_a_successors_vote_on_the_microsecond_after_that() {
+    appeal_on_a_successors_vote(1, true);
 }
 
 #[test]

@@ -79,6 +79,12 @@ pub(crate) struct Gate {
     waived_before: Timestamp,
 }
 
+/// Whether `time` is behind the `fence` of a key that was `seated_at` some time. A fence at the start of
+/// its tenure is only for its predecessor's votes, and that moment is the first that is its own.
+pub(super) fn is_behind(fence: Timestamp, seated_at: Timestamp, time: Timestamp) -> bool {
+    time < fence || (time == fence && fence != seated_at)
+}
+
 impl Gate {
     pub fn new(charter: &Charter, key: &PublicKey) -> Gate {
         Gate {
@@ -112,11 +118,9 @@ impl Gate {
             && earliest_time <= moment.shard_clock.max(charter.end_of(self.hard.closed))
     }
 
-    /// Whether we may have lost votes about `time`. A fence at the start of our tenure is only for
-    /// our predecessor's, and that moment is the first that is ours.
+    /// Whether we may have lost votes about `time`.
     pub fn is_fenced(&self, time: Timestamp) -> bool {
-        let fence = self.hard.fence;
-        time < fence || (time == fence && fence != self.tenure.seated_at())
+        is_behind(self.hard.fence, self.tenure.seated_at(), time)
     }
 
     /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.

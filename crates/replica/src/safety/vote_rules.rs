@@ -10,12 +10,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, TransactionId,
-    Version, Violation, VoteKind,
+    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Timestamp,
+    TransactionId, Version, Violation, VoteKind,
 };
 
 use super::finality::Decided;
-use super::sign_gate::HardState;
+use super::sign_gate::{HardState, is_behind};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Vote {
@@ -212,7 +212,11 @@ pub(crate) fn admit_late(
     (header, part): (&Header, &Part),
     appeal: &Appealed,
 ) -> Option<AdmittedLate> {
-    let remembers = |seat| hard.handed_over.get(seat).is_none_or(|fence| header.ts() > *fence);
+    let remembers = |seat| {
+        let key = &charter.at(header.ts()).replica(shard.replica(seat)).key;
+        let seated_at = charter.admitted(key).unwrap_or(Timestamp::NEVER);
+        hard.handed_over.get(seat).is_none_or(|fence| !is_behind(*fence, seated_at, header.ts()))
+    };
     let is_admitted = charter.epoch_of(header.ts()) > hard.reported
         && appeal.stands(remembers)
         && part.check(charter, header, shard).is_ok();
@@ -249,7 +253,7 @@ pub(crate) fn rule_late(
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::{Appeal, Digest, Seat, Timestamp};
+    use ledgerline_protocol::{Appeal, Digest, Seat};
     use ledgerline_samples::{amendment, charter, next_terms, payment, proposal, verifier, votes};
 
     use super::*;

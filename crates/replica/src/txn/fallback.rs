@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Contradiction, Decision, Header, Party, Peer, ReplicaId, Signed, Stamp, Statement, Tally,
-    Timestamp, View,
+    Address, Contradiction, Decision, Header, Party, Peer, ReplicaId, Signed, Stamp, Statement,
+    Tally, Timestamp, View,
 };
 
 use super::{Transactions, equivocation};
@@ -20,9 +20,10 @@ use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::view_change::{Heard, Proposal, ViewState};
 
-/// How long view 0 is given once it is known to be slow. Each later view gets twice as long.
+/// How long view 0 is given once it is known to be slow. Each later view gets twice as long, up to a
+/// limit: views climb throughout an outage, and two leaders in a row may be silent after it.
 const FIRST_VIEW_TIMEOUT: Duration = Duration::from_millis(50);
-const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
+const LONGEST_VIEW_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How often a replica repeats its view state while it knows no outcome.
 const REPEAT_EVERY: Duration = Duration::from_millis(300);
@@ -46,6 +47,15 @@ impl Fallback {
     fn is_quiet(&self) -> bool {
         !self.talks && self.talkers.is_empty()
     }
+
+    /// How long `view` is given. The transaction holds its keys meanwhile, and its author chooses the
+    /// leaders, so what is stretched for slow peers is not doubled as well.
+    fn timeout(&self, cx: &Context, view: View) -> Duration {
+        if view == 0 && self.heard.vouched().count() > 1 {
+            return Duration::ZERO;
+        }
+        cx.policy.paced(LONGEST_VIEW_TIMEOUT.min(FIRST_VIEW_TIMEOUT * (1 << view.min(16))))
+    }
 }
 
 impl Transactions {
@@ -53,6 +63,28 @@ impl Transactions {
     pub(super) fn doubt(&mut self, cx: &mut Context, stamp: Stamp) {
         if !self.fallbacks.entry(stamp).or_default().talks {
             cx.timers.set(stamp, Timer::Fallback, cx.now + cx.policy.paced(DOUBT_FOR));
+        }
+    }
+
+    /// Someone asks about a transaction that we have acked. It may have been decided with the liar's
+    /// help, and its votes may justify no `Log` without that, so only our acks lead to the outcome.
+    pub(super) fn revive_agreement(&mut self, cx: &mut Context, asker: Address, header: &Header) {
+        let stamp = header.stamp();
+        let state = &self.table[&stamp].state;
+        // Within the grace, a liar could start the talk about every transaction.
+        if state.view().is_none() || !cx.is_past_grace(header) {
+            return;
+        }
+        match (state.outcome(), asker) {
+            (None, _) => self.doubt(cx, stamp),
+            // We no longer talk, and the one other honest replica that acked is not believed alone.
+            (Some(_), Address::Replica(peer))
+                if peer.shard == cx.me.shard && cx.epoch_of(stamp) <= cx.closed() =>
+            {
+                self.fallbacks.entry(stamp).or_default();
+                self.help_to_decide(cx, peer, stamp);
+            }
+            _ => {}
         }
     }
 
@@ -261,8 +293,8 @@ impl Transactions {
         }
         let undecided = self.table[&stamp].state.outcome().is_none();
         if undecided && views.reached_by(OVERLAP) >= Some(ours.view()) {
-            let timeout = cx.policy.paced(FIRST_VIEW_TIMEOUT) * (1 << ours.view().min(16));
-            cx.timers.set(stamp, Timer::NextView, cx.now + timeout.min(LONGEST_VIEW_TIMEOUT));
+            let timeout = self.fallbacks[&stamp].timeout(cx, ours.view());
+            cx.timers.set(stamp, Timer::NextView, cx.now + timeout);
         }
         self.propose_if_leader(cx, header, ours.view());
     }

@@ -141,6 +141,7 @@ impl Transactions {
         }
         self.answer_with_vote(cx, from, header);
         cx.send_statement(from, header, confirmation);
+        self.revive_agreement(cx, from, header);
         Ok(())
     }
 
