@@ -15,11 +15,10 @@ use ledgerline_client::Client;
 use ledgerline_protocol::{
     Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, limits,
 };
-use ledgerline_storage::replace_file;
 use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
-use crate::shell::output::say;
+use crate::shell::output::{say, write_file};
 use crate::shell::patiently;
 
 /// How long each look at the replicas waits. The first is short, since the one that is being
@@ -149,7 +148,7 @@ impl Member {
 
     fn keep(&self, charter: &Charter) -> anyhow::Result<()> {
         say(title(charter.terms()))?;
-        write(&self.charter, &charter.to_toml())
+        write_file(&self.charter, charter.to_toml())
     }
 }
 
@@ -169,7 +168,7 @@ fn propose(outline: &Path, current: &Current, delay: Duration, out: &Path) -> an
     })?;
     safety::check(&terms)?;
     say(title(&terms))?;
-    write(out, &Proposal::new(terms).to_toml())
+    write_file(out, Proposal::new(terms).to_toml())
 }
 
 /// If the mistake is in one of the tables in the file at `path`, says on which line.
@@ -201,7 +200,7 @@ async fn sign(path: &Path, current: &Current, key: &Path, force: bool) -> anyhow
     }
     proposal.sign(&key);
     say(format!("{}\n{}", title(&proposal.terms), signatures(&proposal, &charter)?))?;
-    write(path, &proposal.to_toml())
+    write_file(path, proposal.to_toml())
 }
 
 /// A founder's signature is also its proof that it holds its key, so no one is left out.
@@ -213,7 +212,7 @@ fn found(proposal: Proposal, out: &Path) -> anyhow::Result<()> {
     ensure!(missing.is_empty(), "it still lacks the signatures of {}", names(&charter, &missing));
     ensure!(!out.exists(), "{} exists already", out.display());
     say(title(charter.terms()))?;
-    write(out, &charter.to_toml())
+    write_file(out, charter.to_toml())
 }
 
 async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Result<()> {
@@ -297,18 +296,4 @@ fn gather(paths: &[PathBuf]) -> anyhow::Result<Proposal> {
         }
     }
     Ok(all)
-}
-
-/// All at once, since a replica may be about to start from this file.
-fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    let write = || {
-        let path = std::path::absolute(path)?;
-        let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
-        anyhow::Ok(replace_file(
-            folder,
-            name.to_str().context("its name is not text")?,
-            text.as_bytes(),
-        )?)
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }

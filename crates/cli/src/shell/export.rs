@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Member;
-use super::output::{ascii_json, count, progress_bar, say, say_json};
+use super::output::{Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json};
 use super::read::range_under;
 
 #[derive(clap::Args)]
@@ -54,7 +54,7 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
     }
     let prefixes = ranges.iter().map(|range| range.prefix.to_string()).collect();
     let mut export = Export { member, prefixes, last: None, records: 0, is_one_moment: true };
-    let Some(path) = out else { return export.write(io::stdout()).await };
+    let Some(path) = out else { return export.write(Stdout).await };
 
     let partial = export.partial_path(&path);
     let cannot_write = || format!("cannot write {}", partial.display());
@@ -105,7 +105,7 @@ impl Export<'_> {
         let mut out = BufWriter::new(out);
         for prefix in &prefixes {
             let mut more = true;
-            while more {
+            while more && !reader_has_gone() {
                 let page = self.page(prefix, &shards, &mut epoch).await;
                 let page = page.map_err(|error| member.explain(error, [prefix.as_str()]))?;
                 more = page.more;

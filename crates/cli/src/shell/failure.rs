@@ -124,10 +124,6 @@ impl Failure {
 }
 
 pub fn report(error: &anyhow::Error, json: bool) -> ExitCode {
-    // Whoever was reading has all that it wants, as in `ledgerline scan ... | head`.
-    if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
     let failure = Failure::of(error);
     let text = if json {
         ascii_json(&failure)

@@ -6,7 +6,7 @@ use ledgerline_client::{Listed, Listing, limits};
 use serde_json::json;
 
 use super::Member;
-use super::output::{printable, say, say_json};
+use super::output::{printable, reader_has_gone, say, say_json};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -39,10 +39,11 @@ pub async fn each(
     tell: impl Fn(&Listed) -> io::Result<()>,
 ) -> anyhow::Result<()> {
     let snapshot = member.client.snapshot().await?;
-    loop {
+    while !reader_has_gone() {
         let page = snapshot.list(&listing, limits::SCAN_ROWS).await?;
         page.iter().try_for_each(&tell)?;
-        let Some(last) = page.get(limits::SCAN_ROWS - 1) else { return Ok(()) };
+        let Some(last) = page.get(limits::SCAN_ROWS - 1) else { break };
         listing.after = Some(last.place.clone());
     }
+    Ok(())
 }

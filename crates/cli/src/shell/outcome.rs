@@ -10,7 +10,7 @@ use ledgerline_protocol::decode;
 use super::Member;
 use super::failure::{Exit, Failure};
 use super::output::{say, say_json};
-use super::saving::keep;
+use super::saving::keep_proof;
 use crate::verify::{self, words};
 
 #[derive(clap::Args)]
@@ -18,7 +18,7 @@ pub struct Arguments {
     #[command(flatten)]
     subject: Subject,
 
-    /// Keep the proof as NAME.proof, which `verify` takes.
+    /// Keep the proof as NAME.proof, which `verify` takes. A receipt of it there is left alone.
     #[arg(long, value_name = "NAME")]
     keep: Option<PathBuf>,
 }
@@ -52,7 +52,7 @@ pub async fn receipt(member: &Member, arguments: Arguments) -> anyhow::Result<()
 
 fn report(member: &Member, arguments: &Arguments, outcome: Outcome) -> anyhow::Result<()> {
     if let (Some(name), Outcome::Committed(proof)) = (&arguments.keep, &outcome) {
-        keep(name, "proof", &**proof)?;
+        keep_proof(member, name, proof)?;
     }
     if member.json {
         say_json(&json::Outcome::new(member.charter(), outcome.clone()))?;

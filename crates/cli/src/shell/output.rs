@@ -1,16 +1,61 @@
 //! Printing. Other members choose keys and values, so none reaches a terminal unescaped.
 
 use std::io::{self, Write};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::Context;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use ledgerline_storage::replace_file;
 use serde::Serialize;
 
 /// How much of a value a table shows.
 const SHOWN_BYTES: usize = 64;
 
-/// Unlike `println!`, this does not panic when the reader has gone.
+static READER_HAS_GONE: AtomicBool = AtomicBool::new(false);
+
+/// Standard output, which drops what it is given once its reader has gone, as `head` does. So a
+/// command finishes its work, and its exit code is its verdict, whether or not anyone reads it.
+pub struct Stdout;
+
+impl Write for Stdout {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        forgiven(io::stdout().write_all(bytes)).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        forgiven(io::stdout().flush())
+    }
+}
+
+fn forgiven(written: io::Result<()>) -> io::Result<()> {
+    match written {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+            READER_HAS_GONE.store(true, Ordering::Relaxed);
+            Ok(())
+        }
+        written => written,
+    }
+}
+
+/// A command whose only work is to print can stop then.
+pub fn reader_has_gone() -> bool {
+    READER_HAS_GONE.load(Ordering::Relaxed)
+}
+
 pub fn say(line: impl AsRef<str>) -> io::Result<()> {
-    writeln!(io::stdout(), "{}", line.as_ref())
+    Stdout.write_all(format!("{}\n", line.as_ref()).as_bytes())
+}
+
+/// All at once and durably, so that a crash leaves the old file or the new one.
+pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
+    let write = || {
+        let path = std::path::absolute(path)?;
+        let (folder, name) = path.parent().zip(path.file_name()).context("it is not a file")?;
+        let name = name.to_str().context("its name is not text")?;
+        anyhow::Ok(replace_file(folder, name, contents.as_ref())?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn say_json(value: &impl Serialize) -> io::Result<()> {

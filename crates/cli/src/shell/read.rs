@@ -9,7 +9,7 @@ use ledgerline_gateway::json::Item;
 
 use super::Member;
 use super::failure::{Exit, Failure};
-use super::output::{abridged, printable, say, say_json, say_table};
+use super::output::{Stdout, abridged, printable, reader_has_gone, say, say_json, say_table};
 
 #[derive(clap::Args)]
 pub struct GetArguments {
@@ -88,7 +88,7 @@ pub async fn get(member: &Member, arguments: GetArguments) -> anyhow::Result<()>
 
     match &found[..] {
         [(_, Entry::Record { value, .. })] if raw => {
-            io::stdout().write_all(value).and_then(|()| io::stdout().flush())?;
+            Stdout.write_all(value).and_then(|()| Stdout.flush())?;
         }
         [(key, entry)] if !member.json && is_missing(member, key, entry) => {}
         _ if raw => bail!("--raw takes the key of one record"),
@@ -123,7 +123,7 @@ pub async fn scan(member: &Member, arguments: ScanArguments) -> anyhow::Result<(
     let mut range = KeyRange { after: after.map(Key::from), ..range_under(&prefix) };
     let snapshot = moment.find(member, std::slice::from_ref(&prefix)).await.map_err(explain)?;
     let mut left = limit.unwrap_or(usize::MAX);
-    while left > 0 {
+    while left > 0 && !reader_has_gone() {
         let asked = &range;
         let read = |transaction: Transaction| async move {
             transaction.read_range(asked.clone(), left).await

@@ -1,6 +1,5 @@
 //! What every command that writes does around its transaction.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -8,10 +7,11 @@ use borsh::BorshSerialize;
 use clap::builder::NonEmptyStringValueParser;
 use ledgerline_client::{Commit, Error, Options, Proof, Submission, Transaction, Verified};
 use ledgerline_gateway::json::Saved;
-use ledgerline_protocol::encode;
+use ledgerline_protocol::{ProofKind, Verifier, encode};
 
 use super::Member;
-use super::output::{say, say_json};
+use super::output::{say, say_json, write_file};
+use crate::verify;
 
 #[derive(clap::Args)]
 pub struct Saving {
@@ -47,8 +47,8 @@ impl Saving {
                     return Ok(tell(saved.value)?);
                 };
                 // The files come first, and do not depend on anyone reading what is printed.
-                let kept = self.keep("proof", &*proof);
-                let kept = kept.and_then(|()| self.keep("parts", &submission));
+                let kept = self.keep_proof(member, &proof);
+                let kept = kept.and_then(|()| self.keep_parts(&submission));
                 let parts = Some(&submission);
                 let told = tell(saved.value);
                 kept.and(told.and(announce(member, Some(&proof), parts)).map_err(Into::into))
@@ -57,15 +57,19 @@ impl Saving {
                 let Some(Error::AlreadySaved { proof }) = error.downcast_ref() else {
                     return Err(error);
                 };
-                let kept = proof.as_ref().map_or(Ok(()), |proof| self.keep("proof", &***proof));
+                let kept = proof.as_ref().map_or(Ok(()), |proof| self.keep_proof(member, proof));
                 kept.and(announce(member, proof.as_deref(), None).map_err(Into::into))
             }
         };
         reported.context("it is saved, but then something else failed")
     }
 
-    fn keep(&self, extension: &str, value: &impl BorshSerialize) -> anyhow::Result<()> {
-        self.keep.as_ref().map_or(Ok(()), |name| keep(name, extension, value).map(drop))
+    fn keep_proof(&self, member: &Member, proof: &Verified<Proof>) -> anyhow::Result<()> {
+        self.keep.as_ref().map_or(Ok(()), |name| keep_proof(member, name, proof))
+    }
+
+    fn keep_parts(&self, parts: &Submission) -> anyhow::Result<()> {
+        self.keep.as_ref().map_or(Ok(()), |name| keep(name, "parts", parts).map(drop))
     }
 }
 
@@ -83,9 +87,22 @@ fn announce(
     say(format!("{words}{}.", id.unwrap_or_default()))
 }
 
+/// Leaves a valid receipt of the same transaction in place: no other proof is worth more in a
+/// dispute, and after the retention period it cannot be had again.
+pub fn keep_proof(member: &Member, name: &Path, proof: &Verified<Proof>) -> anyhow::Result<()> {
+    let mut verifier = Verifier::new(member.client.charter().clone(), rand::random());
+    let kept =
+        verify::read::<Proof>(&name.with_added_extension("proof"), "proof", verifier.charter());
+    let kept = kept.ok().and_then(|kept| kept.verify(&mut verifier).ok());
+    if kept.is_some_and(|kept| kept.header == proof.header && kept.kind() == ProofKind::Receipt) {
+        return Ok(());
+    }
+    keep(name, "proof", &**proof).map(drop)
+}
+
 /// Writes a file that `ledgerline verify` takes.
 pub fn keep(name: &Path, extension: &str, value: &impl BorshSerialize) -> anyhow::Result<PathBuf> {
     let path = name.with_added_extension(extension);
-    fs::write(&path, encode(value)).with_context(|| format!("cannot write {}", path.display()))?;
+    write_file(&path, encode(value))?;
     Ok(path)
 }

@@ -1,11 +1,12 @@
 //! `ledgerline watch`: the change feed.
 
-use std::fs;
+use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ledgerline_client::{Change, Error, Feed, Outage, Start, Timestamp};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
@@ -13,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::Member;
 use super::member::may_pass;
-use super::output::{abridged, printable, say, say_json};
+use super::output::{abridged, printable, reader_has_gone, say, say_json};
 
 /// How often a quiet feed's cursor is kept, so that it does not expire.
 const HEARTBEAT: Duration = Duration::from_secs(10);
@@ -63,10 +64,12 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let watching =
         async { if once { watcher.catch_up(prefix).await } else { watcher.follow().await } };
     tokio::select! {
-        result = watching => result,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        result = watching => return result,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
     }
+    ensure!(!once, "it was stopped before it had caught up");
+    Ok(())
 }
 
 fn resumption(path: &Path) -> anyhow::Result<Option<Start>> {
@@ -87,7 +90,9 @@ impl Watcher<'_> {
     async fn catch_up(&mut self, prefix: String) -> anyhow::Result<()> {
         let member = self.member;
         member.sealed(&member.shards_under(&[prefix])?).await?;
-        while let Some(change) = member.patiently(async || self.feed.try_next().await).await? {
+        while !reader_has_gone()
+            && let Some(change) = member.patiently(async || self.feed.try_next().await).await?
+        {
             self.show(change)?;
         }
         self.keep_place()
@@ -96,7 +101,7 @@ impl Watcher<'_> {
     /// An outage loses nothing, so it is only reported.
     async fn follow(&mut self) -> anyhow::Result<()> {
         let member = self.member;
-        loop {
+        while !reader_has_gone() {
             let next = member.patiently(async || {
                 let next = tokio::time::timeout(HEARTBEAT, self.feed.next()).await;
                 if let Ok(Err(stoppage @ Error::Unavailable(Outage::SealsStopped { .. }))) = &next {
@@ -114,6 +119,7 @@ impl Watcher<'_> {
                 Err(error) => return Err(error.into()),
             }
         }
+        Ok(())
     }
 
     fn show(&self, change: Change) -> anyhow::Result<()> {
@@ -128,14 +134,23 @@ impl Watcher<'_> {
         self.keep_place()
     }
 
-    /// The file is replaced whole, so a kill leaves the old place or the new one.
+    /// The file is replaced whole, and last, so a kill or a power cut leaves the old place or the
+    /// new one, and never a place beyond what was printed.
     fn keep_place(&self) -> anyhow::Result<()> {
-        let Some(path) = &self.cursor else { return Ok(()) };
+        let Some(path) = self.cursor.as_ref().filter(|_| !reader_has_gone()) else { return Ok(()) };
         let replace = || -> io::Result<()> {
             let mut file = NamedTempFile::new_in(std::path::absolute(path)?.with_file_name(""))?;
             file.write_all(format!("{}\n", self.feed.cursor()).as_bytes())?;
+            sync_output()?;
+            file.as_file().sync_data()?;
             Ok(file.persist(path).map(drop)?)
         };
         replace().with_context(|| format!("cannot write {}", path.display()))
     }
+}
+
+/// If standard output is a file, puts what was printed on disk.
+fn sync_output() -> io::Result<()> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if output.metadata()?.is_file() { output.sync_data() } else { Ok(()) }
 }

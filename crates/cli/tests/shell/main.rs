@@ -4,6 +4,8 @@ mod bulk;
 #[path = "../common/mod.rs"]
 mod common;
 mod failures;
+mod interruptions;
+mod keeping;
 mod reading;
 mod time;
 mod x12;
