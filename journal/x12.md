@@ -19,7 +19,8 @@ much. To validate the whole guide would reject claims that can be priced, for th
 **What makes two claims the same.** Control numbers change with each export, so they cannot prevent double billing. An original is known by its payer and `CLM01`.
 A replacement is harder. Known by its content alone, a claim could never be changed back to what it once was. Not known at all, an old file that is sent again would undo a newer
 correction. So it is known by its content and its set's `BHT` and control numbers, and is also a repeat if it says what the latest version says. That leaves one case: an old correction
-that is exported anew, after a newer one. It is then a new correction, which returns the money first, so still nothing is paid twice.
+that is exported anew, after a newer one. It is then a new correction, which returns the money first, so still nothing is paid twice. An entry that was rejected or interrupted
+needs more than that: see [bug 19](bugs/19-resent-files.md).
 
 **The 835 cannot fail to balance**, because its writer takes only charges and adjustments, and works out every total. It is made from the ledger and is not stored, so the hospital
 need not trust the insurer's copy. A void has already moved money back, so a plain reversal would take it twice, and could make the payment negative. A `PLB` offsets it.

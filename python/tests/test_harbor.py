@@ -215,3 +215,20 @@ def test_a_resource_that_cannot_be_mapped_names_its_line(parties: Parties, resou
     stranger = {**resource, "patient": {"reference": "Patient/eve"}}
     with pytest.raises(ValueError, match="line 2: its patient is not in the directory"):
         fhir.read(f"{json.dumps(resource)}\n{json.dumps(stranger)}", parties.directory)
+
+
+def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
+    parties: Parties, resource: Any
+) -> None:
+    prior = {"coding": [{"code": "prior"}]}
+    related = [{"claim": {"identifier": resource["identifier"][0]}, "relationship": prior}]
+    old, new = ({**resource, "related": related, "item": [item]} for item in resource["item"])
+    del old["total"], new["total"]
+    text = f"{json.dumps(resource)}\n{json.dumps(old)}"
+    parties.hospital.save(fhir.read(text, parties.directory)[0].submit())
+    assert parties.hospital.save(parties.bill(new).submit()).value[1] == "corrected"
+
+    original, correction = fhir.read(text, parties.directory)
+    assert parties.hospital.save(original.submit()).value[1] == "repeated"
+    with pytest.raises(HarborError, match="superseded"):
+        parties.hospital.save(correction.submit())

@@ -1,43 +1,31 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
 use borsh::BorshSerialize;
-use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
-use sha2::{Digest, Sha256};
+use futures::try_join;
+use ledgerline_client::{Options, Transaction};
 
-use crate::{ClaimId, Correct, Error, Operation, Story, Submit, Void};
-
-/// Ids stay below 2^53, so that they survive every JSON reader.
-const ID_BITS: u32 = 53;
-
-/// The digest of what a billing system calls a claim. The claim's id follows from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
-pub(crate) struct Name([u8; 32]);
-
-impl Name {
-    pub fn of(text: &str) -> Name {
-        Name(Sha256::digest(text).into())
-    }
-
-    pub fn id(self) -> u64 {
-        u64::from_be_bytes(self.0.as_chunks().0[0]) >> (u64::BITS - ID_BITS)
-    }
-}
+use crate::delivery::{Entry, Trail};
+use crate::notes::{Name, Note};
+use crate::{ClaimId, Correct, Error, Operation, Story, Submit, Version, Void};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
 pub struct Bill {
-    /// Its id is that of its name.
     pub(crate) submit: Submit,
-    pub(crate) name: Name,
-    /// The digest of what it says, and of what the directory made of that.
-    pub(crate) content: [u8; 32],
     pub(crate) purpose: Purpose,
-    /// What a replacement's billing system calls the claim from now on, if that is not its `name`.
-    pub(crate) alias: Option<Name>,
+    pub(crate) entry: Entry,
+    /// What its billing system calls the claim. No other claim may have it.
+    pub(crate) name: Name,
+    /// The name of the claim whose `CLM01` it shares, if it is an interim bill or a late charge.
+    pub(crate) shares: Option<Name>,
+    /// The digest of what may differ when it is exported again: a Claim's `id` and `meta`.
+    pub(crate) edition: Option<Name>,
+    /// The claim that a gateway served, if this was made from one.
+    pub(crate) copy_of: Option<ClaimId>,
 }
 
-/// Each lists what the earlier claim may be, the likeliest first. Whichever version of it is
-/// named, it is the latest that is replaced or voided.
+/// Each lists what the earlier claim may be called, all of which must mean the same claim or none.
+/// Whichever version of it is named, it is the latest that is replaced or voided.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Purpose {
     Original,
@@ -48,7 +36,9 @@ pub(crate) enum Purpose {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) enum Earlier {
     Numbered(u64),
-    /// By a name or an alias that the hospital has noted.
+    /// The same, but only if that claim has had this bill's reference.
+    Namesake(u64),
+    /// By a name that the hospital has noted.
     Named(Name),
 }
 
@@ -85,96 +75,180 @@ impl Bill {
         &self.submit.claim
     }
 
-    /// Where the hospital notes the content that it has sent under a name, and the id that came
-    /// of it. The claim's own key would not do, since it changes with the patient and the insurer.
-    fn note_key(&self, name: Name) -> Key {
-        let (hospital, name) = (&self.id().provider, hex::encode(name.0));
-        format!("{IDEMPOTENCY_TABLE}/{hospital}/claim-{name}").into()
+    fn has_named(&self, story: &Story) -> bool {
+        story.versions.iter().any(|it| it.claim.record.reference == self.submit.reference)
     }
 
-    fn note(&self, transaction: &Transaction, name: Name, id: u64) {
-        transaction.create(self.note_key(name), [&self.content[..], &id.to_be_bytes()].concat());
-    }
-
-    async fn noted(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
-        let note = transaction.get(self.note_key(name)).await?;
-        Ok(note.and_then(|note| note.last_chunk().copied()).map(u64::from_be_bytes))
+    async fn find(&self, transaction: &Transaction, by: Earlier) -> Result<Option<Story>, Error> {
+        let id = match by {
+            Earlier::Numbered(id) | Earlier::Namesake(id) => Some(id),
+            Earlier::Named(name) => Note::Claim(name).read(transaction).await?,
+        };
+        let Some(id) = id.map(|id| self.id().numbered(id)) else { return Ok(None) };
+        if !exists(transaction, &id).await? {
+            return Ok(None);
+        }
+        let story = Story::read(transaction, id).await?;
+        Ok((!matches!(by, Earlier::Namesake(_)) || self.has_named(&story)).then_some(story))
     }
 
     async fn earlier(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Story, Error> {
-        for earlier in ids {
-            let id = match *earlier {
-                Earlier::Numbered(id) => Some(id),
-                Earlier::Named(name) => self.noted(transaction, name).await?,
-            };
-            if let Some(id) = id.map(|id| self.id().numbered(id))
-                && transaction.get(id.claim_key()).await?.is_some()
-            {
-                return Story::read(transaction, id).await;
+        let mut found: Option<Story> = None;
+        for by in ids {
+            match (&found, self.find(transaction, *by).await?) {
+                (None, story) => found = story,
+                (Some(one), Some(other)) if one.versions[0].id != other.versions[0].id => {
+                    return Err(Error::Ambiguous);
+                }
+                _ => {}
             }
         }
-        Err(Error::NoOriginal)
+        found.ok_or(Error::NoOriginal)
+    }
+
+    /// Which claim has its name.
+    async fn owner(&self, transaction: &Transaction, story: &Story) -> Result<Owner, Error> {
+        Ok(match Note::Claim(self.name).read::<u64>(transaction).await? {
+            None => Owner::Nobody,
+            Some(_) if self.has_named(story) => Owner::This,
+            Some(_) => Owner::Another,
+        })
+    }
+
+    async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
+        let (noted, is_there) = try_join!(
+            Note::Claim(self.name).read::<u64>(transaction),
+            exists(transaction, self.id())
+        )?;
+        if noted.is_some() || is_there || self.copy_of.is_some() {
+            return Err(Error::IdentifierReused);
+        }
+        self.submit.run(transaction).await?;
+        Note::Claim(self.name).write(transaction, &self.id().id);
+        self.entry.mark(true).leave(transaction, self.id(), 0);
+        if let Some(note) = self.shares.map(Note::Shared)
+            && note.read::<bool>(transaction).await?.is_none()
+        {
+            note.write(transaction, &true);
+        }
+        Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
+    }
+
+    async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
+        let story = self.earlier(transaction, ids).await?;
+        let (owner, trail) =
+            try_join!(self.owner(transaction, &story), Trail::read(transaction, &story))?;
+        let (latest, mark) = (story.latest(), self.entry.mark(owner == Owner::Nobody));
+        let is_superseded = self.entry.is_superseded(&mark, &trail, true);
+        // A billing system may export a correction again, which then seems to be a new one.
+        if latest.void.is_none() && self.says_the_same_as(latest) {
+            if !is_superseded {
+                mark.leave(transaction, &latest.id, trail.count);
+            }
+            return Ok(repeat_of(latest.id.clone()));
+        }
+        if is_superseded {
+            return Err(Error::Superseded);
+        }
+        let claim = match owner {
+            Owner::Another => return Err(Error::IdentifierReused),
+            // It takes a new name for good, or an original could bill it again.
+            Owner::Nobody if !self.has_named(&story) => {
+                Note::Claim(self.name).write(transaction, &self.id().id);
+                self.id().clone()
+            }
+            _ => self.id().numbered(self.entry.name.id()),
+        };
+        let with = Submit { claim: claim.clone(), ..self.submit.clone() };
+        Correct { replaces: latest.id.id, with }.run(transaction).await?;
+        mark.leave(transaction, &claim, 0);
+        Ok(Billed { claim, effect: Effect::Corrected })
+    }
+
+    fn says_the_same_as(&self, version: &Version) -> bool {
+        let standing = &version.claim.record;
+        standing.document == self.submit.document && standing.lines == self.submit.lines
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let story = self.earlier(transaction, ids).await?;
+        if self.may_mean_another(transaction, &story, ids).await? {
+            return Err(Error::Ambiguous);
+        }
         let claim = story.latest().id.clone();
         if story.latest().void.is_some() {
-            return Ok(Billed { claim, effect: Effect::Repeated });
+            return Ok(repeat_of(claim));
+        }
+        let trail = Trail::read(transaction, &story).await?;
+        if self.entry.is_superseded(&self.entry.mark(false), &trail, false) {
+            return Err(Error::Superseded);
         }
         Void { claim: claim.clone(), note: Vec::new() }.run(transaction).await?;
         Ok(Billed { claim, effect: Effect::Voided })
     }
 
-    async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
-        let story = self.earlier(transaction, ids).await?;
-        let (latest, with) = (story.latest(), self.submit.clone());
-        let standing = &latest.claim.record;
-        // A billing system that exports a correction again may give it a new name.
-        if latest.void.is_none()
-            && standing.document == with.document
-            && standing.lines == with.lines
-        {
-            return Ok(Billed { claim: latest.id.clone(), effect: Effect::Repeated });
-        }
-        // A replacement that renames its claim takes the new name, or an original could bill it again.
-        let is_renamed =
-            story.versions.iter().all(|it| it.claim.record.reference != with.reference);
-        if let Some(alias) = self.alias.filter(|_| is_renamed) {
-            if self.noted(transaction, alias).await?.is_some() {
-                return Err(Error::IdentifierReused);
-            }
-            self.note(transaction, alias, self.id().id);
-        }
-        Correct { replaces: latest.id.id, with }.run(transaction).await?;
-        Ok(Billed { claim: self.id().clone(), effect: Effect::Corrected })
+    /// Whether a void bears another claim's name, or could be meant for a late charge.
+    async fn may_mean_another(
+        &self,
+        transaction: &Transaction,
+        story: &Story,
+        ids: &[Earlier],
+    ) -> Result<bool, Error> {
+        let (owner, shared) = try_join!(
+            self.owner(transaction, story),
+            Note::Shared(self.name).read::<bool>(transaction)
+        )?;
+        let is_numbered =
+            story.versions.iter().any(|it| ids.contains(&Earlier::Numbered(it.id.id)));
+        let is_like = story.versions.iter().any(|it| it.claim.record.lines == self.submit.lines);
+        Ok(owner == Owner::Another || (shared.is_some() && !is_numbered && !is_like))
     }
 
-    async fn save_under_its_name(&self, transaction: &Transaction) -> Result<Billed, Error> {
-        let replaces = match &self.purpose {
-            Purpose::Void(ids) => return self.void(transaction, ids).await,
-            Purpose::Replace(ids) => Some(ids),
-            Purpose::Original => None,
-        };
-        match &transaction.get_many([self.note_key(self.name), self.id().claim_key()]).await?[..] {
-            [None, None] => {}
-            [Some(note), _] => {
-                let id = note.strip_prefix(&self.content).and_then(|id| id.try_into().ok());
-                let id = u64::from_be_bytes(id.ok_or(Error::IdentifierReused)?);
-                return Ok(Billed { claim: self.id().numbered(id), effect: Effect::Repeated });
-            }
-            _ => return Err(Error::IdentifierReused),
+    /// The answer to an entry that has been saved before, as the claim with this id.
+    async fn repeat(&self, transaction: &Transaction, noted: Noted) -> Result<Billed, Error> {
+        let claim = self.id().numbered(noted.0);
+        if !exists(transaction, &claim).await? {
+            return Err(Error::Remapped);
         }
-        let billed = match replaces {
-            Some(ids) => self.replace(transaction, ids).await?,
-            None => {
-                self.submit.run(transaction).await?;
-                Billed { claim: self.id().clone(), effect: Effect::Submitted }
+        // A new edition of an old correction may be an export of it, or may ask to change back.
+        if matches!(self.purpose, Purpose::Replace(_)) && noted.1 != self.edition {
+            let story = Story::read(transaction, claim.clone()).await?;
+            let trail = Trail::read(transaction, &story).await?;
+            if story.latest().id != claim && !self.entry.is_overtaken(&trail) {
+                return Err(Error::Reverted);
             }
-        };
-        self.note(transaction, self.name, billed.claim.id);
-        Ok(billed)
+        }
+        Ok(repeat_of(claim))
     }
+
+    /// The version that this is, if a gateway served it and at most its status has been changed.
+    async fn copied(&self, transaction: &Transaction) -> Result<Option<Version>, Error> {
+        let served = self.copy_of.as_ref().filter(|it| it.numbered(self.id().id) == *self.id());
+        let Some(served) = served else { return Ok(None) };
+        if !exists(transaction, served).await? {
+            return Ok(None);
+        }
+        let version = Version::read(transaction, served.clone()).await?;
+        Ok(crate::fhir::is_copy(&self.submit.document, &version).then_some(version))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Owner {
+    Nobody,
+    This,
+    Another,
+}
+
+/// What [`Note::Entry`] holds.
+type Noted = (u64, Option<Name>);
+
+async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> {
+    Ok(transaction.get(id.claim_key()).await?.is_some())
+}
+
+fn repeat_of(claim: ClaimId) -> Billed {
+    Billed { claim, effect: Effect::Repeated }
 }
 
 impl Operation for Bill {
@@ -183,14 +257,21 @@ impl Operation for Bill {
     type Output = Billed;
 
     async fn run(&self, transaction: &Transaction) -> Result<Billed, Error> {
-        match (self.save_under_its_name(transaction).await, &self.purpose) {
-            // A correction that keeps the name of an earlier version is told from it by what it says.
-            (Err(Error::IdentifierReused), Purpose::Replace(_)) => {
-                let name = Name::of(&hex::encode([self.name.0, self.content].concat()));
-                let submit = Submit { claim: self.id().numbered(name.id()), ..self.submit.clone() };
-                Bill { name, submit, ..self.clone() }.save_under_its_name(transaction).await
-            }
-            (result, _) => result,
+        // In a transaction of its own, since that note must stand even if this bill is refused.
+        self.entry.delivery.note(transaction.client(), Options::default()).await?;
+        let note = Note::Entry(self.entry.name);
+        if let Some(noted) = note.read(transaction).await? {
+            return self.repeat(transaction, noted).await;
         }
+        let billed = match (&self.purpose, self.copied(transaction).await?) {
+            // A version that has been replaced is served as `cancelled`, and its correction stands.
+            (Purpose::Void(_), Some(it)) if it.replaced_by().is_some() => Err(Error::Superseded),
+            (Purpose::Void(ids), _) => self.void(transaction, ids).await,
+            (_, Some(version)) => return Ok(repeat_of(version.id)),
+            (Purpose::Original, None) => self.submit(transaction).await,
+            (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
+        }?;
+        note.write(transaction, &(billed.claim.id, self.edition));
+        Ok(billed)
     }
 }

@@ -17,6 +17,7 @@ pub struct Directory {
     pub currency: String,
     /// Hospitals and insurers, by their names in the charter.
     pub members: BTreeMap<String, String>,
+    /// A key that begins with an insurer's name and `|` is for the claims to that insurer.
     pub patients: BTreeMap<String, Patient>,
     /// If given, an X12 subscriber who is not listed is enrolled here, under their member id.
     pub region: Option<String>,
@@ -42,5 +43,10 @@ impl Default for Directory {
 impl Directory {
     pub fn from_json(text: &str) -> Result<Directory, serde_json::Error> {
         serde_json::from_str(text)
+    }
+
+    /// Whom `key` stands for at this insurer in particular.
+    pub(crate) fn patient_at(&self, insurer: &str, key: &str) -> Option<&Patient> {
+        self.patients.get(&format!("{insurer}|{key}"))
     }
 }

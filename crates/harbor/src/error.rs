@@ -42,4 +42,16 @@ pub enum Error {
     NoOriginal,
     #[error("not saved: a different claim with this identifier has been submitted")]
     IdentifierReused,
+    #[error("not saved: it could mean more than one claim")]
+    Ambiguous,
+    #[error("not saved: a later original, correction or void of this claim has superseded it")]
+    Superseded,
+    #[error(
+        "not saved: it says just what an earlier correction did, which has been replaced since"
+    )]
+    Reverted,
+    #[error(
+        "it has been saved before, but for another patient or insurer than the directory now gives"
+    )]
+    Remapped,
 }

@@ -5,13 +5,16 @@
 mod bill;
 mod bundle;
 mod case;
+mod file;
 mod resource;
 mod response;
 mod served;
 #[cfg(test)]
 mod tests;
 
-pub use bill::{Flaw, Rejected, is_claim, patient_named, read, read_all};
+pub use bill::{Flaw, is_claim, patient_named};
+pub(crate) use bill::{is_copy, without_system};
 pub use case::{Action, Settle};
+pub use file::{File, Rejected, read, read_all};
 pub use response::ClaimResponse;
 pub use served::{claim_named, claim_resource, number_in, resource_id};

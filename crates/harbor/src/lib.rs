@@ -9,6 +9,7 @@
 mod amending;
 mod bill;
 mod contracts;
+mod delivery;
 mod directory;
 mod enrolment;
 mod error;
@@ -17,6 +18,8 @@ mod inbox;
 mod keys;
 mod lines;
 mod listing;
+mod notes;
+mod obstacles;
 mod operations;
 mod pricing;
 mod records;
@@ -27,6 +30,7 @@ pub mod x12;
 pub use amending::{Correct, Corrected, Reverse, Void};
 pub use bill::{Bill, Billed, Effect};
 pub use contracts::{Accept, Offer};
+pub use delivery::Delivery;
 pub use directory::{Directory, Patient};
 pub use enrolment::enrol;
 pub use error::Error;
@@ -36,6 +40,7 @@ pub use lines::{
     Denial, Group, LINES, Line, LineRuling, Procedure, Reason, Units, is_code, is_date,
 };
 pub use listing::{claims_at, links, refunds};
+pub use obstacles::Obstacles;
 pub use operations::{Adjudicate, Coordinate, Operation, Pay, Refund, Submit, price};
 pub use pricing::CROSSOVER_FEE;
 pub use records::{

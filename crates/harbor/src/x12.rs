@@ -4,63 +4,119 @@
 
 mod remitting;
 
-use ledgerline_x12::{Claim, Frequency, Party, Service};
-use serde_json::json;
-use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use crate::bill::{Earlier, Name, Purpose};
-use crate::{Bill, Cents, ClaimId, Directory, Line, Patient, Submit, Units};
+use ledgerline_x12::{Claim, Fault, Found, Frequency, Interchange, Party, Service, Set};
+
+use crate::bill::{Earlier, Purpose};
+use crate::delivery::{Arrival, Entry, Made};
+use crate::notes::Name;
+use crate::{Bill, Cents, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub use remitting::{Remitted, remittances};
 
-/// Why a well-formed claim cannot be billed. It may quote a patient's id.
+/// Why a claim cannot be billed. It may quote a patient's id.
 #[derive(Debug, thiserror::Error)]
 pub enum Unmapped {
+    #[error(transparent)]
+    Malformed(Fault),
     #[error("segment {position}, NM1: the directory's {table} do not list `{key}`")]
     Unlisted { position: usize, table: &'static str, key: String },
     #[error("it is in {0}, which is not the directory's currency")]
     Currency(String),
+    #[error("line {0} is not counted in units or days, and a contract has no fee for a minute")]
+    Measure(usize),
 }
 
-/// The `batch` is that of the claim's set.
-pub fn bill(claim: &Claim, batch: &str, directory: &Directory) -> Result<Bill, Unmapped> {
+/// The claims of an 837 file, in their order.
+pub struct File<'a> {
+    delivery: Arc<Delivery>,
+    claims: Vec<(&'a Set, &'a Found, Name, u32)>,
+}
+
+impl<'a> File<'a> {
+    pub fn new(interchanges: &'a [Interchange]) -> File<'a> {
+        let (mut delivery, mut claims) = (Delivery::default(), Vec::new());
+        for set in interchanges.iter().flat_map(Interchange::sets) {
+            delivery.add_part(Name::of(&set.batch));
+            let (mut accounts, mut texts) = (BTreeMap::new(), BTreeMap::new());
+            for found in &set.claims {
+                let claim = found.claim.as_ref().ok();
+                let text = claim.map_or("", |claim| &claim.text);
+                let name = match claim.map(|claim| claim.frequency) {
+                    Some(Frequency::Original) => Name::of(text),
+                    // With where it comes, so that a claim can be changed back to what it once was.
+                    _ => Name::of_all(&(text, &set.batch, count(&mut texts, text))),
+                };
+                delivery.add_entry(name);
+                claims.push((set, found, name, count(&mut accounts, &found.account)));
+            }
+        }
+        File { delivery: delivery.into(), claims }
+    }
+
+    pub fn delivery(&self) -> &Delivery {
+        &self.delivery
+    }
+
+    pub fn bills(
+        &self,
+        directory: &Directory,
+    ) -> impl ExactSizeIterator<Item = (&'a Found, Result<Bill, Unmapped>)> {
+        self.claims.iter().map(move |&(set, found, name, rank)| {
+            let arrival = Arrival::InSet { set: Name::of(&set.batch), rank };
+            let (made, delivery) = (set.made.map(Made::Set), self.delivery.clone());
+            let entry = Entry { name, made, arrival, delivery };
+            let claim = found.claim.as_ref().map_err(|fault| Unmapped::Malformed(fault.clone()));
+            (found, claim.and_then(|claim| bill(claim, entry, directory)))
+        })
+    }
+}
+
+/// How many times it has been counted before.
+fn count<'a>(counts: &mut BTreeMap<&'a str, u32>, text: &'a str) -> u32 {
+    *counts.entry(text).and_modify(|count| *count += 1).or_default()
+}
+
+fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unmapped> {
     if let Some(other) = claim.currency.as_ref().filter(|found| **found != directory.currency) {
         return Err(Unmapped::Currency(other.clone()));
+    }
+    if let Some(place) = claim.services.iter().position(|service| !service.is_in_units())
+        && claim.frequency != Frequency::Void
+    {
+        return Err(Unmapped::Measure(place + 1));
     }
     let member = |party: &Party| {
         directory.members.get(&party.id).cloned().ok_or(unlisted(party, "members", &party.id))
     };
     let (provider, payer) = (member(&claim.provider)?, member(&claim.payer)?);
-    let Patient { region, id: patient } = patient(claim, directory)?;
+    let Patient { region, id: patient } = patient(claim, [&provider, &payer], directory)?;
     let lines = Vec::from_iter(claim.services.iter().map(|service| line(service, directory)));
-    let content = json!([claim.text, region, patient, lines]).to_string();
-    let content: [u8; 32] = Sha256::digest(content).into();
 
     // A patient control number is reused for a patient's other plan, and for each interim bill.
     let name = |parts: &[&str]| Name::of(&format!("X12*{payer}*{}", parts.join("*")));
-    let earlier = || {
-        let names = claim.original.iter().chain([&claim.account]).map(|it| name(&[it]));
-        let number = claim.original.iter().filter_map(|number| number.parse().ok());
-        number.map(Earlier::Numbered).chain(names.map(Earlier::Named)).collect()
-    };
     let (account, code) = (claim.account.as_str(), claim.facility.1.as_str());
-    let alias = (claim.frequency == Frequency::Replacement).then(|| name(&[account]));
-    let (purpose, name) = match claim.frequency {
-        Frequency::Original if code == "1" => (Purpose::Original, name(&[account])),
+    let earlier = || {
+        let called = claim.original.as_deref();
+        let number = called.and_then(|text| text.parse().ok()).map(Earlier::Numbered);
+        number.into_iter().chain([Earlier::Named(name(&[called.unwrap_or(account)]))]).collect()
+    };
+    let (purpose, name, shares) = match claim.frequency {
+        Frequency::Original if code == "1" => (Purpose::Original, name(&[account]), None),
         Frequency::Original => {
             let day = lines.iter().filter_map(|line| line.date.as_deref()).min();
-            (Purpose::Original, name(&[account, code, day.unwrap_or_default()]))
+            let own = name(&[account, code, day.unwrap_or_default()]);
+            (Purpose::Original, own, Some(name(&[account])))
         }
-        // With its batch, so that a claim can be changed back to what it once was.
-        Frequency::Replacement => {
-            (Purpose::Replace(earlier()), name(&[account, &hex::encode(content), batch]))
-        }
-        Frequency::Void => (Purpose::Void(earlier()), name(&[account])),
+        Frequency::Replacement => (Purpose::Replace(earlier()), name(&[account]), None),
+        Frequency::Void => (Purpose::Void(earlier()), name(&[account]), None),
     };
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
-    Ok(Bill { submit, name, content, purpose, alias })
+    Ok(Bill { submit, purpose, entry, name, shares, edition: None, copy_of: None })
 }
 
 /// What the patient's other plans have paid, if a claim's document is an 837's and says so.
@@ -73,18 +129,38 @@ fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {
     Unmapped::Unlisted { position: party.position, table, key: key.to_owned() }
 }
 
+/// A member id is its insurer's own, and at another it may be someone else's. So an entry that names
+/// no insurer holds only while the directory lists no other.
+fn patient(
+    claim: &Claim,
+    [provider, payer]: [&String; 2],
+    directory: &Directory,
+) -> Result<Patient, Unmapped> {
+    let id = &claim.subscriber.id;
+    if let Some(dependant) = &claim.dependant {
+        return dependant_of(id, dependant, payer, directory);
+    }
+    let is_only_insurer = || directory.members.values().all(|it| it == provider || it == payer);
+    match (directory.patient_at(payer, id), directory.patients.get(id), &directory.region) {
+        (Some(listed), ..) => Ok(listed.clone()),
+        (_, Some(listed), _) if is_only_insurer() => Ok(listed.clone()),
+        (_, None, Some(region)) => Ok(Patient { region: region.clone(), id: id.clone() }),
+        _ => Err(unlisted(&claim.subscriber, "patients", &format!("{payer}|{id}"))),
+    }
+}
+
 /// A dependant has no id in an 837, and twins share a birthday, so it takes the first name too.
 /// Each must be listed, so that no name becomes part of a key.
-fn patient(claim: &Claim, directory: &Directory) -> Result<Patient, Unmapped> {
-    let id = &claim.subscriber.id;
-    let Some(dependant) = &claim.dependant else {
-        let by_id = || Some(Patient { region: directory.region.clone()?, id: id.clone() });
-        let listed = directory.patients.get(id).cloned();
-        return listed.or_else(by_id).ok_or(unlisted(&claim.subscriber, "patients", id));
-    };
+fn dependant_of(
+    id: &str,
+    dependant: &Party,
+    payer: &str,
+    directory: &Directory,
+) -> Result<Patient, Unmapped> {
     let (born, name) = (dependant.born.as_deref(), dependant.first_name.to_uppercase());
     let key = format!("{id}|{}|{name}", born.unwrap_or_default());
-    directory.patients.get(&key).cloned().ok_or(unlisted(dependant, "patients", &key))
+    let listed = directory.patient_at(payer, &key).or(directory.patients.get(&key));
+    listed.cloned().ok_or(unlisted(dependant, "patients", &key))
 }
 
 fn line(service: &Service, directory: &Directory) -> Line {

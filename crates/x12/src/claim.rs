@@ -13,7 +13,8 @@ use crate::segment::TERMINATOR;
 use crate::values::{date, dollars, scaled};
 use crate::{Fault, Segment};
 
-const ACCOUNT_CHARACTERS: usize = 38;
+/// The most in a patient control number.
+pub const ACCOUNT_CHARACTERS: usize = 38;
 
 /// The most segments in one level above a claim. Each of its claims gets a copy of them.
 const LEVEL_SEGMENTS: usize = 64;
@@ -109,6 +110,8 @@ pub struct Service {
     pub modifiers: Vec<String>,
     pub revenue_code: Option<String>,
     pub cents: u32,
+    /// What it is counted in: `UN` for units, `DA` for days, or `MJ` for minutes.
+    pub measure: String,
     /// Of a unit.
     pub thousandths: u32,
     /// Its first day, as `2030-01-31`.
@@ -345,6 +348,11 @@ fn services(kind: Kind, run: &[Segment], statement: Option<String>) -> Result<Ve
 }
 
 impl Service {
+    /// Whether its count is one that a fee for each unit can be multiplied by.
+    pub fn is_in_units(&self) -> bool {
+        ["UN", "DA", ""].contains(&self.measure.as_str())
+    }
+
     fn read(kind: Kind, segment: &Segment, line: &[Segment]) -> Result<Service, Fault> {
         // An SV2 is an SV1 with a revenue code in front.
         let (revenue_code, at) = match kind {
@@ -369,6 +377,7 @@ impl Service {
             modifiers: codes.take(4).filter(|modifier| !modifier.is_empty()).collect(),
             revenue_code,
             cents: cents(segment, at + 1)?,
+            measure: segment.element(at + 2).into(),
             thousandths: units.ok_or_else(wrong)?,
             date: find(own, "DTP", "472").map(|it| first_day(it, 3)).transpose()?,
             control_number: find(own, "REF", "6R").map(|it| it.element(2).to_owned()),

@@ -8,6 +8,7 @@ use std::vec;
 
 use crate::claim::{self, Found, Kind};
 use crate::fault::Code;
+use crate::values::date;
 use crate::{Fault, NotX12, Segment, segment};
 
 #[derive(Debug)]
@@ -34,6 +35,8 @@ pub struct Set {
     pub(crate) error: Option<(&'static str, Fault)>,
     /// Tells it from another set with the same claims: its `BHT`, and its control numbers.
     pub batch: String,
+    /// When its `BHT` says that it was made, as `YYYYMMDDHHMM`.
+    pub made: Option<u64>,
     pub claims: Vec<Found>,
 }
 
@@ -159,7 +162,13 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
     if let Some((_, fault)) = &error {
         claims.iter_mut().for_each(|found| found.claim = Err(fault.clone()));
     }
+    let made = beginning.and_then(made);
     let beginning = beginning.map(Segment::to_string).unwrap_or_default();
     let batch = format!("{beginning}{}*{}", group.element(6), header.element(2));
-    Set { header, error, batch, claims }
+    Set { header, error, batch, made, claims }
+}
+
+fn made(beginning: &Segment) -> Option<u64> {
+    let (day, time) = (beginning.element(4), beginning.element(5).get(..4)?);
+    date(day).and(format!("{day}{time}").parse().ok())
 }

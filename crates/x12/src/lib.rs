@@ -21,9 +21,9 @@ mod values;
 mod writer;
 
 pub use acknowledgement::acknowledge;
-pub use claim::{Claim, Found, Frequency, Party, Service};
+pub use claim::{ACCOUNT_CHARACTERS, Claim, Found, Frequency, Party, Service};
 pub use envelope::{Group, Interchange, Set, read};
 pub use fault::{Fault, NotX12};
 pub use remittance::{Adjustment, Advice, Decision, Paid, Remittance};
 use segment::Segment;
-pub use writer::Address;
+pub use writer::{Address, is_plain};

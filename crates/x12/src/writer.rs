@@ -35,6 +35,11 @@ pub(crate) fn clean(text: &str, most: usize) -> String {
     kept.collect::<String>().trim().to_owned()
 }
 
+/// Whether it can be written as it is.
+pub fn is_plain(text: &str) -> bool {
+    !text.is_empty() && clean(text, usize::MAX) == text
+}
+
 /// Like [`clean`], but `otherwise` if it is not within the lengths.
 pub(crate) fn fitted(text: &str, fewest: usize, most: usize, otherwise: &str) -> String {
     Some(clean(text, most)).filter(|it| it.len() >= fewest).unwrap_or(otherwise.into())

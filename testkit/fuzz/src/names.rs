@@ -15,7 +15,7 @@ pub fn run(input: &[u8]) -> bool {
     let reason = text.parse::<Reason>();
     assert!(reason.iter().all(|reason| reason.to_string() == text.to_ascii_uppercase()));
     let directory = Directory::from_json(text);
-    patient_named(text, directory.as_ref().unwrap_or(&Directory::default()));
+    patient_named(text, "m0", directory.as_ref().unwrap_or(&Directory::default()));
     number_in(text);
 
     let claim = claim_named(text).or_else(|| ClaimId::from_key(&text.into()));

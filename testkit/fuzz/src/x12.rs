@@ -4,9 +4,7 @@
 use std::time::SystemTime;
 
 use ledgerline_harbor::Directory;
-use ledgerline_x12::{
-    Address, Advice, Claim, Decision, Interchange, Paid, Remittance, acknowledge, read,
-};
+use ledgerline_x12::{Address, Advice, Claim, Decision, Paid, Remittance, acknowledge, read};
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let professional = include_str!("../../../crates/x12/samples/professional.837");
@@ -24,15 +22,15 @@ pub fn run(input: &[u8]) -> bool {
     check_envelopes(&acknowledge(&interchanges, SystemTime::UNIX_EPOCH));
     let directory =
         Directory::from_json(include_str!("../../../crates/x12/samples/directory.json"));
-    let (directory, mut accepted) = (directory.expect("the sample is valid"), false);
-    for set in interchanges.iter().flat_map(Interchange::sets) {
-        for claim in set.claims.iter().flat_map(|found| &found.claim) {
-            if let Some(again) = Claim::from_text(&claim.text) {
-                assert_eq!(again.text, claim.text);
-            }
-            check_envelopes(&remit(claim.clone()));
-            accepted |= ledgerline_harbor::x12::bill(claim, &set.batch, &directory).is_ok();
+    let directory = directory.expect("the sample is valid");
+    let (file, mut accepted) = (ledgerline_harbor::x12::File::new(&interchanges), false);
+    for (found, bill) in file.bills(&directory) {
+        let Ok(claim) = &found.claim else { continue };
+        if let Some(again) = Claim::from_text(&claim.text) {
+            assert_eq!(again.text, claim.text);
         }
+        check_envelopes(&remit(claim.clone()));
+        accepted |= bill.is_ok();
     }
     accepted
 }

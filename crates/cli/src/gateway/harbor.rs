@@ -69,7 +69,11 @@ pub fn problem(error: Error) -> Problem {
         | Error::Voided
         | Error::ClaimDenied
         | Error::OtherOffer(_)
-        | Error::IdentifierReused => ProblemType::Conflict,
+        | Error::IdentifierReused
+        | Error::Ambiguous
+        | Error::Superseded
+        | Error::Reverted
+        | Error::Remapped => ProblemType::Conflict,
         Error::Lines | Error::BadLine { .. } | Error::BadProcedure | Error::NoLine(_) => {
             ProblemType::Malformed
         }

@@ -332,6 +332,12 @@ pub fn advised(error: Error) -> anyhow::Error {
         Error::IdentifierReused => {
             (Exit::Conflict, "The first one stands. A correction must say which claim it replaces.")
         }
+        Error::Ambiguous => (Exit::Conflict, "Name it in one way only."),
+        Error::Superseded | Error::Reverted => (
+            Exit::Conflict,
+            "The later one stands. If this is still wanted, send it as a new Claim.",
+        ),
+        Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),
         _ => (Exit::Other, ""),
     };
     Failure::new(exit, error.to_string()).advise(advice).into()

@@ -1,5 +1,6 @@
 //! `ledgerline fhir`: Claim resources in, and ClaimResponse resources out.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -9,7 +10,9 @@ use serde_json::json;
 
 use super::Member;
 use super::claim::{Named, advised, save};
+use super::failure::report;
 use super::output::{printable, say, say_json};
+use super::x12::save_past;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,22 +51,35 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
     Ok(say_json(&response.0)?)
 }
 
-async fn submit(member: &Member, file: &Path, directory: &Path) -> anyhow::Result<()> {
+/// A Claim that is not saved stops no other. The exit code is that of the last such.
+async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Result<()> {
     let directory = read(directory, Directory::from_json)?;
-    for bill in read(file, |text| fhir::read_all(text, &directory))? {
-        let Billed { claim, effect } = save(member, &bill).await.map_err(|error| {
-            let error = advised(error).context(printable(bill.id().claim_key().as_str()));
-            member.explain(error, ["claim"])
-        })?;
-        let key = claim.claim_key();
-        if member.json {
-            say_json(&json!({ "claim": key.as_str(), "result": effect.word() }))?;
-        } else {
-            let words = if effect == Effect::Repeated { "already saved" } else { effect.word() };
-            say(format!("{}  {words}", printable(key.as_str())))?;
+    let text = read(path, |text| anyhow::Ok(text.to_owned()))?;
+    let file = fhir::File::new(&text);
+    file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
+    let bills = file.bills(&directory).with_context(|| format!("cannot use {}", path.display()))?;
+    let (obstacles, mut last) = (RefCell::default(), None);
+    for bill in &bills {
+        match save_past(member, bill, &obstacles).await {
+            Ok(billed) => tell(member, billed)?,
+            Err(error) => {
+                let error = advised(error).context(printable(bill.id().claim_key().as_str()));
+                if let Some(earlier) = last.replace(member.explain(error, ["claim"])) {
+                    report(&earlier, member.json);
+                }
+            }
         }
     }
-    Ok(())
+    last.map_or(Ok(()), Err)
+}
+
+fn tell(member: &Member, Billed { claim, effect }: Billed) -> std::io::Result<()> {
+    let key = claim.claim_key();
+    if member.json {
+        return say_json(&json!({ "claim": key.as_str(), "result": effect.word() }));
+    }
+    let words = if effect == Effect::Repeated { "already saved" } else { effect.word() };
+    say(format!("{}  {words}", printable(key.as_str())))
 }
 
 pub fn read<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> anyhow::Result<T>

@@ -1,5 +1,6 @@
 //! `ledgerline x12`: 837 files in, and 999 and 835 files out.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,10 +8,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use ledgerline_client::Error::{BrokenRule, Denied};
-use ledgerline_harbor::x12::{self, Remitted};
+use ledgerline_client::Error::Conflict;
+use ledgerline_harbor::x12::{self, Remitted, Unmapped};
 use ledgerline_harbor::{
-    Bill, Billed, ClaimId, ContractId, Coverage, Directory, Effect, Error, Record,
+    Bill, Billed, ClaimId, ContractId, Coverage, Directory, Effect, Error, Obstacles, Record,
 };
 use ledgerline_x12::{Found, Interchange, acknowledge};
 use serde_json::json;
@@ -105,30 +106,48 @@ async fn submit(member: &Member, arguments: Submitting) -> anyhow::Result<()> {
     ensure!(!is_the_file, "nothing was billed: the 999 would overwrite {}", file.display());
     write(&ack, &acknowledge(&interchanges, member.client.now().date()))?;
 
-    let sets = interchanges.iter().flat_map(Interchange::sets);
-    let claims = Vec::from_iter(sets.flat_map(|set| set.claims.iter().map(|it| (it, &*set.batch))));
-    let (bar, mut tally) = (progress_bar(Some(claims.len() as u64)), BTreeMap::<&str, u64>::new());
-    for some in claims.chunks(AT_ONCE) {
-        let bills = some.iter().map(|(found, batch)| map(member, found, batch, &directory));
-        let fates = save_all(member, &Vec::from_iter(bills)).await.map_err(|error| {
-            let error =
-                advised(error).context(format!("stopped at segment {}", some[0].0.position));
-            let advice = "Run the same command again: it resumes, and bills nothing twice.";
-            Failure::of(&error).unadvised().advise(advice)
-        })?;
-        fates.iter().for_each(|fate| *tally.entry(word(fate)).or_default() += 1);
-        let mut results = some.iter().zip(&fates);
-        bar.suspend(|| results.try_for_each(|((found, _), fate)| tell(member, found, fate)))?;
-        bar.inc(some.len() as u64);
-        bar.set_message(count(bar.position(), "claim"));
-    }
-    drop(bar);
+    let tally = bill(member, &x12::File::new(&interchanges), &directory).await?;
     conclude(member, &interchanges, &tally, &ack)
 }
 
-fn map(member: &Member, found: &Found, batch: &str, directory: &Directory) -> Fate<Bill> {
-    let claim = found.claim.as_ref().map_err(ToString::to_string)?;
-    let bill = x12::bill(claim, batch, directory).map_err(|error| error.to_string())?;
+/// Tells the result of each claim, and counts them. A claim that an outage has stopped has none.
+async fn bill(
+    member: &Member,
+    file: &x12::File<'_>,
+    directory: &Directory,
+) -> anyhow::Result<BTreeMap<&'static str, u64>> {
+    let noted = file.delivery().note(&member.client, member.options()).await;
+    noted.map_err(|error| stopped(error, "nothing was billed".into()))?;
+    let claims = file.bills(directory);
+    let (bar, mut tally) = (progress_bar(Some(claims.len() as u64)), BTreeMap::new());
+    let mut claims = claims.map(|(found, bill)| (found, own(member, bill))).peekable();
+    let (obstacles, mut outage) = (RefCell::default(), None);
+    while claims.peek().is_some() {
+        let (found, bills): (Vec<_>, Vec<_>) = claims.by_ref().take(AT_ONCE).unzip();
+        for (found, fate) in found.into_iter().zip(save_all(member, &bills, &obstacles).await) {
+            match fate {
+                Ok(fate) => {
+                    *tally.entry(word(&fate)).or_default() += 1;
+                    bar.suspend(|| tell(member, found, &fate))?;
+                }
+                Err(error) => outage = outage.or(Some((found.position, error))),
+            }
+        }
+        bar.inc(bills.len() as u64);
+        bar.set_message(count(bar.position(), "claim"));
+    }
+    let Some((position, error)) = outage else { return Ok(tally) };
+    let left = count(bar.position() - tally.values().sum::<u64>(), "claim");
+    Err(stopped(error, format!("no result for {left}, the first at segment {position}")))
+}
+
+fn stopped(error: Error, context: String) -> anyhow::Error {
+    let advice = "Run the same command again: it resumes, and bills nothing twice.";
+    Failure::of(&advised(error).context(context)).unadvised().advise(advice).into()
+}
+
+fn own(member: &Member, bill: Result<Bill, Unmapped>) -> Fate<Bill> {
+    let bill = bill.map_err(|error| error.to_string())?;
     match (&bill.id().provider, member.client.name()) {
         (provider, me) if provider == me => Ok(bill),
         (provider, me) => Err(format!("its billing provider is {provider}, and you are {me}")),
@@ -137,7 +156,11 @@ fn map(member: &Member, found: &Found, batch: &str, directory: &Directory) -> Fa
 
 /// One patient's claims go in the order of the file, since a correction may follow its original.
 /// An error is one that says nothing about its claim, such as an outage.
-async fn save_all(member: &Member, bills: &[Fate<Bill>]) -> Result<Vec<Fate<Billed>>, Error> {
+async fn save_all(
+    member: &Member,
+    bills: &[Fate<Bill>],
+    obstacles: &RefCell<Obstacles>,
+) -> Vec<Result<Fate<Billed>, Error>> {
     let mut queues = BTreeMap::<_, Vec<_>>::new();
     for (place, bill) in bills.iter().enumerate() {
         let patient = bill.as_ref().ok().map(|bill| &bill.id().patient);
@@ -146,27 +169,39 @@ async fn save_all(member: &Member, bills: &[Fate<Bill>]) -> Result<Vec<Fate<Bill
     let save_queue = async |queue: Vec<(usize, &Fate<Bill>)>| {
         let mut fates = Vec::new();
         for (place, bill) in queue {
-            fates.push((place, save_one(member, bill).await?));
+            fates.push((place, save_one(member, bill, obstacles).await));
         }
-        Ok(fates)
+        fates
     };
     let queues = join_all(queues.into_values().map(save_queue)).await;
-    let mut fates = queues.into_iter().collect::<Result<Vec<_>, Error>>()?.concat();
+    let mut fates = Vec::from_iter(queues.into_iter().flatten());
     fates.sort_by_key(|(place, _)| *place);
-    Ok(fates.into_iter().map(|(_, fate)| fate).collect())
+    fates.into_iter().map(|(_, fate)| fate).collect()
 }
 
-async fn save_one(member: &Member, bill: &Fate<Bill>) -> Result<Fate<Billed>, Error> {
+async fn save_one(
+    member: &Member,
+    bill: &Fate<Bill>,
+    obstacles: &RefCell<Obstacles>,
+) -> Result<Fate<Billed>, Error> {
     let bill = match bill {
         Ok(bill) => bill,
         Err(reason) => return Ok(Err(reason.clone())),
     };
-    match save(member, bill).await {
-        Err(Error::Ledger(error)) if !matches!(error, Denied(_) | BrokenRule { .. }) => {
-            Err(error.into())
-        }
+    match save_past(member, bill, obstacles).await {
+        Err(error) if Obstacles::is_outage(&error) => Err(error),
         saved => Ok(saved.map_err(|error| explain(&error, bill.id()))),
     }
+}
+
+/// Saves a bill, unless it would only wait for what an earlier one has waited for in vain.
+pub async fn save_past(
+    member: &Member,
+    bill: &Bill,
+    obstacles: &RefCell<Obstacles>,
+) -> Result<Billed, Error> {
+    obstacles.borrow().check(bill.id())?;
+    save(member, bill).await.inspect_err(|error| obstacles.borrow_mut().learn(bill.id(), error))
 }
 
 /// Harbor's errors name no patient, but whoever mends the file must know what was looked for.
@@ -175,12 +210,14 @@ fn explain(error: &Error, ClaimId { region, patient, payer, .. }: &ClaimId) -> S
         Error::Missing(Coverage::NAME) => {
             format!("{error}: {payer} has not enrolled `{patient}` in {region}")
         }
+        Error::Ledger(Conflict) => format!("{error}: send it again later, or ask {payer} why"),
         Error::Ledger(_) if patient.contains('/') => {
             format!(
                 "{error}: a patient's id cannot have a `/`, so list `{patient}` in the directory"
             )
         }
-        Error::NoOriginal => format!("{error}: give the 835's CLP07 in REF*F8"),
+        Error::NoOriginal | Error::Ambiguous => format!("{error}: give the 835's CLP07 in REF*F8"),
+        Error::Superseded => format!("{error}: if it is still wanted, export it in a new file"),
         Error::IdentifierReused => format!("{error}: replace that one, or use a new CLM01"),
         _ => error.to_string(),
     }

@@ -3,7 +3,10 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod desk;
+mod drawn;
 mod life;
+mod matching;
+mod resending;
 
 use common::TestCluster;
 use ledgerline_cluster::Plan;

@@ -1,20 +1,23 @@
 //! The hospital's side: from a Claim resource to a [`Bill`].
 
-use serde::de::IgnoredAny;
-use serde_json::{Value, json};
-use sha2::{Digest, Sha256};
+use serde_json::Value;
 
 use super::bundle::Entries;
+use super::file::content_of;
 use super::resource::{Item, Reference, Resource};
-use crate::bill::{Earlier, Name, Purpose};
-use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit};
+use super::response::KEYS;
+use super::served::{claim_named, claim_resource, number_in, resource_id};
+use crate::bill::{Earlier, Purpose};
+use crate::delivery::Entry;
+use crate::notes::Name;
+use crate::{Bill, ClaimId, Directory, LINES, Line, Patient, Procedure, Submit, Version};
 
 /// The systems of identifiers that need no directory: a name in the charter, and `REGION/PATIENT`.
 pub(super) const MEMBERS: &str = "urn:ledgerline:member";
 pub(super) const PATIENTS: &str = "urn:ledgerline:patient";
 
 /// The most entries in a Bundle, since each reference is looked for among them all.
-const ENTRIES: usize = 2_000;
+pub(super) const ENTRIES: usize = 2_000;
 
 /// A code of one of these is a procedure as it stands.
 const STANDARD_SYSTEMS: [&str; 5] = [
@@ -56,23 +59,20 @@ pub enum Flaw {
     UnlistedCode(u16),
     #[error("item {0} needs a quantity above 0, with at most three decimal places")]
     Quantity(u16),
+    #[error("item {0} is counted in minutes or hours, and a contract's fee is for a unit")]
+    Measure(u16),
     #[error("item {0} has a modifier without a code")]
     Modifier(u16),
     #[error(
         "each `related` needs a relationship, and only one may be `prior`, which must name a claim"
     )]
     Related,
+    #[error("it must be a Claim by itself, to be POSTed or PUT, or else hold no Claim")]
+    Misplaced,
     #[error("a Bundle may have at most {ENTRIES} entries")]
     Entries,
     #[error("entry {0} of the Bundle: {1}")]
     Entry(usize, Box<Flaw>),
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("the resource at line {line}: {flaw}")]
-pub struct Rejected {
-    pub line: usize,
-    pub flaw: Flaw,
 }
 
 /// Whether a Harbor claim's document is a Claim resource.
@@ -80,52 +80,31 @@ pub fn is_claim(document: &[u8]) -> bool {
     Resource::parse(document).is_ok()
 }
 
-/// Maps every Claim in JSON or NDJSON text, or else says which is the first that is wrong.
-pub fn read_all(text: &str, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
-    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
-    let (mut bills, mut end) = (Vec::new(), 0);
-    while let Some(value) = values.next() {
-        let start = text.len() - text[end..].trim_ascii_start().len();
-        end = values.byte_offset();
-        let found = value.map_err(Flaw::from).and_then(|_| read(&text[start..end], directory));
-        let line = || text[..start].matches('\n').count() + 1;
-        bills.extend(found.map_err(|flaw| Rejected { line: line(), flaw })?);
-    }
-    Ok(bills)
+/// Whether a document is the Claim that is served for this version, whatever its `status`.
+pub(crate) fn is_copy(document: &[u8], version: &Version) -> bool {
+    let content = |mut claim: Value| {
+        claim.as_object_mut()?.remove("status");
+        Some(content_of(claim))
+    };
+    serde_json::from_slice(document).is_ok_and(|it| content(it) == content(claim_resource(version)))
 }
 
-/// Maps one Claim, or all the Claims in one Bundle.
-pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
-    let value: Value = serde_json::from_str(document)?;
-    if value["resourceType"] != "Bundle" {
-        return Ok(vec![map(&value, Some(document), Entries::default(), directory)?]);
-    }
-    let entries = Entries::of(&value);
-    if value["entry"].get(ENTRIES).is_some() {
-        return Err(Flaw::Entries);
-    }
-    let entry = |(place, claim)| {
-        map(claim, None, entries, directory).map_err(|flaw| Flaw::Entry(place + 1, flaw.into()))
-    };
-    let bills: Vec<Bill> = entries.claims().map(entry).collect::<Result<_, _>>()?;
-    if bills.is_empty() {
-        Err(Flaw::OtherResource("Bundle without Claims".into()))
-    } else {
-        Ok(bills)
-    }
+/// The value of a claim's `reference`, if that is the name of the Claim that is its document.
+pub(crate) fn without_system<'a>(reference: &'a str, document: &[u8]) -> Option<&'a str> {
+    let resource = Resource::parse(document).ok()?;
+    let system = resource.identifier.first().and_then(|it| it.system.as_deref());
+    Some(system.and_then(|system| value_in(system, reference)).unwrap_or(reference))
 }
 
 /// The claim's document is the `text` as it was sent, unless it must be changed to stand alone.
-fn map(
+pub(super) fn map(
     sent: &Value,
     text: Option<&str>,
     entries: Entries,
+    entry: Entry,
     directory: &Directory,
 ) -> Result<Bill, Flaw> {
-    let mut whole = sent.clone();
-    if let (None, Some(payor)) = (sent.get("insurer"), entries.payor(sent)) {
-        whole["insurer"] = payor.clone();
-    }
+    let whole = entries.completed(sent);
     let mut said = whole.clone();
     entries.detach(&mut said);
     let document = text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
@@ -139,49 +118,67 @@ fn map(
         return Err(Flaw::Currency(other.to_owned()));
     }
 
-    let Patient { region, id: patient } =
-        look_up(|name| patient_named(name, directory), "patient", &resource.patient)?;
     let provider = look_up(|name| member_named(name, directory), "provider", &resource.provider)?;
     let payer = look_up(|name| member_named(name, directory), "insurer", &resource.insurer)?;
+    let Patient { region, id: patient } = patient(&resource.patient, &payer, directory)?;
     let line = |item: &Item| item.line(procedure(directory, item)?);
     let lines: Vec<Line> = resource.item.iter().map(line).collect::<Result<_, _>>()?;
-    let content = content_of(said, json!([region, patient, provider, payer, lines]));
 
     let reference = resource.name().ok_or(Flaw::Nameless)?;
-    let (purpose, name) = (purpose(&resource, &reference)?, Name::of(&reference));
+    let name = Name::of(&reference);
     let claim = ClaimId { region, patient, provider, payer, id: name.id() };
+    let (purpose, copy_of) = (purpose(&resource, &reference, &claim)?, copy_of(&resource, &claim));
+    let edition = Some(Name::of(&format!("{} {}", sent["id"], sent["meta"])));
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
-    Ok(Bill { submit, name, content, purpose, alias: None })
+    Ok(Bill { submit, purpose, entry, name, shares: None, edition, copy_of })
 }
 
-fn purpose(resource: &Resource, own: &str) -> Result<Purpose, Flaw> {
+fn purpose(resource: &Resource, own: &str, claim: &ClaimId) -> Result<Purpose, Flaw> {
     let prior = resource.prior()?;
-    let ids = |names: Vec<String>| {
-        names.iter().flat_map(|name| ids_for(name)).map(Earlier::Numbered).collect()
-    };
     if resource.is_cancelled() {
-        let served = resource.id.iter().map(|id| format!("Claim/{id}"));
-        let names = [own.to_owned()].into_iter().chain(served).chain(prior);
-        return Ok(Purpose::Void(ids(names.collect())));
+        // A correction that was never sent may have kept the `id` of the claim that it was made from.
+        let is_in_doubt = !prior.is_empty() && served_as(own, claim).is_none();
+        let by_id = resource.id.iter().flat_map(|id| ids_for(&format!("Claim/{id}"), claim));
+        let by_id = by_id.map(if is_in_doubt { Earlier::Namesake } else { Earlier::Numbered });
+        return Ok(Purpose::Void(
+            ids_for(own, claim).map(Earlier::Numbered).chain(by_id).collect(),
+        ));
     }
-    Ok(if prior.is_empty() { Purpose::Original } else { Purpose::Replace(ids(prior)) })
+    let ids = prior.iter().flat_map(|name| ids_for(name, claim)).map(Earlier::Numbered);
+    Ok(if prior.is_empty() { Purpose::Original } else { Purpose::Replace(ids.collect()) })
 }
 
-/// The id that a Claim of this name was given, and the one at the end of an id that we have served.
-fn ids_for(name: &str) -> impl Iterator<Item = u64> + use<> {
-    let served = name.rsplit_once("Claim/").and_then(|(_, id)| super::served::number_in(id));
-    [Name::of(name).id()].into_iter().chain(served)
+/// The id that a Claim of this name was given, and the one that we serve under this name, if that
+/// is between the same parties as `claim`.
+fn ids_for(name: &str, claim: &ClaimId) -> impl Iterator<Item = u64> + use<> {
+    let served = served_as(name, claim).filter(|served| served.numbered(claim.id) == *claim);
+    [Name::of(name).id()].into_iter().chain(served.map(|served| served.id))
 }
 
-/// Leaves out what changes when a Claim is exported again: its layout, and a server's `id` and `meta`.
-fn content_of(mut said: Value, mapped: Value) -> [u8; 32] {
-    if let Some(fields) = said.as_object_mut() {
-        fields.retain(|field, _| field != "id" && field != "meta");
+/// The claim that we serve under this identifier or reference. A digest is tried against `like`.
+fn served_as(name: &str, like: &ClaimId) -> Option<ClaimId> {
+    if let Some(key) = value_in(KEYS, name) {
+        return ClaimId::from_key(&key.into());
     }
-    let mut content = json!([said, mapped]);
-    content.sort_all_objects();
-    Sha256::digest(content.to_string()).into()
+    let (_, id) = name.rsplit_once("Claim/")?;
+    claim_named(id).or(Some(like.numbered(number_in(id)?)).filter(|it| resource_id(it) == id))
+}
+
+/// A Claim that we have served has the ledger's key among its identifiers, and our id.
+fn copy_of(resource: &Resource, like: &ClaimId) -> Option<ClaimId> {
+    let names = resource.identifier.iter().filter_map(|it| it.token()).chain(resource.name());
+    names.filter_map(|name| served_as(&name, like)).next()
+}
+
+/// What is listed for this insurer in particular counts before what is listed for any.
+fn patient(reference: &Reference, payer: &str, directory: &Directory) -> Result<Patient, Flaw> {
+    match look_up(|name| directory.patient_at(payer, name).cloned(), "patient", reference) {
+        Err(Flaw::Unlisted(_)) => {
+            look_up(|name| patient_named(name, payer, directory), "patient", reference)
+        }
+        found => found,
+    }
 }
 
 fn procedure(directory: &Directory, item: &Item) -> Result<Procedure, Flaw> {
@@ -199,11 +196,11 @@ fn member_named(name: &str, directory: &Directory) -> Option<String> {
     directory.members.get(name).cloned().or_else(|| Some(value_in(MEMBERS, name)?.into()))
 }
 
-/// Whom a literal reference stands for, or an identifier as `system|value`.
-pub fn patient_named(name: &str, directory: &Directory) -> Option<Patient> {
+/// Whom a literal reference stands for, or an identifier as `system|value`, at this insurer.
+pub fn patient_named(name: &str, payer: &str, directory: &Directory) -> Option<Patient> {
     let own = value_in(PATIENTS, name).and_then(|value| value.split_once('/'));
     let own = own.map(|(region, id)| Patient { region: region.into(), id: id.into() });
-    directory.patients.get(name).cloned().or(own)
+    directory.patient_at(payer, name).or(directory.patients.get(name)).cloned().or(own)
 }
 
 fn look_up<T: PartialEq>(

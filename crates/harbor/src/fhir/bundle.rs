@@ -17,6 +17,33 @@ impl<'a> Entries<'a> {
         resources.enumerate().filter(|(_, resource)| resource["resourceType"] == "Claim")
     }
 
+    /// The place of an entry whose Claim would be passed over, or be billed though it asks for
+    /// something else.
+    pub fn misplaced(self) -> Option<usize> {
+        self.0.iter().position(|entry| {
+            let (resource, request) = (&entry["resource"], &entry["request"]);
+            let is_for_claims = request["url"]
+                .as_str()
+                .is_some_and(|url| url.split(['/', '?']).any(|segment| segment == "Claim"));
+            match resource["resourceType"].as_str() {
+                Some("Claim") => {
+                    request["method"].as_str().is_some_and(|it| !["POST", "PUT"].contains(&it))
+                }
+                Some(_) => is_for_claims || holds_claim(resource),
+                None => is_for_claims || !resource.is_null(),
+            }
+        })
+    }
+
+    /// The Claim with its insurer, wherever it has left that.
+    pub fn completed(self, claim: &Value) -> Value {
+        let mut whole = claim.clone();
+        if let (None, Some(payor)) = (claim.get("insurer"), self.payor(claim)) {
+            whole["insurer"] = payor.clone();
+        }
+        whole
+    }
+
     /// What a Reference refers to, if that is exactly one of them.
     pub fn target(self, reference: &Value) -> Option<&'a Value> {
         let wanted = reference["reference"].as_str()?;
@@ -28,7 +55,7 @@ impl<'a> Entries<'a> {
     }
 
     /// A Claim may leave its insurer to be found in its focal Coverage.
-    pub fn payor(self, claim: &'a Value) -> Option<&'a Value> {
+    fn payor(self, claim: &'a Value) -> Option<&'a Value> {
         let focal = claim["insurance"].as_array()?.iter().find(|it| it["focal"] == true)?;
         let contained = || {
             let id = focal["coverage"]["reference"].as_str()?.strip_prefix('#')?;
@@ -57,6 +84,18 @@ impl<'a> Entries<'a> {
             Value::Object(fields) => fields.values_mut().for_each(|it| self.detach(it)),
             _ => {}
         }
+    }
+}
+
+/// One that is `contained` is only referred to.
+fn holds_claim(value: &Value) -> bool {
+    match value {
+        Value::Array(values) => values.iter().any(holds_claim),
+        Value::Object(fields) => {
+            value["resourceType"] == "Claim"
+                || fields.iter().any(|(name, it)| name != "contained" && holds_claim(it))
+        }
+        _ => false,
     }
 }
 

@@ -12,7 +12,13 @@ use crate::lines::whole;
 use crate::{Cents, LINES, Line, Procedure, Units, is_date};
 
 /// The relationships by which one Claim takes the place of another.
-const REPLACING: [&str; 2] = ["prior", "replaces"];
+pub(super) const REPLACING: [&str; 2] = ["prior", "replaces"];
+
+/// How UCUM, X12 and people write the spans of time that are shorter than a day.
+const TIMES: [&str; 14] = [
+    "s", "sec", "second", "seconds", "min", "mins", "minute", "minutes", "mj", "h", "hr", "hrs",
+    "hour", "hours",
+];
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -57,7 +63,7 @@ pub(super) struct Item {
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub(super) struct Identifier {
     #[serde(skip_serializing_if = "Option::is_none")]
-    system: Option<String>,
+    pub system: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     value: Option<String>,
 }
@@ -100,6 +106,9 @@ struct Period {
 #[derive(Clone, Debug, Deserialize)]
 struct Quantity {
     value: f64,
+    unit: Option<String>,
+    code: Option<String>,
+    comparator: Option<IgnoredAny>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -184,8 +193,7 @@ impl Resource {
 
     /// What the hospital calls it: its business identifier, or failing that its id on a server.
     pub fn name(&self) -> Option<String> {
-        let by_id = || self.id.as_ref().map(|id| format!("Claim/{id}"));
-        self.identifier.first().and_then(Identifier::token).or_else(by_id)
+        name_of(self.identifier.first(), self.id.as_deref())
     }
 
     pub fn currencies(&self) -> impl Iterator<Item = &str> {
@@ -206,6 +214,16 @@ impl Item {
     }
 
     fn units(&self) -> Result<Units, Flaw> {
+        if let Some(Quantity { unit, code, comparator, .. }) = &self.quantity {
+            let is_time =
+                |it: &String| TIMES.contains(&&*it.trim_matches([' ', '.']).to_lowercase());
+            if unit.iter().chain(code).any(is_time) {
+                return Err(Flaw::Measure(self.sequence.get()));
+            }
+            if comparator.is_some() {
+                return Err(Flaw::Quantity(self.sequence.get()));
+            }
+        }
         let quantity = self.quantity.as_ref().map_or(1.0, |quantity| quantity.value);
         Units::try_from(quantity).map_err(|_| Flaw::Quantity(self.sequence.get()))
     }
@@ -219,6 +237,10 @@ impl Item {
     }
 }
 
+pub(super) fn name_of(identifier: Option<&Identifier>, id: Option<&str>) -> Option<String> {
+    identifier.and_then(Identifier::token).or_else(|| id.map(|id| format!("Claim/{id}")))
+}
+
 fn cents(amount: f64) -> Option<Cents> {
     whole(amount * 100.0)
 }
@@ -229,7 +251,7 @@ fn token(system: Option<&str>, value: &str) -> String {
 }
 
 impl Identifier {
-    fn token(&self) -> Option<String> {
+    pub fn token(&self) -> Option<String> {
         Some(token(self.system.as_deref(), self.value.as_ref()?))
     }
 }

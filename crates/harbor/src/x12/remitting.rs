@@ -124,7 +124,7 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         sent.unwrap_or_else(|| Claim { subscriber: named(&id.patient), ..Claim::default() });
     Advice {
         decision,
-        account: record.reference.clone().unwrap_or(id.id.to_string()),
+        account: account(record).unwrap_or(id.id.to_string()),
         control_number: id.id.to_string(),
         facility,
         responsibility,
@@ -134,6 +134,16 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         received: version.claim.at,
         services,
     }
+}
+
+/// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
+fn account(claim: &crate::Claim) -> Option<String> {
+    let reference = claim.reference.as_deref()?;
+    let account = match crate::fhir::without_system(reference, &claim.document) {
+        Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
+        None => reference,
+    };
+    (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
 fn service(line: &Line) -> Service {

@@ -64,8 +64,9 @@ impl Criterion {
             "provider" | "requestor" => member(value, &id.provider),
             "patient" => {
                 let listed = [value.clone(), format!("Patient/{value}")];
-                let patient =
-                    listed.into_iter().find_map(|name| patient_named(&name, directory))?;
+                let patient = listed
+                    .into_iter()
+                    .find_map(|name| patient_named(&name, &id.payer, directory))?;
                 Some(patient.region == id.region && patient.id == id.patient)
             }
             _ => None,

@@ -3,10 +3,10 @@
 use axum::http::header::LOCATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use ledgerline_client::{Client, Transaction};
+use ledgerline_client::{Client, Options, Transaction};
 use ledgerline_gateway::{Body, Problem, ProblemType, note_transaction};
 use ledgerline_harbor::fhir::{self, resource_id};
-use ledgerline_harbor::{Bill, Billed, Effect, Error, Operation, Version};
+use ledgerline_harbor::{Bill, Billed, Effect, Error, Obstacles, Operation, Version};
 use serde_json::{Value, json};
 
 use super::outcome::outcome;
@@ -18,8 +18,11 @@ fn malformed(detail: impl ToString) -> Problem {
 }
 
 /// Nothing is saved unless every Claim in it can be mapped.
-fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> {
-    fhir::read(&resource.to_string(), &server.directory).map_err(malformed)
+async fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> {
+    let text = resource.to_string();
+    let file = fhir::File::new(&text);
+    file.delivery().note(&server.client, Options::default()).await.map_err(problem)?;
+    file.bills(&server.directory).map_err(|rejected| malformed(rejected.flaw))
 }
 
 struct Done {
@@ -28,7 +31,7 @@ struct Done {
 }
 
 /// In one transaction.
-async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Problem> {
+async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Error> {
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
         for bill in bills {
@@ -39,7 +42,7 @@ async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Problem> {
         }
         Ok::<_, Error>(done)
     };
-    let saved = client.transact(work).await.map_err(problem)?;
+    let saved = client.transact(work).await?;
     saved.commit.inspect(|commit| note_transaction(&commit.proof.header));
     Ok(saved.value)
 }
@@ -48,14 +51,20 @@ async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {
     if claim["resourceType"] != "Claim" {
         return Err(malformed("the body must be a Claim"));
     }
-    Ok(save(&server.client, &bills(server, claim)?).await?.remove(0))
+    Ok(save(&server.client, &bills(server, claim).await?).await.map_err(problem)?.remove(0))
 }
 
 /// Takes a Claim or a Bundle, bare or as the `resource` of a Parameters.
 pub async fn operation(server: Shared, Body(body): Body<Value>) -> Result<Fhir, Problem> {
     let parameters = body["parameter"].as_array().filter(|_| body["resourceType"] == "Parameters");
-    let named = parameters.into_iter().flatten().find(|it| it["name"] == "resource");
-    let resource = named.map_or(&body, |parameter| &parameter["resource"]);
+    let mut given = parameters
+        .into_iter()
+        .flatten()
+        .filter(|it| it["name"] == "resource" || it.get("resource").or(it.get("part")).is_some());
+    let resource = given.next().map_or(&body, |parameter| &parameter["resource"]);
+    if given.next().is_some() {
+        return Err(malformed("the Parameters must have one resource: put several in a Bundle"));
+    }
     if resource["resourceType"] != "Bundle" {
         return Ok(Fhir(Kind::ClaimResponse.show(&save_one(&server, resource).await?.version)));
     }
@@ -82,13 +91,19 @@ async fn save_bundle(
     server: &Server,
     bundle: &Value,
 ) -> Result<Vec<Result<Done, Problem>>, Problem> {
-    let bills = bills(server, bundle)?;
+    let bills = bills(server, bundle).await?;
     if bundle["type"] == "transaction" {
-        return Ok(save(&server.client, &bills).await?.into_iter().map(Ok).collect());
+        let done = save(&server.client, &bills).await.map_err(problem)?;
+        return Ok(done.into_iter().map(Ok).collect());
     }
-    let mut results = Vec::new();
-    for bill in bills.chunks(1) {
-        results.push(save(&server.client, bill).await.map(|mut done| done.remove(0)));
+    let (mut results, mut obstacles) = (Vec::new(), Obstacles::default());
+    for bill in &bills {
+        let saved = match obstacles.check(bill.id()) {
+            Ok(()) => save(&server.client, std::slice::from_ref(bill)).await,
+            Err(error) => Err(error),
+        };
+        let saved = saved.inspect_err(|error| obstacles.learn(bill.id(), error));
+        results.push(saved.map(|mut done| done.remove(0)).map_err(problem));
     }
     Ok(results)
 }

@@ -1,0 +1,170 @@
+//! An entry is matched exactly to its claim, its patient and its fee, or else is refused.
+
+use serde_json::{Value, json};
+
+use crate::common::tools::{repository, succeed, tool};
+use crate::desk::{CLAIM, Desk, file, replacing, resource, scan};
+
+#[test]
+fn x12_a_void_that_names_a_claim_which_is_not_there_voids_no_other() {
+    let desk = Desk::open();
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("A", 1, "", 1200)])));
+    let late_charge = desk.bill("x12", file("B2", &[&scan("A", 5, "", 50)]));
+    let number = late_charge.rsplit('/').next().unwrap();
+    let results = desk.submit("x12", file("B3", &[&scan("A", 8, &number[1..], 50)]));
+    assert_eq!(
+        desk.balance(),
+        120_000,
+        "a void of $50 has taken the claim for $1,200: {results:?}"
+    );
+}
+
+#[test]
+fn fhir_cancelling_a_correction_that_was_never_sent_leaves_the_original() {
+    let desk = Desk::open();
+    desk.settle(&desk.bill("fhir", resource("A", 1000)));
+    let mut abandoned = replacing("A", resource("B", 900));
+    abandoned["status"] = "cancelled".into();
+    desk.submit("fhir", abandoned);
+    assert_eq!(desk.balance(), 100_000, "cancelling B has voided A");
+}
+
+/// A member id is its insurer's own, so two insurers may give the same one to two people.
+#[test]
+fn x12_the_same_member_id_at_another_insurer_is_not_taken_for_the_same_patient() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    // Ada is W1001 to m0, and has a second plan with m1. To m1, W1001 is Bob.
+    for words in ["r0 ada --as m0", "r0 ada --as m1", "r0 W1001 --as m1"] {
+        desk.said(&format!("claim enrol {words}"));
+    }
+    let ada = json!({ "region": "r0", "id": "ada" });
+    let adas = file("B1", &[&scan("A", 1, "", 1000)]);
+    let bobs = file("B2", &[&scan("B", 1, "", 700)]);
+    let bobs = bobs.replace("60054", "70000").replace("LOVELL*ADA", "HALE*BOB");
+
+    desk.list(json!({ "patients": { "W1001": ada } }));
+    for (file, key) in [(&bobs, "`m1|W1001`"), (&adas, "`m0|W1001`")] {
+        let results = desk.submit("x12", file);
+        assert!(results[0]["reason"].to_string().contains(key), "{results:?}");
+    }
+    desk.list(json!({ "patients": { "m0|W1001": ada } }));
+    assert!(desk.bill("x12", &adas).starts_with("claim/r0/ada/m7/m0/"));
+    assert!(desk.bill("x12", &bobs).starts_with("claim/r0/W1001/m7/m1/"));
+
+    let members = json!({ "1234567893": "m7", "60054": "m0" });
+    desk.list(json!({ "members": members, "patients": { "W1001": ada } }));
+    assert!(desk.bill("x12", adas.replace("CLM*A", "CLM*C")).starts_with("claim/r0/ada/m7/m0/"));
+}
+
+#[test]
+fn fhir_a_patient_may_have_another_id_at_each_insurer() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 Z9 --as m1");
+    let id = |id| json!({ "region": "r0", "id": id });
+    desk.list(json!({ "patients": { "Patient/1": id("W1001"), "m1|Patient/1": id("Z9") } }));
+    let mut other = resource("B", 100);
+    other["insurer"] = json!({ "reference": "Organization/3" });
+    assert!(desk.bill("fhir", resource("A", 100)).starts_with("claim/r0/W1001/m7/m0/"));
+    assert!(desk.bill("fhir", other).starts_with("claim/r0/Z9/m7/m1/"));
+}
+
+#[test]
+fn remittance_two_fhir_claims_are_not_given_one_patient_control_number() {
+    let desk = Desk::open();
+    for number in ["1000001", "1000002"] {
+        let mut claim = resource(number, 100);
+        claim["identifier"][0]["system"] = "https://fhir.st-brendan.example.org/claims".into();
+        desk.settle(&desk.bill("fhir", claim));
+    }
+    let advices = desk.remitted("CLP");
+    assert_ne!(advices[0].split('*').nth(1), advices[1].split('*').nth(1));
+}
+
+/// Anaesthesia is billed in minutes, and a contract has a fee for each unit, of 15 minutes.
+#[test]
+fn x12_minutes_are_not_priced_as_units() {
+    let desk = Desk::open();
+    let claim = "CLM*A*3000***22:B:1*Y*A*Y*Y~LX*1~SV1*HC:00142*3000*MJ*60***1~DTP*472*D8*20270104";
+    for result in desk.submit("x12", file("B1", &[claim])) {
+        result["claim"].as_str().inspect(|claim| desk.settle(claim));
+    }
+    assert!(desk.balance() <= 4 * 6_000, "{} cents for an hour, at $60 a unit", desk.balance());
+}
+
+#[test]
+fn fhir_minutes_are_not_priced_as_units() {
+    let desk = Desk::open();
+    let mut claim = resource("A", 3000);
+    for quantity in [json!({ "value": 60, "code": "min" }), json!({ "value": 1, "unit": "Hour" })] {
+        claim["item"][0]["quantity"] = quantity;
+        assert!(desk.submit("fhir", &claim).is_empty());
+    }
+    claim["item"][0]["quantity"] = json!({ "value": 4, "unit": "units" });
+    desk.bill("fhir", claim);
+}
+
+#[test]
+fn a_patient_control_number_is_whole_or_is_the_claims_number() {
+    let desk = Desk::open();
+    let mut expected = Vec::new();
+    for (value, fits) in [("96123451", true), (&*"9".repeat(39), false), ("a:1", false)] {
+        let claim = desk.bill("fhir", resource(value, 100));
+        desk.settle(&claim);
+        expected.push(if fits { value } else { claim.rsplit('/').next().unwrap() }.to_owned());
+    }
+    let advices = desk.remitted("CLP");
+    assert_eq!(Vec::from_iter(advices.iter().map(|it| it.split('*').nth(1).unwrap())), expected);
+    let mut pyx12 = tool("python");
+    pyx12.arg(repository().join("crates/cli/tests/shell/check_x12.py"));
+    assert_eq!(succeed(pyx12.arg(desk.folder.path().join("out"))), "30000\n");
+}
+
+#[test]
+fn x12_a_void_that_could_mean_either_of_two_claims_voids_neither() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 73721=10 --as m7"));
+    let billed = [scan("A", 1, "", 1200), scan("A", 5, "", 50), scan("1", 1, "", 7)];
+    let voids = [scan("A", 8, "A", 50), scan("1", 8, "1", 7), scan("1", 8, "A", 1200)];
+    let results = desk.submit("x12", file("B1", &billed.each_ref().map(String::as_str)));
+    for result in desk.submit("x12", file("B2", &voids.each_ref().map(String::as_str))) {
+        assert!(result["reason"].to_string().contains("more than one claim"), "{result}");
+    }
+    let number = results[1]["claim"].as_str().unwrap().rsplit('/').next().unwrap();
+    for (void, place) in [(scan("A", 8, number, 50), 1), (scan("A", 8, "A", 1200), 0)] {
+        assert_eq!(desk.bill("x12", file("B3", &[&void])), results[place]["claim"]);
+    }
+}
+
+#[test]
+fn fhir_a_void_takes_no_claim_that_it_only_resembles() {
+    let desk = Desk::open();
+    let gateway = desk.gateway("m7");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=10 --as m7"));
+    let served = gateway.post("/fhir/Claim", &resource("A", 1000));
+    let cancel = |mut claim: Value| {
+        claim["status"] = "cancelled".into();
+        gateway.post("/fhir/Claim", &claim)["resourceType"] == "Claim"
+    };
+
+    let mut another_patients = resource("B", 10);
+    another_patients["id"] = "r0.bob.m7.m0.1".into();
+    assert!(!cancel(another_patients));
+
+    let mut never_sent = replacing("A", served.clone());
+    never_sent["identifier"][0]["value"] = "B".into();
+    assert!(!cancel(never_sent.clone()));
+
+    // Once it is replaced, the gateway itself serves the first version as cancelled.
+    gateway.post("/fhir/Claim", &never_sent);
+    assert!(!cancel(served));
+    assert_eq!(gateway.get("/fhir/Claim?status=active")["total"], 2);
+
+    // The void that was refused is older than the claim. It takes a new one.
+    assert!(!cancel(never_sent.clone()));
+    never_sent["meta"] = json!({ "versionId": "2" });
+    assert!(cancel(never_sent));
+}

@@ -1,0 +1,262 @@
+//! Sending again saves only what is still missing, and what is acknowledged is saved.
+
+use std::fs;
+
+use ledgerline_client::Transaction;
+use serde_json::{Value, json};
+
+use crate::common::exchange::write;
+use crate::desk::{Desk, file, replacing, resource, scan};
+
+/// The claim that it voids was billed before the hospital joined the exchange.
+#[test]
+fn resent_a_void_that_was_rejected_does_not_void_the_claim_that_follows_it() {
+    let desk = Desk::open();
+    let file = file("B1", &[&scan("A", 8, "A", 900), &scan("A", 1, "", 1000)]);
+    let results = desk.submit("x12", &file);
+    assert_eq!([&results[0]["result"], &results[1]["result"]], ["rejected", "submitted"]);
+    desk.settle(results[1]["claim"].as_str().unwrap());
+    let again = desk.submit("x12", &file);
+    assert_eq!(desk.balance(), 100_000, "the same file, sent again: {again:?}");
+}
+
+#[test]
+fn resent_a_mended_correction_does_not_undo_a_later_one() {
+    let desk = Desk::open();
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let mended = file("B2", &[&scan("A", 7, "A", 1100), &scan("A", 7, "A", 500)]);
+    let results = desk.submit("x12", mended.replace("CLM*A*1100", "CLM*A*110"));
+    assert_eq!([&results[0]["result"], &results[1]["result"]], ["rejected", "corrected"]);
+    let again = desk.submit("x12", mended);
+    assert_eq!(desk.latest(&claim)["billed_cents"], 50_000, "{again:?}");
+}
+
+#[test]
+fn resent_an_old_file_undoes_nothing_after_the_directory_has_gained_a_code() {
+    let desk = Desk::open();
+    let claim = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let with_a_visit = scan("A", 7, "A", 1100).replace("CLM*A*1100", "CLM*A*1200")
+        + "~LX*2~SV1*HC:G0463*100*UN*1***1";
+    let old = file("B2", &[&with_a_visit]);
+    desk.bill("x12", &old);
+    desk.settle(&desk.bill("x12", file("B3", &[&scan("A", 7, "A", 500)])));
+    desk.list(json!({ "procedures": { "G0463": "99213" } }));
+    let again = desk.submit("x12", &old);
+    assert_eq!(
+        (&desk.latest(&claim)["billed_cents"], desk.balance()),
+        (&json!(50_000), 50_000),
+        "{again:?}"
+    );
+}
+
+#[test]
+fn fhir_a_correction_back_to_an_earlier_amount_is_saved_or_refused() {
+    let desk = Desk::open();
+    let claim = desk.bill("fhir", resource("A", 1000));
+    let mut results = Vec::new();
+    for (version, dollars) in [(2, 500), (3, 1100), (4, 500)] {
+        let mut correction = replacing("A", resource("A", dollars));
+        correction["meta"] = json!({ "versionId": version.to_string() });
+        results = desk.submit("fhir", correction);
+    }
+    let billed = &desk.latest(&claim)["billed_cents"];
+    assert!(results.is_empty() || billed == 50_000, "{results:?}, but {billed} cents are billed");
+}
+
+#[test]
+fn fhir_no_claim_in_a_batch_is_answered_with_200_and_dropped() {
+    let desk = Desk::open();
+    let gateway = desk.gateway("m7");
+    let entry = |url, resource| json!({ "request": { "method": "POST", "url": url }, "resource": resource });
+    let parameters = json!({
+        "resourceType": "Parameters", "parameter": [{ "name": "resource", "resource": resource("B", 2) }],
+    });
+    let inner = json!({
+        "resourceType": "Bundle", "type": "collection", "entry": [{ "resource": resource("C", 3) }],
+    });
+    let entries = [
+        entry("Claim", resource("A", 1)),
+        entry("Claim/$submit", parameters),
+        entry("Claim/$submit", inner),
+    ];
+    let answer = gateway
+        .post("/fhir", &json!({ "resourceType": "Bundle", "type": "batch", "entry": entries }));
+    let statuses = answer["entry"].as_array().into_iter().flatten();
+    let taken = statuses.filter(|it| it["response"]["status"].as_str().unwrap().starts_with('2'));
+    assert_eq!(
+        gateway.get("/fhir/Claim")["total"],
+        taken.count(),
+        "claims saved, and entries with 2xx"
+    );
+}
+
+#[test]
+fn fhir_a_correction_cannot_take_the_identifier_of_another_claim_that_stands() {
+    let desk = Desk::open();
+    let first = desk.bill("fhir", resource("A", 1000));
+    // It was meant to replace A, and is sent again once the missing `related` has been noticed.
+    let slip = desk.bill("fhir", resource("B", 900));
+    desk.submit("fhir", replacing("A", resource("B", 900)));
+    let standing = [desk.latest(&first), desk.latest(&slip)];
+    let named_b = |it: &&Value| it["reference"] == "urn:claims|B" && it["stage"] == "submitted";
+    assert_eq!(standing.iter().filter(named_b).count(), 1, "B is billed twice: {standing:?}");
+}
+
+#[test]
+fn fhir_a_claim_that_the_gateway_gave_back_is_not_billed_again() {
+    let desk = Desk::open();
+    let (gateway, mut claim) = (desk.gateway("m7"), resource("", 1200));
+    claim.as_object_mut().unwrap().remove("identifier");
+    claim["id"] = "2027-0001".into();
+    let created = gateway.post("/fhir/Claim", &claim);
+    assert_eq!(created["resourceType"], "Claim");
+    gateway.post("/fhir/Claim/$submit", &created);
+    assert_eq!(gateway.get("/fhir/Claim")["total"], 1, "one Claim has become two");
+}
+
+/// The insurer `m1` only saves one patient's coverage again and again, as it stands.
+#[tokio::test(flavor = "multi_thread")]
+async fn x12_one_insurer_cannot_stop_the_claims_to_another() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W2002 --as m1");
+    let ours = Vec::from_iter((0..100).map(|it| scan(&format!("A{it}"), 1, "", 100)));
+    let text =
+        file("B1", &[&scan("B", 1, "", 100)]).replace("60054", "70000").replace("W1001", "W2002")
+            + &file("B2", &Vec::from_iter(ours.iter().map(String::as_str)));
+    fs::write(desk.folder.path().join("in"), text).unwrap();
+
+    let mut pests = tokio::task::JoinSet::new();
+    for _ in 0..4 {
+        let pest = desk.cluster.client(1).await;
+        pests.spawn(async move {
+            for _ in 0..100_000 {
+                let touch = |it: &Transaction| it.put("coverage/r0/W2002/m1", &b"\x01\0\0\0\0"[..]);
+                let _ = write(&pest, touch).await;
+            }
+        });
+    }
+    let mut submit = desk.command("x12 submit in --directory directory --timeout 10s --as m7");
+    let output = tokio::task::spawn_blocking(move || submit.output().unwrap()).await.unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    drop(pests);
+    desk.cluster.wait_until_sealed();
+    assert_eq!(desk.said("claim list submitted").lines().count(), 100, "{said}");
+}
+
+fn words(results: &[Value]) -> Vec<&str> {
+    results.iter().map(|result| result["result"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn a_file_may_change_a_claim_back_to_what_it_has_said_before() {
+    let desk = Desk::open();
+    let [low, high] = [500, 1100].map(|dollars| scan("A", 7, "A", dollars));
+    let x12 = file("B1", &[&scan("A", 1, "", 1000), &low, &high, &low]);
+    let [low, high] = [500, 1100].map(|dollars| replacing("A", resource("A", dollars)));
+    let fhir = format!("{}\n{low}\n{high}\n{low}", resource("A", 1000));
+    for (format, text) in [("x12", x12), ("fhir", fhir)] {
+        let results = desk.submit(format, &text);
+        assert_eq!(words(&results), ["submitted", "corrected", "corrected", "corrected"]);
+        assert_eq!(words(&desk.submit(format, &text)), ["repeated"; 4]);
+        assert_eq!(desk.latest(results[0]["claim"].as_str().unwrap())["billed_cents"], 50_000);
+    }
+}
+
+#[test]
+fn a_superseded_entry_stays_so_if_it_is_sent_alone_or_exported_anew() {
+    let desk = Desk::open();
+    let (void, old, new) = (scan("A", 8, "A", 9), scan("A", 7, "A", 1100), scan("A", 7, "A", 500));
+    let original = scan("A", 1, "", 1000);
+    let spoilt = old.replace("CLM*A*1100", "CLM*A*110");
+    let results = desk.submit("x12", file("B1", &[&void, &original, &spoilt, &new]));
+    assert_eq!(words(&results), ["rejected", "submitted", "rejected", "corrected"]);
+    assert_eq!(words(&desk.submit("x12", file("B1", &[&old]))), ["rejected"]);
+    let anew = file("B2", &[&void, &original]).replace("20270106*0930*CH", "20270107*0930*CH");
+    assert_eq!(words(&desk.submit("x12", anew)), ["rejected", "repeated"]);
+}
+
+#[test]
+fn a_correction_waits_for_its_original_but_not_for_one_that_was_made_by_hand_since() {
+    let desk = Desk::open();
+    let [first, second] = [("B2", 500), ("B3", 600)]
+        .map(|(batch, dollars)| file(batch, &[&scan("A", 7, "A", dollars)]));
+    for early in [&first, &second] {
+        assert_eq!(words(&desk.submit("x12", early)), ["rejected"]);
+    }
+    desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let corrected = desk.bill("x12", first);
+    desk.said(&format!("claim correct {corrected} 2 --line 73721=700 --as m7"));
+    assert_eq!(words(&desk.submit("x12", second)), ["rejected"]);
+}
+
+#[test]
+fn a_fhir_file_that_could_not_be_mapped_keeps_its_place() {
+    let desk = Desk::open();
+    let claim = desk.bill("fhir", resource("A", 1000));
+    let mut old = replacing("A", resource("A", 1100));
+    old["item"][0]["productOrService"] = json!({ "coding": [{ "code": "scan" }] });
+    assert!(desk.submit("fhir", &old).is_empty());
+    desk.bill("fhir", replacing("A", resource("A", 500)));
+    desk.list(json!({ "procedures": { "scan": "73721" } }));
+    assert!(desk.submit("fhir", &old).is_empty());
+    assert_eq!(desk.latest(&claim)["billed_cents"], 50_000);
+}
+
+#[test]
+fn a_claim_is_not_billed_again_once_the_directory_gives_it_to_another_insurer() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W1001 --as m1");
+    let text = file("B1", &[&scan("A", 1, "", 1000)]);
+    desk.bill("x12", &text);
+    desk.list(json!({ "members": { "1234567893": "m7", "60054": "m1" } }));
+    assert_eq!(words(&desk.submit("x12", text)), ["rejected"]);
+}
+
+#[test]
+fn fhir_no_claim_that_the_gateway_serves_is_billed_or_corrected_again() {
+    let desk = Desk::open();
+    desk.list(json!({ "procedures": { "73721": "73721" } }));
+    desk.submit("x12", file("B1", &[&scan("A", 1, "", 10), &scan("B", 1, "", 20)]));
+    desk.bill("x12", file("B2", &[&scan("B", 7, "B", 30)]));
+    desk.submit("fhir", format!("{}{}", resource("C", 40), replacing("C", resource("D", 50))));
+    let gateway = desk.gateway("m7");
+    for found in gateway.get("/fhir/Claim")["entry"].as_array().unwrap() {
+        let id = found["resource"]["id"].as_str().unwrap();
+        gateway.post("/fhir/Claim", &gateway.get(&format!("/fhir/Claim/{id}")));
+        gateway.post("/fhir/Claim", &found["resource"]);
+    }
+    let totals = ["", "?status=active"].map(|it| gateway.get(&format!("/fhir/Claim{it}")));
+    assert_eq!(totals.map(|it| it["total"].clone()), [5, 3]);
+}
+
+#[test]
+fn fhir_no_claim_is_passed_over_in_a_file_or_a_parameters() {
+    let desk = Desk::open();
+    let bundle = |resources: &[Value]| {
+        let entries = Value::from_iter(resources.iter().map(|it| json!({ "resource": it })));
+        json!({ "resourceType": "Bundle", "type": "collection", "entry": entries })
+    };
+    assert!(
+        desk.submit("fhir", bundle(&[resource("A", 1), bundle(&[resource("B", 2)])])).is_empty()
+    );
+    let both = ["A", "B"].map(|it| json!({ "name": "resource", "resource": resource(it, 1) }));
+    let parameters = json!({ "resourceType": "Parameters", "parameter": both });
+    let answer = desk.gateway("m7").post("/fhir/Claim/$submit", &parameters);
+    assert_eq!(answer["resourceType"], "OperationOutcome");
+}
+
+#[test]
+fn fhir_a_claim_that_is_not_saved_stops_no_other() {
+    let desk = Desk::open();
+    let claims = [replacing("X", resource("A", 1)), resource("B", 2), resource("B", 3)];
+    let text = String::from_iter(claims.iter().map(Value::to_string));
+    fs::write(desk.folder.path().join("in"), text).unwrap();
+    let output = desk.run("fhir submit in --directory directory --as m7");
+    let [said, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert_eq!((said.matches("submitted").count(), errors.matches("error: ").count()), (1, 2));
+    assert!(!output.status.success());
+}

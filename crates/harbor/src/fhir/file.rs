@@ -1,0 +1,201 @@
+//! The Claims in a file or a request, and what each is known by when it comes again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use serde::de::IgnoredAny;
+use serde_json::Value;
+
+use super::Flaw;
+use super::bill::{ENTRIES, map};
+use super::bundle::Entries;
+use super::resource::{REPLACING, Reference, name_of};
+use crate::delivery::{Arrival, Entry, Made};
+use crate::notes::Name;
+use crate::{Bill, Delivery, Directory};
+
+#[derive(Debug, thiserror::Error)]
+#[error("the resource at line {line}: {flaw}")]
+pub struct Rejected {
+    pub line: usize,
+    pub flaw: Flaw,
+}
+
+/// Claims and Bundles, as JSON or NDJSON. It has a delivery even if it cannot be mapped.
+pub struct File<'a> {
+    text: &'a str,
+    delivery: Arc<Delivery>,
+    /// Each with the offset at which it starts.
+    resources: Vec<(usize, &'a str)>,
+    /// One for each Claim.
+    entries: Vec<(Name, Arrival)>,
+}
+
+impl<'a> File<'a> {
+    pub fn new(text: &'a str) -> File<'a> {
+        let (resources, mut entries) = (split(text), Vec::new());
+        let (mut delivery, mut counts) = (Delivery::default(), BTreeMap::new());
+        for value in resources.iter().flat_map(|(_, text)| serde_json::from_str(text)) {
+            let (beside, claims) = claims_in(&value);
+            for (_, claim) in claims {
+                entries.push(enter(claim, beside, &mut delivery, &mut counts));
+            }
+        }
+        File { text, delivery: delivery.into(), resources, entries }
+    }
+
+    pub fn delivery(&self) -> &Delivery {
+        &self.delivery
+    }
+
+    /// Maps every Claim, or else says which is the first that is wrong.
+    pub fn bills(&self, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
+        let mut bills = Vec::new();
+        for (start, text) in &self.resources {
+            let line = || self.text[..*start].matches('\n').count() + 1;
+            self.map(text, directory, &mut bills)
+                .map_err(|flaw| Rejected { line: line(), flaw })?;
+        }
+        Ok(bills)
+    }
+
+    fn map(&self, text: &str, directory: &Directory, bills: &mut Vec<Bill>) -> Result<(), Flaw> {
+        let value: Value = serde_json::from_str(text)?;
+        let (beside, claims) = claims_in(&value);
+        let is_bundle = value["resourceType"] == "Bundle";
+        let in_entry = |place: usize, flaw: Flaw| match is_bundle {
+            true => Flaw::Entry(place + 1, flaw.into()),
+            false => flaw,
+        };
+        if is_bundle && value["entry"].get(ENTRIES).is_some() {
+            return Err(Flaw::Entries);
+        }
+        if let Some(place) = beside.misplaced() {
+            return Err(in_entry(place, Flaw::Misplaced));
+        }
+        if claims.is_empty() {
+            return Err(Flaw::OtherResource("Bundle without Claims".into()));
+        }
+        for (place, claim) in claims {
+            let (name, arrival) = self.entries[bills.len()];
+            let entry = Entry { name, made: made(claim), arrival, delivery: self.delivery.clone() };
+            let bill = map(claim, (!is_bundle).then_some(text), beside, entry, directory);
+            bills.push(bill.map_err(|flaw| in_entry(place, flaw))?);
+        }
+        Ok(())
+    }
+}
+
+/// Maps every Claim in JSON or NDJSON text, or else says which is the first that is wrong.
+pub fn read_all(text: &str, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
+    File::new(text).bills(directory)
+}
+
+/// Maps one Claim, or all the Claims in one Bundle.
+pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
+    serde_json::from_str::<IgnoredAny>(document)?;
+    read_all(document, directory).map_err(|rejected| rejected.flaw)
+}
+
+/// The text of each JSON value. If one is malformed, it is the last, and runs to the end.
+fn split(text: &str) -> Vec<(usize, &str)> {
+    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    let (mut pieces, mut end) = (Vec::new(), 0);
+    while let Some(value) = values.next() {
+        let start = text.len() - text[end..].trim_ascii_start().len();
+        end = if value.is_ok() { values.byte_offset() } else { text.len() };
+        pieces.push((start, &text[start..end]));
+        if value.is_err() {
+            break;
+        }
+    }
+    pieces
+}
+
+/// Whatever is not a Bundle should be a Claim. A Bundle that is too long is not looked into.
+fn claims_in(value: &Value) -> (Entries<'_>, Vec<(usize, &Value)>) {
+    if value["resourceType"] != "Bundle" {
+        return (Entries::default(), vec![(0, value)]);
+    }
+    let is_short = value["entry"].get(ENTRIES).is_none();
+    let entries = if is_short { Entries::of(value) } else { Entries::default() };
+    (entries, entries.claims().collect())
+}
+
+/// Adds a Claim to its delivery. It may still have any flaw.
+fn enter(
+    claim: &Value,
+    beside: Entries,
+    delivery: &mut Delivery,
+    counts: &mut BTreeMap<Name, u32>,
+) -> (Name, Arrival) {
+    let own = name_of(Reference::identifiers_of(claim).first(), claim["id"].as_str());
+    let is_void = claim["status"] == "cancelled";
+    let is_original = !is_void && !replaces_another(claim);
+    let mut said = beside.completed(claim);
+    beside.detach(&mut said);
+    // A void says little else by which it could be told from an earlier one that was rejected.
+    let edition = is_void.then(|| format!("{} {}", claim["id"], claim["meta"]));
+    let content = Name::of_all(&(&own, content_of(said), edition));
+    // With how often it has come, so that a file can change a claim back to what it once was.
+    let count = counts.entry(content).and_modify(|it| *it += u32::from(!is_original)).or_default();
+    let (name, identifier) = (Name::of_all(&(content, *count)), Name::of_all(&(own, is_original)));
+    delivery.add_entry(name);
+    if !is_void {
+        delivery.add_part(identifier);
+    }
+    if !is_original {
+        delivery.add_part(name);
+    }
+    (name, Arrival::Alone { identifier })
+}
+
+fn replaces_another(claim: &Value) -> bool {
+    let related = claim["related"].as_array().into_iter().flatten();
+    let mut codings = related.flat_map(|it| it["relationship"]["coding"].as_array()).flatten();
+    codings.any(|coding| REPLACING.iter().any(|code| coding["code"] == *code))
+}
+
+/// Leaves out what changes when a Claim is exported again: its layout, and a server's `id` and `meta`.
+pub(super) fn content_of(mut said: Value) -> Name {
+    if let Some(fields) = said.as_object_mut() {
+        fields.retain(|field, _| field != "id" && field != "meta");
+    }
+    said.sort_all_objects();
+    respell_numbers(&mut said);
+    Name::of(&said.to_string())
+}
+
+/// One program writes `5` where another has `5.0`.
+fn respell_numbers(value: &mut Value) {
+    match value {
+        Value::Number(number) => *value = number.as_f64().into(),
+        Value::Array(values) => values.iter_mut().for_each(respell_numbers),
+        Value::Object(fields) => fields.values_mut().for_each(respell_numbers),
+        _ => {}
+    }
+}
+
+/// A cancelled Claim keeps the `created` of whichever version it was made from.
+fn made(claim: &Value) -> Option<Made> {
+    let updated = claim["meta"]["lastUpdated"].as_str().and_then(milliseconds).map(Made::Updated);
+    let created = claim["created"].as_str().filter(|_| claim["status"] != "cancelled");
+    let day =
+        created.filter(|it| crate::is_date(it)).and_then(|it| it.replace('-', "").parse().ok());
+    updated.or(created.and_then(milliseconds).map(Made::Created)).or(day.map(Made::Day))
+}
+
+/// Since 1970, of a time such as `2030-01-31T09:30:00-05:00`.
+fn milliseconds(time: &str) -> Option<u64> {
+    let (local, zone) = time.split_at(time.rfind(['Z', '+', '-'])?);
+    let local = humantime::parse_rfc3339(&format!("{local}Z")).ok()?;
+    let local =
+        u64::try_from(local.duration_since(SystemTime::UNIX_EPOCH).ok()?.as_millis()).ok()?;
+    let Some((hours, minutes)) = zone[1..].split_once(':') else {
+        return (zone == "Z").then_some(local);
+    };
+    let [hours, minutes] = [hours, minutes].map(|it| it.parse::<u8>().ok().map(u64::from));
+    let offset = (hours? * 60 + minutes?) * 60_000;
+    if zone.starts_with('-') { Some(local + offset) } else { local.checked_sub(offset) }
+}

@@ -1,0 +1,25 @@
+# 19. A file that is sent again voids a paid claim, or undoes a newer correction
+
+**How it showed.** A file voided a claim that was not there and billed it anew. Sent again, it voided the new claim. A correction
+that was mended replaced the one after it. An old correction was applied again once the directory had gained a code.
+
+**Cause.** Nothing ordered a claim's entries, and a correction's name included what the directory had made of it. FHIR had both
+faults too.
+
+**Fix.** An entry is known by what was sent, and by nothing else. Each that is saved leaves a mark on its claim, and one that is
+still missing is refused if a later one has left a mark: later in the file, or made later, or later to arrive
+(`harbor/src/delivery.rs`). A file's arrival is noted before any of it is saved. It is all in `Bill`, so the shell, the gateway
+and Python share it.
+
+**Test.** The three `resent_` tests and their neighbours in `billing/resending.rs`. `billing/drawn.rs` draws random files in both
+formats, spoils, interrupts, mends and resends them while the directory changes, and compares every result and every claim with a
+plain model.
+
+**Cost.** One more transaction for each file or FHIR request, and another for each 128 sets or Claims. An original leaves three
+notes in the `request` table where it left one, and a FHIR Claim one or two more for its arrival. The notes have a new format. A
+void that arrives before its original must be exported again.
+
+**What failed.** Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
+is sent, and the first is resumed. Noting rejections does not help there either. One case has no fix. A FHIR correction that keeps
+its claim's identifier and has no time, and is edited and sent without what followed it, is byte for byte what a new correction
+would be. And Python's `fhir.read` has no client, so text that it cannot map is ordered only by its times.

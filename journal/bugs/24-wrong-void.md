@@ -1,0 +1,17 @@
+# 24. A void takes another claim than the one that it names
+
+**How it showed.** A void of a late charge, with a digit missing from `REF*F8`, voided the main claim. Cancelling a FHIR
+correction that had never been sent voided its original.
+
+**Cause.** Each tried a list of names, and took the first that was found. A served id counted for its number alone, even if it was
+another patient's.
+
+**Fix.** `CLM01` counts only without a `REF*F8`, and a cancelled Claim's `related` never does. All the names that an entry gives
+must mean one claim. A served id counts only for its own parties. A void is refused if it bears another claim's name, if it could
+be meant for a late charge, or if it is the gateway's own copy of a version that was replaced.
+
+**Test.** `x12_a_void_that_names_a_claim_which_is_not_there_voids_no_other`,
+`fhir_cancelling_a_correction_that_was_never_sent_leaves_the_original`,
+`x12_a_void_that_could_mean_either_of_two_claims_voids_neither` and `fhir_a_void_takes_no_claim_that_it_only_resembles`.
+
+**Cost.** A billing system that puts a number of its own in `REF*F8` must give the 835's, or leave it out.

@@ -1,0 +1,11 @@
+# 26. An 835 gives different claims one account number
+
+**How it showed.** Every FHIR claim of a hospital had the same `CLP01`: the first 38 characters of its identifiers' system.
+
+**Cause.** The reference, `system|value`, was cut to fit.
+
+**Fix.** `CLP01` is the value alone. If that is too long, or has characters that X12 lacks, it is the claim's number. Nor is any
+other reference cut.
+
+**Test.** `remittance_two_fhir_claims_are_not_given_one_patient_control_number`, and
+`a_patient_control_number_is_whole_or_is_the_claims_number`, which runs pyx12.

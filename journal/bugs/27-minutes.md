@@ -1,0 +1,12 @@
+# 27. Minutes are priced as units
+
+**How it showed.** An hour of anaesthesia, at $60 a unit, was allowed 60 units.
+
+**Cause.** Neither an 837's unit of measure nor a FHIR quantity's was read.
+
+**Fix.** An 837's line must be in units or days. A FHIR quantity may not be in seconds, minutes or hours, or have a comparator. A
+contract does not say how many minutes make a unit, so the claim is refused and nothing is guessed.
+
+**Test.** `x12_minutes_are_not_priced_as_units` and `fhir_minutes_are_not_priced_as_units`.
+
+**Cost.** Anaesthesia must be billed in units.

@@ -1,0 +1,15 @@
+# 31. One insurer stops a hospital's claims to all the others
+
+**How it showed.** An insurer wrote one patient's coverage again and again. `x12 submit` stopped at that claim on every run, with
+63 claims saved and not reported, and 37 not tried.
+
+**Cause.** A conflict was taken for an outage, which ended the file. `fhir submit` ended at any error.
+
+**Fix.** A conflict rejects its claim, and the rest go on. So that the waits cannot add up, `Obstacles` skips that patient's later
+claims to that insurer, and after three patients the insurer's other claims. A call whose time runs out can also end as an outage
+does, so that too stops only one insurer's claims. The gateway's batches do the same.
+
+**Test.** `x12_one_insurer_cannot_stop_the_claims_to_another`, `fhir_a_claim_that_is_not_saved_stops_no_other`, and the test of
+`Obstacles`, which counts the waits.
+
+**Cost.** In a real outage a file may wait one timeout for each insurer in it, where it waited one in all.
