@@ -1,12 +1,13 @@
 //! How the whole cluster is doing, for people and monitors. No transaction relies on it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Contradiction, Epoch, Health, Phase, ReplicaId, ShardId, Stranded, Timestamp, Verifier,
+    Contradiction, Epoch, Header, Health, Phase, ReplicaId, ShardId, Stamp, Stranded, Tally,
+    Timestamp, Verifier,
 };
 
 use crate::driver::now;
@@ -141,21 +142,20 @@ fn vouched_epoch(replicas: &[ReplicaStatus]) -> Option<Epoch> {
 }
 
 fn vouched_stranded(replicas: &[ReplicaStatus]) -> Vec<Stranded> {
-    let healths = || replicas.iter().filter_map(|replica| replica.health.as_ref());
-    let mut vouched = BTreeMap::new();
-    let named = healths().flat_map(|health| health.stranded.iter().take(Stranded::NAMED));
-    for Stranded { header, awaited } in named {
-        let is_vouched = |replica: &ReplicaId| {
-            let says = |it: &Stranded| it.header == *header && it.awaited.contains(replica);
-            healths().filter(|health| health.stranded.iter().any(says)).count() >= VOUCH
-        };
-        let awaited = BTreeSet::from_iter(awaited.iter().copied().filter(is_vouched));
-        if !awaited.is_empty() {
-            let awaited = Vec::from_iter(awaited);
-            vouched.insert(header.stamp(), Stranded { header: header.clone(), awaited });
+    let mut said = BTreeMap::<Stamp, (&Header, BTreeMap<ReplicaId, Tally<()>>)>::new();
+    for ReplicaStatus { replica, health, .. } in replicas {
+        for Stranded { header, awaited } in health.iter().flat_map(|health| &health.stranded) {
+            let (_, sayers) = said.entry(header.stamp()).or_insert((header, BTreeMap::new()));
+            awaited
+                .iter()
+                .for_each(|it| _ = sayers.entry(*it).or_default().insert(replica.seat, ()));
         }
     }
-    vouched.into_values().collect()
+    let vouched = said.into_values().map(|(header, sayers)| {
+        let awaited = sayers.into_iter().filter(|(_, sayers)| sayers.len() >= VOUCH);
+        Stranded { header: header.clone(), awaited: awaited.map(|(it, _)| it).collect() }
+    });
+    vouched.filter(|it| !it.awaited.is_empty()).collect()
 }
 
 #[cfg(test)]
@@ -195,6 +195,21 @@ mod tests {
         let accusers = [framing, spoiled, nowhere, genuine.clone()].map(|it| health(0, vec![it]));
         let convicted = convict(accusers.iter(), now(), &mut verifier());
         assert_eq!(convicted, [(genuine.accused(), genuine)].into());
+    }
+
+    #[test]
+    fn a_replica_that_repeats_itself_does_not_vouch_for_whom_a_transaction_awaits() {
+        let header = ledgerline_samples::payment().header;
+        let stranded = |awaited| Stranded { header: header.clone(), awaited };
+        let saying = |seat, stranded| ReplicaStatus {
+            replica: replica(0, seat),
+            health: Some(Health { stranded, ..health(0, Vec::new()) }),
+            evidence: None,
+        };
+        let (down, framed) = (replica(1, 0), replica(1, 1));
+        let liar = saying(0, vec![stranded(vec![down, framed, framed]); Stranded::NAMED]);
+        let honest = saying(1, vec![stranded(vec![down])]);
+        assert_eq!(vouched_stranded(&[liar, honest]), [stranded(vec![down])]);
     }
 
     #[test]

@@ -215,6 +215,7 @@ impl Client {
 
     /// Sends a [drafted](Self::draft) transaction, with no retry.
     pub async fn submit(&self, submission: Submission) -> Result<Commit, Error> {
+        submission.check_sendable()?;
         let (deadline, sent_by) = (now() + TIMEOUT, now() + QUORUM_AWAITED_FOR);
         loop {
             let submission = submission.clone();

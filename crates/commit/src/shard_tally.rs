@@ -10,9 +10,6 @@ use ledgerline_protocol::{
     Signature, Signed, Stamp, Statement, Strength, Tally, Verifier, View, VoteKind, Votes,
 };
 
-/// No tree is deeper, since its leaves are counted in 32 bits.
-const PATH_MOST: usize = u32::BITS as usize;
-
 /// A statement about the transaction at hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Word {
@@ -110,7 +107,7 @@ impl ShardTally {
         suspect: bool,
     ) -> Option<Contradiction> {
         let seat = signature.seat;
-        if self.spoiled[seat.index()] || signature.path.siblings.len() > PATH_MOST {
+        if self.spoiled[seat.index()] {
             return None;
         }
         let new = Said { word, signature, macs, suspect };

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::at_most;
+use crate::lists::CHARTER_ENTRIES;
 use crate::{
     Charter, CharterError, Contents, Digest, Ed25519, Hasher, Header, Item, Key, MemberId, Part,
     Party, Proof, PublicKey, Scheme, SecretKey, ShardId, SignedMessage, Submission, Terms,
@@ -29,6 +31,7 @@ pub struct Endorsement {
 pub struct Proposal {
     pub terms: Terms,
     #[serde(default)]
+    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub signatures: Vec<Endorsement>,
 }
 

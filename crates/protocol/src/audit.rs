@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::lists::REPORTS;
 use crate::quorum::{OVERLAP, REPLICAS};
 use crate::{Digest, Epoch, Hasher, Mac, MacKeys, Report, Seat, Timestamp};
 
@@ -24,7 +26,7 @@ pub struct Walk {
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum AuditAnswer {
-    Reports(Vec<Report>),
+    Reports(#[borsh(deserialize_with = "at_most::<REPORTS, _>")] Vec<Report>),
     Page(Tallies),
 }
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::limits::{PART_KEYS, PART_SCANS};
 use crate::quorum::{CLEARANCES, OVERLAP};
 use crate::{Charter, Key, Scan, ShardId, Timestamp, Timing, Version, Violation};
 
@@ -11,9 +13,12 @@ use crate::{Charter, Key, Scan, ShardId, Timestamp, Timing, Version, Violation};
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Check {
     pub at: Timestamp,
+    #[borsh(deserialize_with = "at_most::<PART_KEYS, _>")]
     pub reads: Vec<(Key, Version)>,
+    #[borsh(deserialize_with = "at_most::<PART_SCANS, _>")]
     pub scans: Vec<Scan>,
     /// Busy counters, which the check itself is to read. Its time is then that of a [`Pause`].
+    #[borsh(deserialize_with = "at_most::<PART_KEYS, _>")]
     pub counters: Vec<Key>,
     /// The reader knew, before it began, that every shard concerned had sealed its time. No write can
     /// come before it then, so it needs no mark, and a [quorum](Self::quorum) of only four.
@@ -88,6 +93,11 @@ impl Check {
         self.reads.len() + self.counters.len()
     }
 
+    /// Whether one shard may be asked all of it.
+    pub fn is_small(&self) -> bool {
+        self.key_count() <= PART_KEYS && self.scans.len() <= PART_SCANS
+    }
+
     /// Whether it has to pass twice in a row.
     ///
     /// A version never comes back, so one that is the newest when it is checked was so when the
@@ -119,6 +129,6 @@ impl Check {
             let shard = charter.locate_range(&scan.range)?.shard;
             shares.entry(shard).or_insert_with(empty).scans.push(scan);
         }
-        Ok(shares)
+        if shares.values().all(Check::is_small) { Ok(shares) } else { Err(Violation::TooLarge) }
     }
 }

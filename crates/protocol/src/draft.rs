@@ -298,6 +298,15 @@ impl<'a> Rehearsal<'a> {
 }
 
 impl Submission {
+    /// Fails if a part might not fit in a frame, or would not be decoded. No replica would then get
+    /// the chance to deny it.
+    pub fn check_sendable(&self) -> Result<(), Violation> {
+        let most_bytes = crate::limits::PART_BYTES.midpoint(crate::limits::FRAME_BYTES);
+        let fits =
+            self.parts.iter().all(|(_, it)| it.has_short_lists() && it.bytes() <= most_bytes);
+        fits.then_some(()).ok_or(Violation::TooLarge)
+    }
+
     /// Whether these are all the parts that the header names, and no others.
     pub fn is_whole(&self) -> bool {
         self.parts.iter().map(|(shard, _)| *shard).eq(self.header.shards())

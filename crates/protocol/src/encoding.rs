@@ -1,5 +1,6 @@
 //! The one encoding of everything: Borsh, which gives each value exactly one form.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,19 +25,49 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 /// Fails on anything that [`encode`] would not have produced, trailing bytes included, and on more
 /// than [`limits::FRAME_FIELDS`] fields.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    decode_counting(bytes).map(|(value, _)| value)
+    decode_counting(bytes).0
 }
 
-/// [`decode`], which also says how many fields there were.
-pub fn decode_counting<T: BorshDeserialize>(bytes: &[u8]) -> Result<(T, usize), DecodeError> {
+/// [`decode`], which also says how many fields it read, whether or not it then failed.
+pub fn decode_counting<T: BorshDeserialize>(bytes: &[u8]) -> (Result<T, DecodeError>, usize) {
     let mut reader = Rationed { bytes, fields_left: limits::FRAME_FIELDS };
-    Ok((borsh::from_reader(&mut reader)?, limits::FRAME_FIELDS - reader.fields_left))
+    let decoded = borsh::from_reader(&mut reader).map_err(DecodeError);
+    (decoded, limits::FRAME_FIELDS - reader.fields_left)
 }
 
 /// [`decode`] without the limit on fields, for what a replica has itself stored. Whatever got past the
 /// rules got past them at every replica, and must not pass for damage at them all.
 pub fn decode_stored<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
+}
+
+/// Reads the count that a list begins with, and fails if it is over `most`.
+#[inline]
+pub(crate) fn count_up_to(most: usize, reader: &mut impl Read) -> io::Result<usize> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    let too_long = || io::Error::new(io::ErrorKind::InvalidData, "too many items in a list");
+    (count <= most).then_some(count).ok_or_else(too_long)
+}
+
+/// Decodes a list of no more than `MOST`. Every list in a message needs it or the like, as
+/// `#[borsh(deserialize_with = "at_most::<LIMIT, _>")]`, and a test finds any that lacks it.
+pub(crate) fn at_most<const MOST: usize, T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<Vec<T>> {
+    let count = count_up_to(MOST, reader)?;
+    // A count is only a claim, and must not cost much more than its four bytes.
+    let mut list = Vec::with_capacity(count.min(limits::PART_ITEMS));
+    for _ in 0..count {
+        list.push(T::deserialize_reader(reader)?);
+    }
+    Ok(list)
+}
+
+/// [`at_most`], for a map.
+pub(crate) fn map_of_at_most<const MOST: usize, T: BorshDeserialize>(
+    reader: &mut impl Read,
+) -> io::Result<BTreeMap<String, T>> {
+    at_most::<MOST, (String, T)>(reader).map(BTreeMap::from_iter)
 }
 
 /// An empty field takes a few bytes on the wire and dozens in memory, so a bound on bytes is a poor

@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::limits::SHARDS;
 use crate::quorum::{APPEAL, OVERLAP, REPLICAS, VOUCH};
 use crate::{
     Charter, Decision, Header, Invalid, Poll, Receipt, Seat, ShardId, Signature, Statement,
@@ -10,7 +12,7 @@ use crate::{
 
 /// Signatures on one statement by distinct replicas of one shard, in the order of their seats.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Certificate(pub Vec<Signature>);
+pub struct Certificate(#[borsh(deserialize_with = "at_most::<REPLICAS, _>")] pub Vec<Signature>);
 
 impl FromIterator<Signature> for Certificate {
     fn from_iter<I: IntoIterator<Item = Signature>>(signatures: I) -> Self {
@@ -176,7 +178,7 @@ impl Final {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Justification {
     /// Commit votes from every shard, in the header's order.
-    Commit(Vec<Votes>),
+    Commit(#[borsh(deserialize_with = "at_most::<SHARDS, _>")] Vec<Votes>),
     /// Abort votes from one shard.
     Abort { shard: ShardId, votes: Votes },
 }

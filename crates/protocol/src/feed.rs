@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::limits::SCAN_ROWS;
 use crate::table::{Segments, Table};
 use crate::{Digest, Epoch, Hasher, Key, Kind, MemberTerms, ShardId, Stamp, Value};
 
@@ -51,6 +53,7 @@ pub struct FeedQuery {
 /// Every change that the asker may read, from the place that it asked for up to `next`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FeedPage {
+    #[borsh(deserialize_with = "at_most::<SCAN_ROWS, _>")]
     pub changes: Vec<Change>,
     pub next: Place,
 }

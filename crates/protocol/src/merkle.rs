@@ -5,6 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::lists::PATH_SIBLINGS;
 use crate::{Digest, Hasher};
 
 pub struct Tree {
@@ -16,6 +18,7 @@ pub struct Tree {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Path {
     pub index: u32,
+    #[borsh(deserialize_with = "at_most::<PATH_SIBLINGS, _>")]
     pub siblings: Vec<Digest>,
 }
 

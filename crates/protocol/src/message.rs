@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::limits::PART_KEYS;
+use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::{
     Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
     Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
@@ -141,6 +144,7 @@ pub enum Reply {
         finding: Finding,
         newest: Timestamp,
         /// With a clearance, what each of the check's counters holds.
+        #[borsh(deserialize_with = "at_most::<PART_KEYS, _>")]
         counters: Vec<Entry>,
     },
     /// A vote, a confirmation or an outcome. An abort vote comes with its reason, and the first two
@@ -148,6 +152,7 @@ pub enum Reply {
     Signed {
         signed: Signed,
         reason: Option<Reason>,
+        #[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")]
         macs: Vec<Mac>,
     },
     /// The transaction `id` is waiting for, or was refused because of, one that anyone may finish. Or
@@ -316,10 +321,13 @@ pub struct Health {
     /// Of those, the ones that are prepared and undecided.
     pub undecided: u64,
     /// The oldest few of those, if their epochs have closed: they hold up the seals.
+    #[borsh(deserialize_with = "at_most::<{ Stranded::NAMED }, _>")]
     pub stranded: Vec<Stranded>,
     pub verifications: u64,
     /// How often each notable event has happened since it started.
+    #[borsh(deserialize_with = "at_most::<EVENTS, _>")]
     pub events: Vec<(String, u64)>,
+    #[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")]
     pub contradictions: Vec<Contradiction>,
 }
 
@@ -328,6 +336,7 @@ pub struct Health {
 pub struct Stranded {
     pub header: Header,
     /// Once finishing it has failed: who has not voted, in the shards whose votes fall short.
+    #[borsh(deserialize_with = "at_most::<ALL_REPLICAS, _>")]
     pub awaited: Vec<ReplicaId>,
 }
 

@@ -5,6 +5,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
 use crate::{Digest, Hasher, Item, Key, Scan, Shared, Write, limits};
 
 /// Keeps a hash from confirming a guess at what it covers.
@@ -15,24 +16,20 @@ pub type Salt = [u8; 16];
 pub struct Contents {
     pub salt: Salt,
     /// Strictly sorted by key.
-    #[borsh(deserialize_with = "decode_items")]
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_ITEMS }, _>")]
     pub items: Vec<Item>,
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_SCANS }, _>")]
     pub scans: Vec<Scan>,
     pub shared: Shared,
 }
 
-/// An empty item takes a few bytes on the wire and far more in memory, so a part with more than any
-/// may have is not even decoded.
-fn decode_items(reader: &mut impl Read) -> io::Result<Vec<Item>> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > limits::PART_ITEMS {
-        return Err(io::Error::new(io::ErrorKind::InvalidData, "too many items"));
+impl Contents {
+    /// Whether each of its lists is within its limit. If not, no replica would decode it.
+    pub fn has_short_lists(&self) -> bool {
+        self.items.len() <= limits::PART_ITEMS
+            && self.scans.len() <= limits::PART_SCANS
+            && self.shared.is_small()
     }
-    let mut items = Vec::with_capacity(count);
-    for _ in 0..count {
-        items.push(Item::deserialize_reader(reader)?);
-    }
-    Ok(items)
 }
 
 /// [`Contents`] that can no longer change. They are hashed and measured once, as they are decoded.

@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::lists::{LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS, WRITERS};
+use crate::quorum::REPLICAS;
 use crate::{
     Decision, Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag,
     Timestamp, View,
@@ -45,6 +48,7 @@ pub enum Peer {
     /// The latest of those that are not sealed, latest first.
     Writers {
         stamp: Stamp,
+        #[borsh(deserialize_with = "at_most::<WRITERS, _>")]
         writers: Vec<Stamp>,
     },
 
@@ -63,6 +67,7 @@ pub enum Peer {
         header: Header,
         view: View,
         decision: Decision,
+        #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
         view_changes: Vec<Signed>,
     },
 
@@ -76,6 +81,7 @@ pub enum Peer {
     },
     Listing {
         epoch: Epoch,
+        #[borsh(deserialize_with = "at_most::<LISTED_HEADERS, _>")]
         committed: Vec<Header>,
         more: bool,
     },
@@ -147,7 +153,7 @@ pub enum Selection {
     /// Records and counters, in the order of their keys.
     Data { after: Option<Key> },
     /// The records and counters with these keys.
-    Keys(Vec<Key>),
+    Keys(#[borsh(deserialize_with = "at_most::<PAGE_KEYS, _>")] Vec<Key>),
     /// Seals, headers and lists of changed keys, from this epoch's row with this number on.
     History { epoch: Epoch, row: u32 },
 }
@@ -156,6 +162,7 @@ pub enum Selection {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page {
     /// The store's own keys and values. A key that was asked for and is absent has no value.
+    #[borsh(deserialize_with = "at_most::<PAGE_ROWS, _>")]
     pub rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     pub more: bool,
 }
@@ -176,9 +183,11 @@ pub struct HandOver {
     pub charter: u32,
     /// The sender's newest seal. It lists nothing that this covers.
     pub seal: Option<Seal>,
+    #[borsh(deserialize_with = "at_most::<PAGE_ROWS, _>")]
     pub listed: Vec<Listed>,
     pub more: bool,
     /// The positions that the sender has witnessed.
+    #[borsh(deserialize_with = "at_most::<REPLICAS, _>")]
     pub positions: Vec<Signed>,
 }
 

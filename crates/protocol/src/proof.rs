@@ -2,6 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
+use crate::limits::SHARDS;
 use crate::quorum::OVERLAP;
 use crate::{
     Certificate, Decision, Evidence, Header, Invalid, Receipt, ShardId, Statement, Strength, Tally,
@@ -13,6 +15,7 @@ use crate::{
 pub struct Proof {
     pub header: Header,
     /// A quorum's signatures from every touched shard, in the header's order.
+    #[borsh(deserialize_with = "at_most::<SHARDS, _>")]
     pub shards: Vec<ShardProof>,
     /// What makes the commit final. It may be left out where `shards` already do: with a receipt,
     /// or with the votes of a fast commit.

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
 use crate::{
     Charter, Digest, Epoch, FeedPage, FeedQuery, Hasher, Key, KeyRange, MemberTerms, ShardId,
     Stamp, Timestamp, Value, Version, Violation, limits,
@@ -110,6 +111,7 @@ pub enum Answer {
     Entry(Entry),
     /// With `more`, the rows cover the range only as far as the last of them.
     Rows {
+        #[borsh(deserialize_with = "at_most::<{ limits::SCAN_ROWS }, _>")]
         rows: Vec<Row>,
         more: bool,
     },

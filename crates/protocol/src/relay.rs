@@ -10,6 +10,8 @@ use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
+use crate::encoding::{at_most, count_up_to};
+use crate::lists::ALL_REPLICAS;
 use crate::quorum::{OVERLAP, REPLICAS};
 use crate::{
     Charter, Decision, Digest, Final, Header, Justified, Poll, PublicKey, ReplicaId, Seat,
@@ -128,12 +130,13 @@ pub struct Relayed {
     #[borsh(deserialize_with = "decode_macs")]
     pub macs: Vec<(ReplicaId, Mac)>,
     /// Likewise for slow votes, where the statement is a vote.
+    #[borsh(deserialize_with = "decode_macs")]
     pub slow: Vec<(ReplicaId, Mac)>,
 }
 
 /// Reads each entry in one piece, which is several times faster than field by field.
 fn decode_macs(reader: &mut impl Read) -> io::Result<Vec<(ReplicaId, Mac)>> {
-    let count = u32::deserialize_reader(reader)? as usize;
+    let count = count_up_to(ALL_REPLICAS, reader)?;
     let mut macs = Vec::with_capacity(count.min(4 * REPLICAS));
     for _ in 0..count {
         let mut entry = [0; 19];
@@ -145,9 +148,11 @@ fn decode_macs(reader: &mut impl Read) -> io::Result<Vec<(ReplicaId, Mac)>> {
     Ok(macs)
 }
 
-/// Too few of the relayed MACs were good. These signers' were not.
+/// Too few of the relayed MACs were good. These signers' were not. Each may be named for two votes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Garbled(pub Vec<ReplicaId>);
+pub struct Garbled(
+    #[borsh(deserialize_with = "at_most::<{ 2 * ALL_REPLICAS }, _>")] pub Vec<ReplicaId>,
+);
 
 impl Relayed {
     /// The counterpart of [`Justification::verify`](crate::Justification::verify).

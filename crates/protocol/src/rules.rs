@@ -116,9 +116,7 @@ impl Part {
         header: &Header,
         shard: ShardId,
     ) -> Result<(), Violation> {
-        let small = self.items.len() <= limits::PART_ITEMS
-            && self.scans.len() <= limits::PART_SCANS
-            && self.shared.is_small()
+        let small = self.has_short_lists()
             && self.quotes().all(|quote| quote.len() <= limits::FIELD_BYTES)
             && self.bytes() <= limits::PART_BYTES;
         require(small, Violation::TooLarge)?;

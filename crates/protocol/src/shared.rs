@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::at_most;
 use crate::rules::require;
 use crate::table::{Location, Records, Writer};
 use crate::{
@@ -18,12 +19,16 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shared {
     pub salt: Salt,
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_NETS }, _>")]
     pub nets: Vec<Net>,
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_KEYS }, _>")]
     pub transfers: Vec<Transfer>,
     /// The records that rules consult from another shard, with their fields as the transaction leaves
     /// them, or `None` if they do not exist.
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_KEYS }, _>")]
     pub quotes: Vec<(Key, Option<Box<str>>)>,
     /// The writes to tables that are kept everywhere: the digest of a value, or `None` to delete.
+    #[borsh(deserialize_with = "at_most::<{ limits::PART_KEYS }, _>")]
     pub copies: Vec<(Key, Option<Digest>)>,
 }
 

@@ -9,9 +9,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
+use crate::encoding::count_up_to;
 use crate::{
     Charter, ConsortiumId, Digest, Fields, Hasher, Invalid, Key, KeyRange, MemberId, Part,
-    ReplicaId, Seat, ShardId, Shared, Timestamp, View,
+    ReplicaId, Seat, ShardId, Shared, Timestamp, View, limits,
 };
 
 /// The hash of a header.
@@ -114,7 +115,7 @@ impl BorshSerialize for PartDigests {
 impl BorshDeserialize for PartDigests {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut parts = SmallVec::new();
-        for _ in 0..u32::deserialize_reader(reader)? {
+        for _ in 0..count_up_to(limits::SHARDS, reader)? {
             parts.push(BorshDeserialize::deserialize_reader(reader)?);
         }
         Ok(PartDigests(parts))

@@ -6,24 +6,41 @@ use std::sync::Arc;
 use ledgerline_protocol::Charter;
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
-use ledgerline_transport::read_charter;
+use ledgerline_transport::FileError;
 
 use crate::ServerError;
 
-/// The longer of the chain that was `given` and the one that is kept in `data_dir`.
+/// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many links
+/// the kept one has.
 pub(crate) fn longest_chain(
     data_dir: &Path,
     given: Arc<Charter>,
-) -> Result<Arc<Charter>, ServerError> {
+) -> Result<(Arc<Charter>, usize), ServerError> {
+    let Some(kept) = kept_chain(data_dir).map_err(ServerError::KeptCharter)? else {
+        return Ok((given, 0));
+    };
+    let links = links_of(&kept);
+    match kept {
+        kept if kept.extends(&given) => Ok((Arc::new(kept), links)),
+        kept if given.extends(&kept) => Ok((given, links)),
+        _ => Err(ServerError::OtherCharter(DataFolder::charter_in(data_dir))),
+    }
+}
+
+fn kept_chain(data_dir: &Path) -> Result<Option<Charter>, FileError> {
     let path = DataFolder::charter_in(data_dir);
-    if !path.exists() {
-        return Ok(given);
+    if !data_dir.is_dir() {
+        return Ok(None);
     }
-    match read_charter(&path).map_err(ServerError::KeptCharter)? {
-        kept if kept.extends(&given) => Ok(Arc::new(kept)),
-        kept if given.extends(&kept) => Ok(given),
-        _ => Err(ServerError::OtherCharter(path)),
+    match DataFolder::charter_text_in(data_dir) {
+        Ok(text) if text.is_empty() && !path.exists() => Ok(None),
+        Ok(text) => Charter::from_toml(&text).map(Some).map_err(|it| FileError::Charter(path, it)),
+        Err(error) => Err(FileError::Unreadable(path, error)),
     }
+}
+
+pub(crate) fn links_of(charter: &Charter) -> usize {
+    charter.chain().skip(1).count()
 }
 
 /// It is locked across restarts within the process, so that a store being emptied is no one else's.
@@ -38,10 +55,15 @@ impl Disk {
         self.0.log().exists()
     }
 
-    /// A replica that has voted under an amendment must never start again without it.
-    pub fn keep_charter(&self, charter: &Charter) -> Result<(), ServerError> {
-        if charter.earlier().is_some() {
-            self.0.keep_charter(&charter.to_toml())?;
+    /// A replica that has voted under an amendment must never start again without it. All replicas
+    /// write one within a tick, at about the same time, so this adds only to the links that are `kept`.
+    pub fn keep_charter(&self, charter: &Charter, kept: usize) -> Result<(), ServerError> {
+        let new = Vec::from_iter(charter.chain().take(links_of(charter) - kept));
+        if kept == 0 && !new.is_empty() {
+            return Ok(self.0.keep_charter(&charter.to_toml())?);
+        }
+        for link in new.into_iter().rev() {
+            self.0.keep_charter_link(link.version(), &link.last_link_to_toml())?;
         }
         Ok(())
     }
@@ -76,5 +98,41 @@ impl Disk {
         }
         tracing::info!(records, ?condition, "replayed the vote log");
         Ok(log)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Duration;
+
+    use ledgerline_samples::{TS, amendment_at, charter, proposal, replica};
+
+    use super::*;
+
+    fn amended(chain: &Arc<Charter>) -> Arc<Charter> {
+        let ts = chain.begins().max(TS) + Duration::from_secs(60);
+        let terms = chain.successor(chain.epoch_of(ts) + chain.notice_epochs());
+        Arc::new(chain.amended(amendment_at(proposal(terms), ts)).unwrap())
+    }
+
+    #[test]
+    fn a_change_to_a_long_chain_writes_only_its_own_link() {
+        let (folder, founding) = (tempfile::tempdir().unwrap(), charter().clone());
+        let owner = Owner { consortium: founding.consortium(), replica: replica(0, 0) };
+        let (disk, mut chain) = (Disk::lock(folder.path(), owner).unwrap(), founding.clone());
+        let mut written_whole = Vec::new();
+        for links_at_once in [2, 1, 9, 1] {
+            let kept = links_of(&chain);
+            (0..links_at_once).for_each(|_| chain = amended(&chain));
+            disk.keep_charter(&chain, kept).unwrap();
+            let (read, links) = longest_chain(folder.path(), founding.clone()).unwrap();
+            assert_eq!((read.to_toml(), links), (chain.to_toml(), kept + links_at_once));
+            written_whole.push(fs::read(DataFolder::charter_in(folder.path())).unwrap());
+        }
+        assert!(written_whole.iter().all(|text| *text == written_whole[0]));
+
+        fs::remove_file(folder.path().join("charter-link-7.toml")).unwrap();
+        assert!(longest_chain(folder.path(), founding).is_err(), "a gap is damage");
     }
 }

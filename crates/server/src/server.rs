@@ -11,7 +11,7 @@ use ledgerline_transport::Cadence;
 use prometheus_client::metrics::counter::Counter;
 
 use crate::clock::Clock;
-use crate::disk::{Disk, longest_chain};
+use crate::disk::{Disk, links_of, longest_chain};
 use crate::load::Load;
 use crate::memory::warm_heap_aside;
 use crate::metrics::Metrics;
@@ -55,7 +55,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         // Or the complaint would be about the charter in the folder, or about a port.
         DataFolder::check(&config.data_dir, Owner { consortium, replica })?;
     }
-    config.charter = longest_chain(&config.data_dir, config.charter)?;
+    let kept_links;
+    (config.charter, kept_links) = longest_chain(&config.data_dir, config.charter)?;
     let me = config.replica().ok_or(ServerError::NotAReplica)?;
     if config.own_terms(me).exchange_key != config.key.exchange_key() {
         return Err(ServerError::OtherExchangeKey(me));
@@ -63,7 +64,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     // The port comes first, so that a clash is reported now and not after a long replay.
     let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir, Owner { consortium, replica: me })?;
-    disk.keep_charter(&config.charter)?;
+    disk.keep_charter(&config.charter, kept_links)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
@@ -273,7 +274,7 @@ impl Server {
 
     fn keep_charter(&mut self, charter: &Arc<Charter>) -> Result<(), ServerError> {
         if charter.version() > self.config.charter.version() {
-            self.disk.keep_charter(charter)?;
+            self.disk.keep_charter(charter, links_of(&self.config.charter))?;
             self.config.charter = charter.clone();
             self.read_log.iter().for_each(|read_log| read_log.follow(charter));
             let (version, from) = (charter.version(), charter.epoch_of(charter.begins()));

@@ -4,7 +4,9 @@
 //! - `owner-<replica>-of-<consortium>`: another, which says whose the folder is.
 //! - `log`, `store`: the vote log, which a backup lacks, and the store.
 //! - `charter.toml`: the chain of charters, once it has been amended.
+//! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -17,6 +19,7 @@ use crate::directory;
 const FORMAT_PREFIX: &str = "format-";
 const OWNER_PREFIX: &str = "owner-";
 const CHARTER_FILE: &str = "charter.toml";
+const LINK_PREFIX: &str = "charter-link-";
 
 #[derive(Debug, thiserror::Error)]
 pub enum FolderError {
@@ -62,6 +65,10 @@ impl Owner {
     fn file_name(self) -> String {
         format!("{OWNER_PREFIX}{}-of-{}", self.replica, hex::encode(self.consortium.0))
     }
+}
+
+fn link_version(file_name: &str) -> Option<u32> {
+    file_name.strip_prefix(LINK_PREFIX)?.strip_suffix(".toml")?.parse().ok()
 }
 
 /// A folder that is known not to be of another format.
@@ -140,8 +147,32 @@ impl DataFolder {
         path.join(CHARTER_FILE)
     }
 
+    /// The text of that chain, with its later links. It is empty if none is kept.
+    pub fn charter_text_in(path: &Path) -> io::Result<String> {
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            let version = match entry.file_name().to_string_lossy().as_ref() {
+                CHARTER_FILE => Some(0),
+                name => link_version(name),
+            };
+            files.extend(version.map(|version| (version, entry.path())));
+        }
+        files.values().map(fs::read_to_string).collect()
+    }
+
+    /// Only for a folder that has no later links.
     pub fn keep_charter(&self, text: &str) -> Result<(), FolderError> {
-        directory::replace_file(&self.path, CHARTER_FILE, text.as_bytes())
+        self.keep(CHARTER_FILE, text)
+    }
+
+    /// Only for the `version` after the newest that is kept.
+    pub fn keep_charter_link(&self, version: u32, text: &str) -> Result<(), FolderError> {
+        self.keep(&format!("{LINK_PREFIX}{version}.toml"), text)
+    }
+
+    fn keep(&self, name: &str, text: &str) -> Result<(), FolderError> {
+        directory::replace_file(&self.path, name, text.as_bytes())
             .map_err(|error| FolderError::Unusable(self.path.clone(), error))
     }
 

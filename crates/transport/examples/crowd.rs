@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Charter, ConsortiumId, Key, MemberTerms, Message, Query, ReplicaTerms, Request,
-    SecretKey, ShardId, ShardTerms, Target, Terms,
+    Address, Answer, Charter, ConsortiumId, Digest, Entry, Key, MemberTerms, Message, Query,
+    ReplicaTerms, Reply, Request, SecretKey, ShardId, ShardTerms, Stamp, Target, Terms,
 };
 use ledgerline_transport::{Endpoint, Event};
 use rustix::time::{ClockId, clock_gettime};
@@ -46,16 +46,16 @@ fn charter(addresses: &[String]) -> Arc<Charter> {
     Arc::new(Charter::new(Terms::founding(ConsortiumId([7; 16]), shards, members)).unwrap())
 }
 
-/// Polls until `count` events have come, echoing the messages among them if it is to `answer`.
-fn gather(endpoints: &mut [Endpoint], count: usize, answer: bool) {
+/// Polls until `count` events have come, and gives the messages among them any `reply`.
+fn gather(endpoints: &mut [Endpoint], count: usize, reply: Option<&Message>) {
     let (mut events, mut gathered) = (Vec::new(), 0);
     loop {
         for endpoint in &mut *endpoints {
             endpoint.poll(Some(Duration::ZERO), &mut events).unwrap();
             gathered += events.len();
             for event in events.drain(..) {
-                if let (Event::Message(from, message), true) = (event, answer) {
-                    endpoint.send(from, &message);
+                if let (Event::Message(from, _), Some(reply)) = (event, reply) {
+                    endpoint.send(from, reply);
                 }
             }
             endpoint.flush();
@@ -73,7 +73,7 @@ fn join(charter: &Arc<Charter>, number: usize, replicas: &mut [Endpoint]) -> End
         .for_each(|to| member.connect(to));
     let mut events = Vec::new();
     while events.len() < REPLICAS {
-        gather(replicas, 0, false);
+        gather(replicas, 0, None);
         member.poll(Some(Duration::ZERO), &mut events).unwrap();
     }
     member
@@ -93,6 +93,10 @@ fn main() {
 
     let query = Query { target: Target::Key(Key::from("k".repeat(600))), at: None };
     let message = Message::Request(Request::Read { tag: 0, query, full: true });
+    let answer =
+        Some(Answer::Entry(Entry::Record { stamp: Stamp::default(), value: [0; 520].into() }));
+    let reply =
+        Message::Reply(Reply::Answer { tag: 0, digest: Digest::default(), answer, quiet: None });
     let began = cpu_time();
     for round in 0..ROUNDS {
         for (number, member) in members.iter_mut().enumerate() {
@@ -100,8 +104,8 @@ fn main() {
             shard.replicas().for_each(|to| member.send(Address::Replica(to), &message));
             member.flush();
         }
-        gather(&mut replicas, 6 * MEMBERS, true);
-        gather(&mut members, 6 * MEMBERS, false);
+        gather(&mut replicas, 6 * MEMBERS, Some(&reply));
+        gather(&mut members, 6 * MEMBERS, None);
     }
     let cost_us = (cpu_time() - began).as_secs_f64() * 1e6 / (ROUNDS * 2 * 6 * MEMBERS) as f64;
     println!("{} connections: {cost_us:.2} µs a message, both ends", MEMBERS * REPLICAS);

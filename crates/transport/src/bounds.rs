@@ -31,14 +31,23 @@ pub const PARTY_OUTPUT_BYTES: usize = 3 * FRAME_BYTES;
 pub const PARTY_INPUT_BYTES: usize = 3 * FRAME_BYTES;
 
 /// Unfinished frames and unwritten messages together, over all the parties of an endpoint that
-/// listens. Beyond it, whoever holds the most loses a connection.
+/// listens. Beyond it, overdue frames lose their connections, and then whoever holds the most does.
 pub const ENDPOINT_BYTES: usize = 256 << 20;
+
+/// A party that holds no more than this loses no connection for what others hold. Nor does a peer: a
+/// replica of the endpoint's own shard.
+pub const OWN_BYTES: usize = 4 << 20;
+
+/// A frame is overdue once it has been unfinished for this long, which is twice a call's usual timeout.
+pub const FRAME_OVERDUE_AFTER: Duration = Duration::from_secs(10);
 
 /// How much one poll reads from one party. The rest waits for the next poll.
 pub const SHARE_BYTES: usize = 1 << 20;
 
-/// Members' shares begin at this, and double for as long as the poll has read less than [`POLL_BYTES`].
-/// So a crowd that floods cannot make a poll long, and whoever asks for little still gets all of it.
+/// Everyone but the endpoint's peers is of **the crowd**: members and other shards' replicas at a
+/// replica, and all the replicas at a client. Their shares begin at this, and double for as long as the
+/// poll has read less than [`POLL_BYTES`]. So a crowd that floods cannot make a poll long, and whoever
+/// asks for little still gets all of it.
 pub const LEAST_SHARE_BYTES: usize = 64 << 10;
 pub const POLL_BYTES: usize = 2 << 20;
 
@@ -46,18 +55,28 @@ pub const POLL_BYTES: usize = 2 << 20;
 /// record costs the same, since one of 27 bytes can make us derive a key.
 pub const MESSAGE_CHARGE_BYTES: usize = 512;
 
-/// What each field of a member's message costs it, beyond those that an ordinary one has. A long list
-/// of empty ones is far more work than its bytes. That shows only afterwards, so later shares pay for it.
+/// What each field of a frame costs its sender, beyond the free ones, whether or not the frame decodes.
+/// A long list of empty ones is far more work than its bytes. That shows only afterwards, so later shares
+/// pay for it.
 pub const FIELD_CHARGE_BYTES: usize = 64;
-pub const FREE_FIELDS: usize = 512;
 
-/// Once members have been charged this much in one poll, their large frames wait for the next. A
-/// crowd could otherwise have all of its long lists end in the same one.
+/// A frame has a few fields free, and one more for every so many of its bytes, which is enough for an
+/// ordinary one. Only a peer's may have more than [`MOST_FREE_FIELDS`], so that pages are not slowed.
+pub const LEAST_FREE_FIELDS: usize = 16;
+pub const BYTES_PER_FREE_FIELD: usize = 8;
+pub const MOST_FREE_FIELDS: usize = 512;
+
+/// Once the crowd has been charged this much in one poll, its large frames wait for the next. It
+/// could otherwise have all of its long lists end in the same one.
 pub const LONG_POLL_BYTES: usize = 64 << 20;
 
 /// What a step of a handshake costs of the one share that all handshakes have between them. At
 /// a client the last step costs the whole share.
 pub const HANDSHAKE_CHARGE_BYTES: usize = SHARE_BYTES / 64;
+
+/// How many of the addresses that a host name stands for are dialled before it is looked up again. Each
+/// can take a whole [`HANDSHAKE_TIMEOUT`].
+pub const ADDRESSES_TRIED: usize = 8;
 
 /// The first pause before dialling again. It doubles with each failure.
 pub const FIRST_BACK_OFF: Duration = Duration::from_millis(20);

@@ -3,6 +3,7 @@
 mod governing;
 mod lifecycle;
 mod reading;
+mod shedding;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use foldhash::HashMap;
-use ledgerline_protocol::{Address, Charter, Message, ReplicaId, SecretKey};
+use ledgerline_protocol::{Address, Charter, Message, Party, ReplicaId, SecretKey};
 use mio::net::TcpListener;
 use mio::{Interest, Poll, Token};
 
@@ -54,6 +55,8 @@ enum Timer {
 }
 
 pub struct Endpoint {
+    /// The seat that our key holds in any version of the charter. Without one, we are a member.
+    seat: Option<ReplicaId>,
     /// The newest version, unless that is the founding one.
     notice: Option<u32>,
     credentials: Credentials,
@@ -74,10 +77,10 @@ pub struct Endpoint {
 
     /// Counts polls.
     round: u64,
-    /// The sum of a member's shares of all earlier polls.
+    /// The sum of the shares that one of the crowd has had of all earlier polls.
     offered: usize,
-    /// A member's share of this poll, and what all members have spent of theirs.
-    member_share: usize,
+    /// Its share of this poll, and what all of the crowd have spent of theirs.
+    crowd_share: usize,
     spent: usize,
     /// Connections that may have something to read, in the order of their turns.
     readable: Vec<ConnectionId>,
@@ -95,8 +98,13 @@ pub struct Endpoint {
 impl Endpoint {
     pub fn new(charter: Arc<Charter>, key: &SecretKey) -> Result<Endpoint, TransportError> {
         let notice = governing::notice_of(&charter);
+        let seat = match charter.holder(&key.public()) {
+            Some(Party::Replica(replica)) => Some(replica),
+            _ => None,
+        };
         let charter = charter.shared_at(SystemTime::now().into()).clone();
         Ok(Endpoint {
+            seat,
             notice,
             credentials: Credentials::new(charter, key)?,
             poll: Poll::new()?,
@@ -112,7 +120,7 @@ impl Endpoint {
             may_be_overfull: false,
             round: 0,
             offered: 0,
-            member_share: 0,
+            crowd_share: 0,
             spent: 0,
             readable: Vec::new(),
             staging: Staging::default(),
@@ -135,6 +143,11 @@ impl Endpoint {
     /// are the dearest thing that it does, so one poll begins only one, and ends only one.
     fn is_client(&self) -> bool {
         self.listener.is_none()
+    }
+
+    /// Whether `party` is a replica of our own shard.
+    fn is_peer(&self, party: Party) -> bool {
+        matches!((party, self.seat), (Party::Replica(it), Some(seat)) if it.shard == seat.shard)
     }
 
     /// Keeps a connection with `replica` from now on. Sending to it does so too.
@@ -244,7 +257,7 @@ impl Endpoint {
     /// with nothing. Each party gets a bounded share of one poll, so none can starve the others.
     pub fn poll(&mut self, timeout: Option<Duration>, events: &mut Vec<Event>) -> io::Result<()> {
         let own = self.next_wake().map(|wake| wake.saturating_duration_since(Instant::now()));
-        self.offered += mem::take(&mut self.member_share);
+        self.offered += mem::take(&mut self.crowd_share);
         (self.round, self.spent) = (self.round + 1, 0);
         self.gather(timeout.into_iter().chain(own).min(), events)
     }

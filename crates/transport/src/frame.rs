@@ -1,11 +1,13 @@
 //! Frames: a length of four bytes, little-endian, and then that many bytes of a [`Frame`].
 
+use std::time::Instant;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::limits::FRAME_BYTES;
 use ledgerline_protocol::{Message, decode_counting};
 
 use crate::Rejection;
-use crate::bounds::FREE_FIELDS;
+use crate::bounds::{BYTES_PER_FREE_FIELD, LEAST_FREE_FIELDS, MOST_FREE_FIELDS};
 
 const PREFIX_BYTES: usize = size_of::<u32>();
 
@@ -43,8 +45,24 @@ impl Frame<&Message> {
 #[derive(Default)]
 pub struct Inbox {
     unfinished: Vec<u8>,
-    /// The fields that have been decoded beyond the free ones, until someone pays for them.
-    pub(crate) extra_fields: usize,
+    /// When the first byte of the unfinished frame came.
+    unfinished_since: Option<Instant>,
+    pub(crate) extra_fields: ExtraFields,
+}
+
+/// The fields that have been decoded beyond the free ones, until someone pays for them.
+#[derive(Default)]
+pub(crate) struct ExtraFields {
+    pub of_a_peer: usize,
+    pub of_the_crowd: usize,
+}
+
+impl ExtraFields {
+    fn add(&mut self, fields: usize, frame_bytes: usize) {
+        let free = LEAST_FREE_FIELDS + frame_bytes / BYTES_PER_FREE_FIELD;
+        self.of_a_peer += fields.saturating_sub(free);
+        self.of_the_crowd += fields.saturating_sub(free.min(MOST_FREE_FIELDS));
+    }
 }
 
 impl Inbox {
@@ -52,18 +70,24 @@ impl Inbox {
     pub fn feed(&mut self, bytes: &[u8], frames: &mut Vec<Frame>) -> Result<(), Rejection> {
         if self.unfinished.is_empty() {
             self.unfinished = decode_whole_frames(bytes, frames, &mut self.extra_fields)?.to_vec();
-            return Ok(());
-        }
-        self.unfinished.extend_from_slice(bytes);
-        let rest = decode_whole_frames(&self.unfinished, frames, &mut self.extra_fields)?;
-        if rest.len() < self.unfinished.len() {
+        } else {
+            self.unfinished.extend_from_slice(bytes);
+            let rest = decode_whole_frames(&self.unfinished, frames, &mut self.extra_fields)?;
+            if rest.len() == self.unfinished.len() {
+                return Ok(());
+            }
             self.unfinished = rest.to_vec();
         }
+        self.unfinished_since = (!self.unfinished.is_empty()).then(Instant::now);
         Ok(())
     }
 
     pub fn held_bytes(&self) -> usize {
         self.unfinished.len()
+    }
+
+    pub(crate) fn unfinished_since(&self) -> Option<Instant> {
+        self.unfinished_since
     }
 }
 
@@ -71,7 +95,7 @@ impl Inbox {
 fn decode_whole_frames<'a>(
     mut bytes: &'a [u8],
     frames: &mut Vec<Frame>,
-    extra_fields: &mut usize,
+    extra_fields: &mut ExtraFields,
 ) -> Result<&'a [u8], Rejection> {
     while let Some((prefix, rest)) = bytes.split_first_chunk() {
         let length = u32::from_le_bytes(*prefix) as usize;
@@ -79,9 +103,9 @@ fn decode_whole_frames<'a>(
             return Err(Rejection::Oversized);
         }
         let Some((body, rest)) = rest.split_at_checked(length) else { break };
-        let (frame, fields) = decode_counting(body).map_err(|_| Rejection::Malformed)?;
-        frames.push(frame);
-        *extra_fields += fields.saturating_sub(FREE_FIELDS);
+        let (frame, fields) = decode_counting(body);
+        extra_fields.add(fields, length);
+        frames.push(frame.map_err(|_| Rejection::Malformed)?);
         bytes = rest;
     }
     Ok(bytes)

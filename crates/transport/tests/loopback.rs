@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use common::*;
-use ledgerline_protocol::limits::{FRAME_BYTES, PART_ITEMS};
+use ledgerline_protocol::limits::{FRAME_BYTES, PART_ITEMS, PART_NETS};
 use ledgerline_protocol::{
-    Address, Check, ConsortiumId, Contents, Item, Key, MemberId, Message, Part, Party, Peer, Query,
-    Request, SecretKey, Submission, Target,
+    Address, Answer, ConsortiumId, Contents, Digest, Entry, Item, Key, MemberId, Message, Net,
+    Part, Party, Peer, Query, Reply, Request, SecretKey, ShardId, Shared, Stamp, Submission,
+    TableId, Target,
 };
 use ledgerline_transport::bounds::{
     CONNECTION_OUTPUT_BYTES, ENDPOINT_BYTES, MEMBER_CONNECTIONS, MESSAGE_CHARGE_BYTES,
@@ -24,6 +25,12 @@ use rustls::{ClientConnection, StreamOwned};
 fn bulky(tag: u64, bytes: usize) -> Message {
     let query = Query { target: Target::Key(Key::from("k".repeat(bytes))), at: None };
     Message::Request(Request::Read { tag, query, full: true })
+}
+
+fn bulky_answer(tag: u64, bytes: usize) -> Message {
+    let entry = Entry::Record { stamp: Stamp::default(), value: vec![0; bytes].into() };
+    let (digest, answer) = (Digest::default(), Some(Answer::Entry(entry)));
+    Message::Reply(Reply::Answer { tag, digest, answer, quiet: None })
 }
 
 fn assert_rejected(server: &mut Node, mut dialler: Node, rejection: Rejection) {
@@ -74,14 +81,14 @@ fn a_reply_goes_only_to_the_connection_that_asked() {
     introduce(&mut server, &mut other, 3);
     let Address::Member { connection, .. } = to_first else { panic!("it is a member") };
 
-    server.endpoint.send(Address::Member { member: MemberId(2), connection }, &health(9));
-    server.endpoint.send(to_first, &health(11));
-    server.endpoint.send(to_second, &health(12));
+    server.endpoint.send(Address::Member { member: MemberId(2), connection }, &parked(9));
+    server.endpoint.send(to_first, &parked(11));
+    server.endpoint.send(to_second, &parked(12));
     run(&mut [&mut server, &mut first, &mut second], |nodes| {
         nodes[1..].iter().all(|node| node.messages().count() > 0)
     });
-    assert!(first.messages().eq([(Address::Replica(replica(0)), &health(11))]));
-    assert!(second.messages().eq([(Address::Replica(replica(0)), &health(12))]));
+    assert!(first.messages().eq([(Address::Replica(replica(0)), &parked(11))]));
+    assert!(second.messages().eq([(Address::Replica(replica(0)), &parked(12))]));
 }
 
 #[test]
@@ -278,11 +285,11 @@ fn output_to_a_member_that_does_not_read_is_bounded() {
     let mut member = server.member(0);
     let to_member = introduce(&mut server, &mut member, 0);
     let (megabytes, room) = (100, CONNECTION_OUTPUT_BYTES >> 20);
-    (0..megabytes).for_each(|tag| server.endpoint.send(to_member, &bulky(tag, 1 << 20)));
+    (0..megabytes).for_each(|tag| server.endpoint.send(to_member, &bulky_answer(tag, 1 << 20)));
 
     run(&mut [&mut server, &mut member], |nodes| nodes[1].messages().count() >= room);
-    server.endpoint.send(to_member, &health(1));
-    run(&mut [&mut server, &mut member], |nodes| nodes[1].sender_of(&health(1)).is_some());
+    server.endpoint.send(to_member, &parked(1));
+    run(&mut [&mut server, &mut member], |nodes| nodes[1].sender_of(&parked(1)).is_some());
     assert_eq!(member.messages().count(), room + 1);
 }
 
@@ -359,7 +366,7 @@ fn a_member_pays_for_long_lists_of_empty_fields() {
     }
 }
 
-/// Each frame is a megabyte on the wire, and 25 in memory. Equal shares bring them all to an end together.
+/// Each frame has 63,000 fields, so 23 have under 1.5 million. Equal shares bring them all to an end together.
 #[test]
 fn a_crowds_long_lists_are_decoded_a_few_at_a_time() {
     let mut server = Node::server();
@@ -368,8 +375,12 @@ fn a_crowds_long_lists_are_decoded_a_few_at_a_time() {
         introduce(&mut server, member, 0);
         server.events.clear();
     }
-    let check = Arc::new(Check { counters: vec![Key::from(""); 250_000], ..Check::default() });
-    let junk = Message::from(Request::Check { tag: 0, round: 0, check });
+    let nets = vec![Net { table: TableId(0), shard: ShardId(0), amount: 0 }; PART_NETS];
+    let (items, shared) =
+        (vec![Item::new("", None, None); PART_ITEMS], Shared { nets, ..Shared::default() });
+    let part = Arc::new(Part::new(Contents { items, shared, ..Contents::default() }));
+    let header = ledgerline_samples::payment().header;
+    let junk = Message::from(Request::Prepare { header, part, slow: false });
     let (honest, crowd) = members.split_last_mut().unwrap();
     crowd.iter_mut().for_each(|member| member.tell_server(&junk));
     let mut heard = 0;
@@ -380,7 +391,7 @@ fn a_crowds_long_lists_are_decoded_a_few_at_a_time() {
         server.turn();
         assert!(server.sender_of(&health(1)).is_some());
         let lists = server.messages().filter(|(_, message)| **message != health(1)).count();
-        assert!(lists <= 3, "{lists} in one poll");
+        assert!(lists <= 23, "{lists} in one poll");
         heard += lists;
     }
 }
@@ -419,4 +430,22 @@ fn a_replicas_newest_connection_is_used_and_its_oldest_makes_room() {
     run(&mut [lives.last_mut().unwrap()], |nodes| nodes[0].sender_of(&health(100)).is_some());
     run(&mut [&mut lives[0]], |nodes| nodes[0].saw(Event::Down(replica(0))));
     assert!(!server.saw(Event::Down(replica(1))));
+}
+
+#[test]
+fn what_is_not_a_replicas_to_send_is_not_delivered() {
+    let mut server = Node::server();
+    let mut member = server.member(0);
+    let to_member = introduce(&mut server, &mut member, 0);
+    for message in [health(1), Peer::Hello { nonce: 1 }.into(), parked(1)] {
+        server.endpoint.send(to_member, &message);
+    }
+    run(&mut [&mut server, &mut member], |nodes| nodes[1].sender_of(&parked(1)).is_some());
+    assert_eq!(member.messages().count(), 1);
+
+    let mut peer = Node::new(&server.terms, &replica_key(1));
+    server.events.clear();
+    [bulky(2, 1), parked(2)].iter().for_each(|message| peer.tell_server(message));
+    introduce(&mut server, &mut peer, 2);
+    assert_eq!(server.messages().count(), 1);
 }

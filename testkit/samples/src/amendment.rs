@@ -1,7 +1,7 @@
 //! A change to the charter.
 
 use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{Amendment, Epoch, Proof, Proposal, ShardProof, Terms};
+use ledgerline_protocol::{Amendment, Epoch, Proof, Proposal, ShardProof, Terms, Timestamp};
 
 use crate::{INSURER, TS, charter, confirmations, key, votes};
 
@@ -21,7 +21,11 @@ pub fn proposal(terms: Terms) -> Proposal {
 
 /// As if it had been committed at [`TS`].
 pub fn amendment(proposal: Proposal) -> Amendment {
-    let header = proposal.submission(INSURER, TS).header;
+    amendment_at(proposal, TS)
+}
+
+pub fn amendment_at(proposal: Proposal, ts: Timestamp) -> Amendment {
+    let header = proposal.submission(INSURER, ts).header;
     let voted = |shard| ShardProof::Votes(votes(&header, shard, Commit, 4));
     let shards = header.shards().map(voted).collect();
     let finality = Some(confirmations(&header, 0, Commit, 4));

@@ -7,7 +7,7 @@ mod consortium;
 mod evidence;
 mod messages;
 
-pub use amendment::{amendment, next_terms, proposal};
+pub use amendment::{amendment, amendment_at, next_terms, proposal};
 pub use consortium::{
     HOSPITAL, INSURER, TS, build, charter, key, mac_keys, payment, replica, signer, terms, verifier,
 };

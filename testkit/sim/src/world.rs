@@ -266,6 +266,8 @@ impl World {
     fn transmit(&mut self, packet: Packet, honest: bool) {
         if honest {
             check_locality(&packet, &self.charter);
+            let Packet { from, to, message } = &packet;
+            assert!(message.may_pass(from.party(), to.party()), "{from:?} to {to:?}: {message:?}");
         }
         self.network.send(packet, self.now, &mut self.dice);
     }

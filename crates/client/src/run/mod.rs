@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use ledgerline_commit::{Breadth, Session};
-use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Violation, Write, limits};
+use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Write};
 
 pub(crate) use self::batching::Gathering;
 use self::checking::Checks;
@@ -23,9 +23,6 @@ use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Options, Outage, Transaction};
-
-/// A larger part may not fit in a frame, and then no replica would get the chance to deny it.
-const SENDABLE_BYTES: usize = limits::PART_BYTES.midpoint(limits::FRAME_BYTES);
 
 /// What the attempts at one transaction have in common.
 pub(crate) struct Run<'a> {
@@ -291,8 +288,8 @@ impl<'a> Run<'a> {
             let submission = client.build(&draft, aim)?;
             if checks {
                 submission.check(client.charter())?;
-            } else if submission.parts.iter().any(|(_, part)| part.bytes() > SENDABLE_BYTES) {
-                return Err(Violation::TooLarge.into());
+            } else {
+                submission.check_sendable()?;
             }
             let is_given_up = batch.is_some_and(|batch| !batch.commit_to(&submission));
             if is_given_up { Err(Error::Conflict) } else { Ok(submission) }

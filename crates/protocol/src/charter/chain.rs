@@ -51,12 +51,17 @@ impl Charter {
 
     /// The whole chain. Each version's text begins with the text of the one before.
     pub fn to_toml(&self) -> String {
-        let Some((earlier, Amendment { proposal, proof })) = self.origin.as_deref() else {
+        let versions = Vec::from_iter(self.chain());
+        versions.into_iter().rev().map(Charter::last_link_to_toml).collect()
+    }
+
+    /// What this version adds to the text of the one before.
+    pub fn last_link_to_toml(&self) -> String {
+        let Some(Amendment { proposal, proof }) = self.amendment() else {
             return toml::to_string(&self.terms).expect("terms are plain data");
         };
         let amendments = vec![Written { proof: encode(proof), proposal: proposal.clone() }];
-        let sequel = toml::to_string(&Sequel { amendments }).expect("terms are plain data");
-        format!("{}\n{sequel}", earlier.to_toml())
+        format!("\n{}", toml::to_string(&Sequel { amendments }).expect("terms are plain data"))
     }
 
     /// The chain with one more link. Members' signatures alone are not enough: they may have signed

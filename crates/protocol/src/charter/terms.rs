@@ -5,6 +5,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::at_most;
+use crate::limits::SHARDS;
+use crate::lists::CHARTER_ENTRIES;
 use crate::quorum::REPLICAS;
 use crate::{
     ConsortiumId, Digest, Epoch, ExchangeKey, Hasher, PublicKey, SecretKey, TableTerms, Timestamp,
@@ -20,14 +23,18 @@ pub struct Terms {
     pub threshold: u16,
     /// Names of members whose keys no longer count. They stay listed, so that no one's number changes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub expelled: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succeeds: Option<Succession>,
     /// When epoch 1 begins.
     pub founded: Timestamp,
     pub timing: Timing,
+    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub tables: Vec<TableTerms>,
+    #[borsh(deserialize_with = "at_most::<SHARDS, _>")]
     pub shards: Vec<ShardTerms>,
+    #[borsh(deserialize_with = "at_most::<CHARTER_ENTRIES, _>")]
     pub members: Vec<MemberTerms>,
 }
 

@@ -8,6 +8,8 @@ mod declared;
 mod evidence;
 mod forgery;
 mod limits;
+mod lists;
+mod long_chain;
 mod loopholes;
 mod merkle;
 mod relay;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::{env, fs};
 
 use ledgerline_protocol::{
-    Contents, Item, KeyRange, Message, Part, Request, Scan, Stamp, Submission, Version,
-    WIRE_VERSION, Write, decode, decode_stored, encode, limits,
+    Contents, Item, Message, Part, Request, Stamp, Submission, Version, WIRE_VERSION, Write,
+    decode, decode_stored, encode, limits,
 };
 use ledgerline_samples::{messages, payment, proofs};
 
@@ -51,14 +51,13 @@ fn prepare(items: Vec<Item>) -> Vec<u8> {
 
 #[test]
 fn a_frame_of_empty_fields_cannot_take_many_times_its_size_in_memory() {
-    let empty = Scan { range: KeyRange::prefix(""), version: Default::default() };
-    let (header, part) = (payment().header, payment().parts.remove(0).1);
-    let part =
-        Arc::new(Part::new(Contents { scans: vec![empty; 200_000], ..Contents::clone(&part) }));
-    let bytes = encode(&Message::from(Request::Prepare { header, part, slow: false }));
+    // Each list is within its limit, but one holds the others.
+    let items = vec![Item::new("", None, None); limits::PART_ITEMS];
+    let part = Arc::new(Part::new(Contents { items, ..Contents::default() }));
+    let bytes = encode(&vec![part; 50]);
     assert!(bytes.len() < limits::FRAME_BYTES);
-    assert!(decode::<Message>(&bytes).unwrap_err().to_string().contains("too many fields"));
-    assert!(decode_stored::<Message>(&bytes).is_ok(), "what is on disk is not rationed");
+    assert!(decode::<Vec<Part>>(&bytes).unwrap_err().to_string().contains("too many fields"));
+    assert!(decode_stored::<Vec<Part>>(&bytes).is_ok(), "what is on disk is not rationed");
 }
 
 #[test]

@@ -79,7 +79,11 @@ mod tests {
             ("seal", schema::history(Epoch(3), 0), encode(&History::Seal(seal))),
             ("slice", schema::history(Epoch(3), 1), encode(&slice)),
             ("metadata", schema::start(schema::METADATA), encode(&metadata)),
-            ("contradiction", schema::contradiction(replica(1, 3)), encode(&contradiction())),
+            (
+                "contradiction",
+                schema::contradiction(replica(1, 3)),
+                encode(&(contradiction(), Some(ledgerline_samples::key("s1-3").public()))),
+            ),
         ]
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Bound;
 use std::time::Duration;
 
+use ledgerline_protocol::lists::LISTED_HEADERS;
 use ledgerline_protocol::quorum::RESPONSIVE;
 use ledgerline_protocol::{
     Digest, Epoch, Header, Party, Peer, ReplicaId, Report, Seal, SealedIds, Seat, Signed, Stamp,
@@ -26,7 +27,7 @@ pub(crate) const SEALS_AHEAD: u64 = 4 * RUN_EPOCHS;
 
 /// The headers in a full listing. It must fit in a message even if each touches every shard.
 fn listing_length(shards: usize) -> usize {
-    4_096.min(limits::FRAME_FIELDS / 4 / shards)
+    LISTED_HEADERS.min(limits::FRAME_FIELDS / 4 / shards)
 }
 
 /// Of the transactions that one listing offers, how many are fetched and how many finished. The

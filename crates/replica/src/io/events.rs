@@ -111,6 +111,8 @@ events! {
     CharterAdopted "charter_adopted",
 }
 
+const _: () = assert!(Event::ALL.len() <= ledgerline_protocol::lists::EVENTS);
+
 #[derive(Clone, Debug)]
 pub struct Events([u64; Event::ALL.len()]);
 

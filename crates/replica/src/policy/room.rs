@@ -1,13 +1,21 @@
 //! The memory that transactions take, from their arrival until their epoch is applied.
 
 use foldhash::HashMap;
-use ledgerline_protocol::{MemberId, Part};
+use ledgerline_protocol::{MemberId, Part, Shared, lists};
 
 use super::limits::{ITEM_BYTES, OWN_ROOM_BYTES, TRANSACTION_BYTES};
+use crate::state::page_format::PAGE_BYTES;
+
+// A page of a hand-over is cut by weight, and must not be too long a list.
+const _: () = assert!(PAGE_BYTES / TRANSACTION_BYTES <= lists::PAGE_ROWS);
 
 /// What a transaction takes in memory, with its part if we hold that.
 pub(crate) fn weight(part: Option<&Part>) -> usize {
-    let in_memory = |part: &Part| part.bytes() + (part.items.len() + part.scans.len()) * ITEM_BYTES;
+    let in_memory = |part: &Part| {
+        let Shared { transfers, quotes, copies, .. } = &part.shared;
+        let facts = transfers.len() + quotes.len() + copies.len();
+        part.bytes() + (part.items.len() + part.scans.len() + facts) * ITEM_BYTES
+    };
     TRANSACTION_BYTES + part.map_or(0, in_memory)
 }
 

@@ -149,7 +149,7 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
     if cx.phase() != Phase::Serving {
         return Err(Refusal::NotReady);
     }
-    if check.key_count() > limits::PART_KEYS || check.scans.len() > limits::PART_SCANS {
+    if !check.is_small() {
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;

@@ -2,14 +2,14 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{Digest, Key, Page, PageQuery, Seal, Selection, decode, encode};
+use ledgerline_protocol::{Digest, Key, Page, PageQuery, Seal, Selection, decode, encode, lists};
 
 use super::schema::{self, History};
 use crate::io::Snapshot;
 
 /// A page ends with the row that takes it to either limit.
 pub(crate) const PAGE_BYTES: usize = 1 << 20;
-pub(crate) const PAGE_ROWS: usize = 2_048;
+pub(crate) const PAGE_ROWS: usize = lists::PAGE_ROWS;
 
 /// Fewer, because each seal among them takes verifying.
 const HISTORY_PAGE_ROWS: usize = 128;

@@ -1,5 +1,6 @@
 //! Answering auditors, without showing them a key or a value.
 
+use ledgerline_protocol::lists::REPORTS;
 use ledgerline_protocol::{
     Address, AuditAnswer, AuditQuery, Digest, Epoch, Hasher, MemberId, PageQuery, Refusal, Reply,
     Report, Selection, Tag, Tallies, Walk,
@@ -10,8 +11,6 @@ use super::page_server::Purpose;
 use crate::context::Context;
 use crate::state::page_format::Cut;
 
-/// The reports in one answer, and what each costs, in bytes of reading.
-const REPORTS: usize = 256;
 const REPORT_WORK_BYTES: usize = 4 << 10;
 
 pub(super) struct Progress {

@@ -28,7 +28,7 @@ use crate::txn::Transactions;
 const PATIENCE: Duration = Duration::from_millis(300);
 
 /// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
-const KEYS_AT_ONCE: usize = 512;
+const KEYS_AT_ONCE: usize = ledgerline_protocol::lists::PAGE_KEYS;
 
 /// How long the two chosen peers get before every peer is asked, and how long they all get. A page
 /// that times out gets longer next time, in case the network is just that slow.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ledgerline_protocol::{PageQuery, Party, Peer, Refusal, ReplicaId, Selection, Tag};
+use ledgerline_protocol::{PageQuery, Party, Peer, Refusal, ReplicaId, Selection, Tag, encode};
 
 use super::Syncer;
 use super::audit::Tallying;
@@ -32,7 +32,9 @@ impl Syncer {
         full: bool,
     ) {
         let purpose = Purpose::Peer { peer, tag, full };
-        if self.order_page(cx, Party::Replica(peer), query, purpose).is_err() {
+        // A query is held until its page is cut, and a liar's keys can be as long as a frame.
+        let is_small = encode(&query).len() <= page_format::PAGE_BYTES;
+        if !is_small || self.order_page(cx, Party::Replica(peer), query, purpose).is_err() {
             cx.effects.tell(peer, Peer::NoPage { tag });
         }
     }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_protocol::lists::WRITERS;
 use ledgerline_protocol::{
     Access, Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Stamp,
     Timestamp,
@@ -22,9 +23,6 @@ use crate::policy::Work;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle, Vote};
 use crate::state::{Handle, Locks};
-
-/// The most writers that a peer names at once.
-const WRITERS: usize = 256;
 
 /// How long they are given to arrive, and how often they are asked for.
 const WRITERS_AWAITED_FOR: Duration = Duration::from_millis(20);

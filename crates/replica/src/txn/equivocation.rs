@@ -2,11 +2,16 @@
 
 use std::ops::ControlFlow;
 
-use ledgerline_protocol::{Contradiction, Header, Justification, Signature, Signed, VoteKind};
+use ledgerline_protocol::{
+    Contradiction, Header, Justification, Party, PublicKey, Signature, Signed, VoteKind,
+};
 
 use crate::context::Context;
 use crate::io::Event;
 use crate::state::schema;
+
+/// A contradiction, and the key that it was verified under.
+type Row = (Contradiction, Option<PublicKey>);
 
 /// If both decisions are justified, someone may have voted for both.
 pub(super) fn compare(
@@ -40,24 +45,39 @@ pub(super) fn compare(
 
 /// Keeps one contradiction for each liar, which is enough to convict it.
 pub(crate) fn keep(cx: &mut Context, contradiction: Contradiction) {
-    let row = schema::contradiction(contradiction.accused());
-    let stands = |it: &Contradiction| it.stands(&cx.charter, cx.now);
-    if !cx.ledger.get(None, &row).is_some_and(|kept| stands(&kept))
-        && stands(&contradiction)
+    // No one votes on a later time, and it may turn out to be a successor's, which voids the evidence.
+    let is_current =
+        contradiction.first.statement.time(&cx.charter) <= cx.clock + cx.charter.timing().horizon();
+    let place = schema::contradiction(contradiction.accused());
+    if is_current
+        && !cx.ledger.get(None, &place).is_some_and(|kept| convicts(cx, &kept))
+        && contradiction.stands(&cx.charter, cx.now)
         && contradiction.verify(&mut cx.verifier).is_ok()
     {
         cx.events.note(Event::ContradictionKept);
-        cx.ledger.write(vec![schema::put(row, &contradiction)]);
+        let key = key_in_seat(cx, &contradiction);
+        cx.ledger.write(vec![schema::put(place, &(contradiction, key))]);
         cx.ledger.flush();
     }
 }
 
+fn key_in_seat(cx: &Context, contradiction: &Contradiction) -> Option<PublicKey> {
+    cx.charter.at(cx.now).key_of(Party::Replica(contradiction.accused()))
+}
+
+/// Whether it is against the key that has the seat now, and still verifies however the chain has grown.
+fn convicts(cx: &Context, (contradiction, key): &Row) -> bool {
+    *key == key_in_seat(cx, contradiction) && contradiction.stands(&cx.charter, cx.now)
+}
+
+/// The evidence against the replicas that have their seats now.
 pub(crate) fn kept(cx: &Context) -> Vec<Contradiction> {
     let (from, before) =
         (schema::start(schema::CONTRADICTIONS), schema::end(schema::CONTRADICTIONS));
     let mut contradictions = Vec::new();
     cx.ledger.store().scan(None, &from, &before, &mut |_, row| {
-        contradictions.extend(cx.ledger.parse::<Contradiction>(row));
+        let row = cx.ledger.parse::<Row>(row).filter(|row| convicts(cx, row));
+        contradictions.extend(row.map(|(contradiction, _)| contradiction));
         ControlFlow::Continue(())
     });
     contradictions

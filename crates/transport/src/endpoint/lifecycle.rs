@@ -10,8 +10,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Token};
 
 use super::{Endpoint, Event, Timer};
-use crate::account::Account;
-use crate::bounds::{ENDPOINT_BYTES, MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
+use crate::bounds::{MEMBER_CONNECTIONS, REPLICA_CONNECTIONS};
 use crate::connection::{Connection, Stage};
 use crate::fault::Fault;
 use crate::frame::Frame;
@@ -158,25 +157,6 @@ impl Endpoint {
             self.close(oldest, Fault::Displaced);
         }
         Ok(Stage::Open(party))
-    }
-
-    /// Keeps many parties, each within its own bounds, from filling the memory between them. A
-    /// client is exempt: what it holds is its own requests, and the answers to them.
-    pub(super) fn shed_excess(&mut self) {
-        if !mem::take(&mut self.may_be_overfull) || self.is_client() {
-            return;
-        }
-        while self.accounts.iter().map(Account::held_bytes).sum::<usize>() > ENDPOINT_BYTES {
-            let held_bytes = |id: &&ConnectionId| {
-                let connection = &self.connections[**id];
-                connection.inbox.held_bytes() + connection.output_bytes()
-            };
-            let open = self.accounts.iter().filter(|account| !account.connections.is_empty());
-            let party = open.max_by_key(|account| account.held_bytes());
-            let fullest = party.and_then(|party| party.connections.iter().max_by_key(held_bytes));
-            let Some(fullest) = fullest else { return };
-            self.close(*fullest, Fault::Rejecting(Rejection::TooMuchUnderWay));
-        }
     }
 
     pub(super) fn close(&mut self, id: ConnectionId, fault: Fault) {

@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use ledgerline_protocol::{Address, Message, Party};
+use ledgerline_protocol::{Address, MemberId, Message, Party};
 
 use super::{Endpoint, Event};
 use crate::Rejection;
@@ -30,19 +30,19 @@ enum Turn {
 
 impl Endpoint {
     pub(super) fn read_fairly(&mut self) {
-        let mut member_share = LEAST_SHARE_BYTES;
-        self.take_turns(member_share);
-        while member_share < SHARE_BYTES && self.spent < POLL_BYTES && !self.readable.is_empty() {
-            member_share *= 2;
-            self.take_turns(member_share);
+        let mut crowd_share = LEAST_SHARE_BYTES;
+        self.take_turns(crowd_share);
+        while crowd_share < SHARE_BYTES && self.spent < POLL_BYTES && !self.readable.is_empty() {
+            crowd_share *= 2;
+            self.take_turns(crowd_share);
         }
-        self.member_share = self.member_share.max(member_share);
+        self.crowd_share = self.crowd_share.max(crowd_share);
     }
 
-    fn take_turns(&mut self, member_share: usize) {
+    fn take_turns(&mut self, crowd_share: usize) {
         let mut turns = mem::take(&mut self.readable);
         let mut cut_short = Vec::new();
-        turns.retain(|id| match self.take_turn(*id, member_share) {
+        turns.retain(|id| match self.take_turn(*id, crowd_share) {
             Ok(Turn::Missed) => true,
             Ok(Turn::CutShort) => {
                 cut_short.push(*id);
@@ -60,9 +60,9 @@ impl Endpoint {
         self.readable = turns;
     }
 
-    fn take_turn(&mut self, id: ConnectionId, member_share: usize) -> Result<Turn, Fault> {
+    fn take_turn(&mut self, id: ConnectionId, crowd_share: usize) -> Result<Turn, Fault> {
         let (mut turn, is_client) = (Turn::Missed, self.is_client());
-        while let Some(connection) = self.connections.get_mut(id) {
+        while let Some(connection) = self.connections.get(id) {
             let (party, held_before) = (connection.stage.party(), connection.inbox.held_bytes());
             let was_handshaking = connection.stream.is_handshaking();
             // What a replica sends between its handshake and its welcome must not hold up the others'.
@@ -70,11 +70,11 @@ impl Endpoint {
                 Stage::Dialling(replica) if !was_handshaking => Some(Party::Replica(replica)),
                 _ => party,
             };
-            let is_member = matches!(payer, Some(Party::Member(_)));
-            if is_member && self.spent > LONG_POLL_BYTES && held_before > LEAST_SHARE_BYTES {
+            let is_of_crowd = payer.is_some_and(|payer| !self.is_peer(payer));
+            if is_of_crowd && self.spent > LONG_POLL_BYTES && held_before > LEAST_SHARE_BYTES {
                 return Ok(turn);
             }
-            let share = if is_member { member_share } else { SHARE_BYTES };
+            let share = if is_of_crowd { crowd_share } else { SHARE_BYTES };
             let account = self.accounts.of(payer);
             if !account.may_read(self.round, share.saturating_sub(account.owed(self.offered))) {
                 return Ok(turn);
@@ -83,11 +83,14 @@ impl Endpoint {
 
             // Small messages cost several times their length, and a read must not go far beyond the share.
             let (most, mut charge) = (READ_BYTES.min(share / 8), 0);
+            let connection = self.connections.get_mut(id).expect("it was there just now");
             let read = connection.read(&mut self.scratch[..most], &mut self.frames, &mut charge);
-            let for_fields = mem::take(&mut connection.inbox.extra_fields) * FIELD_CHARGE_BYTES;
-            if is_member {
-                account.owe(self.offered, for_fields);
-                self.spent += charge + for_fields;
+            let extra = mem::take(&mut connection.inbox.extra_fields);
+            if is_of_crowd {
+                account.owe(self.offered, extra.of_the_crowd * FIELD_CHARGE_BYTES);
+                self.spent += charge + extra.of_the_crowd * FIELD_CHARGE_BYTES;
+            } else if payer.is_some() {
+                account.owe(self.offered, extra.of_a_peer * FIELD_CHARGE_BYTES);
             }
             let count = *read.as_ref().unwrap_or(&0);
             // Only the last step is dear. If each took a poll, a liar could buy one with a byte.
@@ -104,7 +107,9 @@ impl Endpoint {
                 && !connection.stream.is_handshaking()
                 && let Ok(sender) = self.credentials.identify(connection.stream.peer())
             {
-                self.accounts.of(Some(sender)).charge(self.round, charge);
+                let account = self.accounts.of(Some(sender));
+                account.charge(self.round, charge);
+                account.owe(self.offered, extra.of_the_crowd * FIELD_CHARGE_BYTES);
             }
             let account = self.accounts.of(party);
             account.input_bytes = account.input_bytes + connection.inbox.held_bytes() - held_before;
@@ -156,13 +161,16 @@ impl Endpoint {
         Ok(())
     }
 
+    /// A member that sends what is not its to send is told so, for its author has made a mistake. A
+    /// replica that does is lying, has paid for the message, and would only dial again.
     fn deliver(&mut self, id: ConnectionId, party: Party, message: Message) -> Result<(), Fault> {
-        let from = match (party, &message) {
-            (Party::Replica(replica), _) => Address::Replica(replica),
-            (Party::Member(member), Message::Request(_)) => {
-                Address::Member { member, connection: id }
-            }
-            (Party::Member(_), _) => return Err(Fault::Rejecting(Rejection::NotARequest)),
+        // Which member we are makes no difference.
+        let me = self.seat.map_or(Party::Member(MemberId(0)), Party::Replica);
+        let from = match (party, message.may_pass(party, me)) {
+            (Party::Replica(replica), true) => Address::Replica(replica),
+            (Party::Member(member), true) => Address::Member { member, connection: id },
+            (Party::Replica(_), false) => return Ok(()),
+            (Party::Member(_), false) => return Err(Fault::Rejecting(Rejection::NotARequest)),
         };
         self.events.push(Event::Message(from, message));
         Ok(())

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{
-    Address, Charter, ConsortiumId, MemberTerms, Message, ReplicaId, ReplicaTerms, Request, Seat,
-    SecretKey, ShardId, ShardTerms, Terms, encode,
+    Address, Charter, ConsortiumId, MemberTerms, Message, ReplicaId, ReplicaTerms, Reply, Request,
+    Seat, SecretKey, ShardId, ShardTerms, Terms, encode,
 };
 use ledgerline_transport::{Credentials, Endpoint, Event, Frame};
 use rustls::{ClientConnection, StreamOwned};
@@ -52,6 +52,11 @@ pub fn terms(address: &str) -> Terms {
 
 pub fn health(tag: u64) -> Message {
     Message::Request(Request::Health { tag })
+}
+
+/// The shortest of replies.
+pub fn parked(tag: u64) -> Message {
+    Message::Reply(Reply::Parked { tag })
 }
 
 pub fn framed(message: &Message) -> Vec<u8> {

@@ -3,7 +3,7 @@
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Contradiction, Peer, ReplicaId, Reply, Request, Statement, decode, encode,
+    Contradiction, Peer, ReplicaId, Reply, Request, Stamp, Statement, decode, encode,
 };
 use ledgerline_sim::{Setup, World, client, ms, raw};
 
@@ -63,6 +63,23 @@ fn two_acks_in_one_view_are_kept_and_two_in_different_views_are_not() {
     }
     assert_eq!(convicted_by(&mut world, a), [l]);
     assert_eq!(convicted_by(&mut world, b), []);
+}
+
+/// It would take the liar's one row, and be void as soon as a successor was named for that time.
+#[test]
+fn a_contradiction_about_next_year_does_not_keep_out_one_about_today() {
+    let mut world = World::new(Setup::default());
+    let [l, _, a, ..] = cast();
+    world.take_over(l);
+    let today = world.put(AUTHOR, KEY, "").header.stamp();
+    let next_year = Stamp { ts: today.ts + ms(365 * 86_400_000), ..today };
+    for (stamp, convicted) in [(next_year, &[][..]), (today, &[l])] {
+        let [first, second] =
+            [Commit, Abort].map(|decision| world.sign(l, Statement::Vote { stamp, decision }));
+        let lie = Contradiction::between(SHARD, &first, &second).unwrap();
+        world.send(l, a, Request::Accuse(Box::new(lie)));
+        assert_eq!(convicted_by(&mut world, a), convicted);
+    }
 }
 
 #[test]

@@ -271,7 +271,8 @@ fn prepare_with_most_fields(world: &mut World) -> Request {
         Request::Prepare { header, part: Arc::new(part), slow: false }
     };
     let fits = |it: &Request| decode::<Message>(&encode(&Message::Request(it.clone()))).is_ok();
-    (0..limits::FRAME_FIELDS / 3).rev().map(with_nets).find(fits).expect("one without nets fits")
+    let counts = Vec::from_iter(0..limits::FRAME_FIELDS / 3);
+    with_nets(counts.partition_point(|count| fits(&with_nets(*count))) - 1)
 }
 
 /// A vote's record has a few more fields than its request.

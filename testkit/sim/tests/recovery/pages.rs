@@ -113,6 +113,26 @@ fn a_copy_in_many_stretches_survives_a_forger_a_crash_and_changes_to_what_it_has
 }
 
 #[test]
+fn a_liar_cannot_have_a_peer_hold_a_query_with_keys_of_megabytes() {
+    let mut world = World::new(Setup::default());
+    let [l, a, ..] = cast();
+    world.corrupt(l);
+    world.run_for(ms(5_000));
+    let at = world.health(a).applied;
+    for (tag, key_bytes) in [(1, 256), (2, 2 << 20)] {
+        let query =
+            PageQuery { at, selection: Selection::Keys(vec!["k".repeat(key_bytes).into()]) };
+        world.send(l, a, Peer::WantPage { tag, query, full: false });
+    }
+    world.run_for(ms(20));
+    let refused = world.inbox(l).iter().filter_map(|packet| match packet.peer()? {
+        Peer::NoPage { tag } => Some(*tag),
+        _ => None,
+    });
+    assert!(refused.eq([2]));
+}
+
+#[test]
 fn a_liar_buys_no_verifications_with_a_page_that_no_one_vouches_for() {
     let mut world = World::new(Setup::default());
     let [l, r, a, ..] = cast();

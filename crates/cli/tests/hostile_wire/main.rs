@@ -1,13 +1,18 @@
-//! A running replica, given whatever bytes a stranger or a member cares to send.
+//! Running replicas and clients, given whatever bytes a stranger, a member or a liar cares to send.
 
+#[path = "../common/mod.rs"]
 mod common;
+
+mod evidence;
+mod long_paths;
+mod padded_health;
+mod unasked_lists;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
-use common::{PATIENCE, TestCluster, eventually, replica};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::limits::FRAME_BYTES;
 use ledgerline_protocol::{
@@ -18,6 +23,8 @@ use ledgerline_transport::{Credentials, Endpoint, Event, Frame, Inbox, Rejection
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustls::{ClientConnection, StreamOwned};
+
+use crate::common::{PATIENCE, TestCluster, eventually, replica};
 
 const HOSTILE: MemberId = MemberId(7);
 

@@ -1,0 +1,104 @@
+//! A liar that tries to fill a peer's memory with the Merkle paths of its acks.
+
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::{Duration, Instant, SystemTime};
+
+use ledgerline_client::{Error, Transaction};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{
+    Decision, Digest, Header, MemberId, Peer, ReplicaId, SecretKey, ShardId, Signer, Statement,
+    Timestamp,
+};
+use ledgerline_transport::Credentials;
+use rustls::StreamOwned;
+
+use crate::common::direct::Direct;
+use crate::common::{PATIENCE, TestCluster, replica};
+use crate::{Stream, framed};
+
+const HONEST: u16 = 5;
+
+/// What docs/protocol/stalls.md gives as the most that 102 hostile members can have a replica hold.
+const MOST_MIB: u64 = 888;
+
+fn dial(cluster: &TestCluster, key: &SecretKey, to: ReplicaId) -> Stream {
+    let socket = TcpStream::connect(&cluster.charter().replica(to).address).unwrap();
+    socket.set_write_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_nodelay(true).unwrap();
+    let credentials = Credentials::new(cluster.charter().clone(), key).unwrap();
+    StreamOwned::new(credentials.dial(to).unwrap(), socket)
+}
+
+fn peak_mib(cluster: &TestCluster, replica: ReplicaId) -> u64 {
+    cluster.usage(replica).unwrap().peak_rss_bytes >> 20
+}
+
+fn soon() -> Timestamp {
+    Timestamp::from(SystemTime::now()) + Duration::from_millis(450)
+}
+
+/// Replica 0-5 sends 0-0 so many acks, at least so far apart, for made-up transactions of `shard`.
+/// Each has a Merkle path of 10 MB.
+fn send_long_acks(cluster: &TestCluster, shard: ShardId, count: u32, apart: Duration) {
+    let (charter, liar) = (cluster.charter(), replica(0, 5));
+    let signer = Signer::new(charter.consortium(), liar, cluster.replica_key(liar));
+    let connect = || dial(cluster, cluster.replica_key(liar), replica(0, 0));
+    let (mut stream, began) = (connect(), Instant::now());
+    for number in 0..count {
+        std::thread::sleep((apart * number).saturating_sub(began.elapsed()));
+        let (ts, parts) = (soon(), vec![(shard, Digest::default())]);
+        let header = Header::new(charter.name_at(ts), MemberId(0), ts, parts, Digest([1; 32]));
+        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Decision::Abort };
+        let mut signed = signer.sign_one(ack);
+        signed.signature.path.siblings = vec![Digest([1; 32]); 320_000];
+        if stream.write_all(&framed(Peer::Ack { header, signed })).is_err() {
+            stream = connect();
+        }
+    }
+    println!("{count} acks for shard {} took {:?}", shard.0, began.elapsed());
+}
+
+/// An ack is kept unverified until its epoch is applied.
+#[test]
+#[ignore = "it sends gigabytes"]
+fn a_liar_cannot_fill_a_peers_memory_with_the_paths_of_its_acks() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.kill(replica(0, 5)).unwrap();
+    // The control names a shard that is not there, so its acks are decoded and dropped.
+    for (name, shard) in [("control", ShardId(1)), ("attack", ShardId(0))] {
+        send_long_acks(&cluster, shard, 300, Duration::ZERO);
+        let peak = peak_mib(&cluster, replica(0, 0));
+        println!("{name}: a peak of {peak} MiB");
+        assert!(peak < MOST_MIB, "{name}: the replica grew to {peak} MiB");
+    }
+}
+
+/// Each counts for 1 KiB towards spilling, so while seals are held up they would all be kept.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it sends gigabytes"]
+async fn a_liar_cannot_fill_a_peers_memory_slowly_while_seals_are_held_up() {
+    let mut cluster = TestCluster::start(&Plan::new(2, 8));
+    cluster.kill(replica(0, 5)).unwrap();
+    let apart = Duration::from_millis(125);
+    send_long_acks(&cluster, ShardId(0), 80, apart);
+    let peak = peak_mib(&cluster, replica(0, 0));
+    println!("control: a peak of {peak} MiB");
+    assert!(peak < MOST_MIB, "control: the replica grew to {peak} MiB");
+
+    // The other shard goes down with one transaction in flight.
+    let work = |transaction: Transaction| async move {
+        ["rec/r0/g/x", "rec/r1/g/x"].into_iter().for_each(|key| transaction.put(key, ""));
+        Ok::<_, Error>(())
+    };
+    let (author, mut direct) = (cluster.client(HONEST).await, Direct::connect(&cluster, HONEST));
+    cluster.kill_together(&Vec::from_iter(ShardId(1).replicas())).unwrap();
+    let submission = author.draft(work).await.unwrap().1;
+    direct.prepare_at(&submission, |it| it.shard == ShardId(0) && it != replica(0, 5));
+
+    send_long_acks(&cluster, ShardId(0), 240, apart);
+    let peak = peak_mib(&cluster, replica(0, 0));
+    println!("attack: a peak of {peak} MiB");
+    assert!(peak < MOST_MIB, "attack: the replica grew to {peak} MiB");
+}
