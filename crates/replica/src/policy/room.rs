@@ -54,7 +54,8 @@ impl<const SHARED_BYTES: usize> Room<SHARED_BYTES> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_protocol::limits::VALUE_BYTES;
+    use ledgerline_protocol::limits::{PART_KEYS, VALUE_BYTES};
+    use ledgerline_protocol::{Contents, Key};
 
     use super::*;
     use crate::policy::limits::SHARED_ROOM_BYTES;
@@ -67,6 +68,14 @@ mod tests {
             }
         }
         room.by_member[&member]
+    }
+
+    #[test]
+    fn shared_facts_weigh_no_less_than_they_take_in_memory() {
+        let copies = vec![(Key::from(""), None); PART_KEYS];
+        let in_memory = size_of_val(&copies[..]);
+        let shared = Shared { copies, ..Shared::default() };
+        assert!(weight(Some(&Part::new(Contents { shared, ..Contents::default() }))) >= in_memory);
     }
 
     #[test]
