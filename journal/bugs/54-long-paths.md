@@ -1,0 +1,15 @@
+# 54. One liar made its peers hold memory without bound
+
+**How it showed.** A liar sent acks for made-up transactions, each with a Merkle path of 10 MB. Its peer grew to 1,741 MiB in 8 s.
+While seals were held up nothing was freed, and it reached 2,818 MiB in 30 s at 80 MB/s.
+
+**Cause.** Acks and confirmations are kept whole and unverified until they are needed, and nothing limited a path's length.
+The client had such a check, and the replica did not.
+
+**Fix.** A path of over 32 siblings is not decoded, [like any list over its limit](53-unasked-replies.md), so the client's own
+check has gone. The peaks are now 69 and 67 MiB. A peer's query for a page was held in the same way, with keys as long as a
+frame, and is now refused if it is larger than a page.
+
+**Test.** `a_liars_long_path_or_long_list_of_awaited_replicas_is_not_decoded`, and
+`a_liar_cannot_have_a_peer_hold_a_query_with_keys_of_megabytes`. The two in `cli/tests/hostile_wire/long_paths.rs` send the
+gigabytes to a real replica.
