@@ -1,19 +1,19 @@
 //! `ledgerline backup`: taking, checking and restoring copies of a replica's store.
 
-use std::io::{self, BufWriter, Write};
+mod export;
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
-use ledgerline_gateway::json::Contents;
-use ledgerline_protocol::{Charter, Entry, ReplicaId, Report, Verifier};
+use anyhow::{Context, ensure};
+use ledgerline_protocol::{Charter, ReplicaId, Report, Timestamp, Verifier};
 use ledgerline_replica::{Checked, Compared, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
-use serde_json::json;
 
 use crate::charter::time;
-use crate::shell::output::{ascii_json, say};
+use crate::shell::output::say;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -25,6 +25,9 @@ pub enum Arguments {
         /// Where this replica's backups are kept. Each gets a folder in it, named for its epoch.
         #[arg(long, value_name = "DIR")]
         to: PathBuf,
+        /// Fail, though the backup is kept, if the replica's newest seal is older than this.
+        #[arg(long, value_name = "TIME", default_value = "5m", value_parser = humantime::parse_duration)]
+        max_age: Duration,
     },
     /// Read a backup through, and check it against the seals.
     Check {
@@ -42,6 +45,8 @@ pub enum Arguments {
         /// One backup, or a folder of them for its newest.
         backup: PathBuf,
     },
+    /// Export a stopped replica's data folder, with what it has saved since its newest seal.
+    Salvage(export::Salvaging),
     /// Make a data folder from a backup. A replica started on it catches up from its peers.
     Restore {
         /// One backup, or a folder of them for its newest.
@@ -57,18 +62,7 @@ pub enum Arguments {
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments {
-        Arguments::Take { data, to } => {
-            let (backup, Transfer { copied_bytes, shared_bytes }) = Backup::take(&data, &to)?;
-            let Report { shard, epoch, .. } = backup.contents()?.report();
-            say(format!(
-                "Backed up shard {} at epoch {epoch} to {}.",
-                shard.0,
-                backup.path().display()
-            ))?;
-            say(format!(
-                "Copied {copied_bytes} bytes, and shared {shared_bytes} with the last backup."
-            ))?;
-        }
+        Arguments::Take { data, to, max_age } => take(&data, &to, max_age)?,
         Arguments::Check { backup, charter, against } => {
             let charter = Arc::new(read_charter(charter)?);
             let copy = check(&backup, &charter)?;
@@ -79,7 +73,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             let Compared { same, changed } = copy.compare(&check(&other, &charter)?, &charter)?;
             say(format!("The two agree on {same} keys, and {changed} have changed between them."))?;
         }
-        Arguments::Export { backup } => export(&Backup::open(&backup)?.contents()?)?,
+        Arguments::Export { backup } => export::export(&backup)?,
+        Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
         Arguments::Restore { backup, data, peer } => {
             let backup = Backup::open(&backup)?;
             let owner = backup.restore(&data, peer)?;
@@ -91,6 +86,26 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// A replica that is down, or whose seals have stopped, would give the same backup day after day.
+fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
+    let began = Timestamp::from(SystemTime::now());
+    let (backup, Transfer { copied_bytes, shared_bytes }) = Backup::take(data, series)?;
+    let copy = backup.contents()?;
+    let (Report { shard, epoch, .. }, path) = (copy.report(), backup.path().display());
+    let age = began.since(copy.as_of());
+    ensure!(
+        age <= max_age,
+        "{path} has nothing since {}, which is {} s ago. Is the replica running, and its shard sealing?",
+        time(copy.as_of()),
+        age.as_secs()
+    );
+    say(format!("Backed up shard {} at epoch {epoch} to {path}.", shard.0))?;
+    say(format!("It has all that was saved before {}.", time(copy.as_of())))?;
+    Ok(say(format!(
+        "Copied {copied_bytes} bytes, and shared {shared_bytes} with the last backup."
+    ))?)
 }
 
 fn check(path: &Path, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
@@ -108,22 +123,4 @@ fn check(path: &Path, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<Rocks
         "  Of {keys} keys, {keys_under_seals} were last written under them, and {keys_after_seals} since."
     ))?;
     Ok(copy)
-}
-
-/// Records have the form that `ledgerline import` takes. A total is text, since it has 128 bits.
-fn export(copy: &SealedCopy<RocksStore>) -> anyhow::Result<()> {
-    let mut out = BufWriter::new(io::stdout().lock());
-    copy.visit_entries(|key, entry| {
-        let line = match entry {
-            Entry::Record { value, .. } => {
-                json!({ "key": key.as_str(), "value": Contents::from(&value) })
-            }
-            Entry::Counter { total, .. } => {
-                json!({ "key": key.as_str(), "total": total.to_string() })
-            }
-            Entry::Absent => return Ok(()),
-        };
-        anyhow::Ok(writeln!(out, "{}", ascii_json(&line))?)
-    })?;
-    Ok(out.flush()?)
 }

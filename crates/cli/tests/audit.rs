@@ -103,6 +103,7 @@ fn cheat(
         listen: None,
         monitor: None,
         read_log: None,
+        cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
         waive_fence_before: None,
     };
     let is_stopped = Arc::<AtomicBool>::default();

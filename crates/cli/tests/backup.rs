@@ -156,6 +156,45 @@ fn a_backup_goes_only_where_its_owners_data_belongs() {
     assert!(cluster.last_words(other).contains("belongs to replica s1-1"));
 }
 
+#[test]
+fn a_backup_is_private_although_the_folder_for_backups_was_there_before() {
+    let (mut cluster, owner) = (TestCluster::create(&Plan::default()), replica(0, 0));
+    let (series, data) = (series(&cluster, owner), cluster.data_dir(owner));
+    for folder in [&series, &data] {
+        fs::create_dir_all(folder).unwrap();
+        fs::set_permissions(folder, fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    cluster.start(common::BINARY).unwrap();
+    cluster.wait_until_sealed();
+    for folder in [take(&cluster, owner).path, data.join("store"), data.join("log"), data] {
+        let mode = fs::metadata(&folder).unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, 0o700, "{folder:?}");
+    }
+}
+
+#[test]
+fn a_backup_of_a_store_that_has_stopped_moving_is_no_success() {
+    let (mut cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    take(&cluster, owner);
+    cluster.kill(owner).unwrap();
+    let (data, series) = (cluster.data_dir(owner), series(&cluster, owner));
+    let words = ["backup", "take", "--data", text(&data), "--to", text(&series)];
+    // Even the newest seal is 2 s old.
+    let taken = ledgerline(words.iter().chain(&["--max-age", "1s"]));
+    assert_fails_with(&taken, "has nothing since");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_busy_replicas_backup_is_exactly_the_state_at_its_seal() {
+    let (cluster, load) = start(&Plan::default()).await;
+    for replica in cluster.replicas() {
+        let said = printed_by(&check(&cluster, &take(&cluster, replica).path, &[]));
+        assert!(said.contains("and 0 since"), "{said}");
+    }
+    load.stop().await;
+}
+
 /// Makes a store look as it does just before its newest epoch is marked as applied.
 fn leave_the_last_epoch_unfinished(store: &Path) {
     let mut seals = Vec::new();
@@ -222,6 +261,7 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     }
     let said = printed_by(&altered(&leave_the_last_epoch_unfinished));
     assert!(!said.contains("and 0 since"), "{said}");
+    assert_fails_with(&ledgerline(["backup", "export", text(&copy)]), "part of the epoch after");
     printed_by(&check(&cluster, &copy, &against));
     printed_by(&check(&cluster, &copy, &["--against", text(&ours.path)]));
 

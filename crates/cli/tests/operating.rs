@@ -11,23 +11,32 @@ use common::{BINARY, TestCluster, assert_fails_with, files_in, ledgerline, print
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{MemberId, Proposal, Terms};
 
-const GUIDE: &str = "docs/operating.md";
-
-/// It founds a consortium of its own, so it needs only ports, which an idle cluster reserves.
-#[test]
-fn the_guide_works_and_no_secret_leaves_its_file() {
-    let (idle, folder) = (TestCluster::create(&Plan::new(2, 8)), tempfile::tempdir().unwrap());
+/// A page founds a consortium of its own, so it needs only ports, which an idle cluster reserves.
+/// Returns all that its commands printed.
+fn follow(page: &str, folder: &Path) -> String {
+    let idle = TestCluster::create(&Plan::new(2, 8));
     let lean = Path::new(BINARY).with_file_name("ledgerline-replica");
     assert!(
         lean.exists(),
         "the guide runs {lean:?}, which is in another package: run `make build`"
     );
-    let mut guide = read_document(GUIDE);
+    let mut guide = read_document(page);
     for (port, replica) in (7001..).zip(idle.replicas()) {
         let free = &idle.charter().replica(replica).address;
         guide = guide.replace(&format!("127.0.0.1:{port}"), free);
     }
-    let printed = check_text(GUIDE, &guide, folder.path(), &[]);
+    check_text(page, &guide, folder, &[])
+}
+
+#[test]
+fn harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two() {
+    follow("docs/lost-shard.md", tempfile::tempdir().unwrap().path());
+}
+
+#[test]
+fn the_guide_works_and_no_secret_leaves_its_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let printed = follow("docs/operating.md", folder.path());
 
     let is_key = |file: &PathBuf| file.extension() == Some("key".as_ref());
     let (keys, others): (Vec<_>, Vec<_>) = files_in(folder.path()).into_iter().partition(is_key);

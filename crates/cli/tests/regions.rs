@@ -100,6 +100,7 @@ impl Tapped {
             listen: None,
             monitor: None,
             read_log: None,
+            cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
             waive_fence_before: None,
         };
         let findings = Arc::<Findings>::default();

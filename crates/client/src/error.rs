@@ -92,6 +92,9 @@ pub enum Outage {
     /// Snapshots, receipts and feeds wait for seals. Transactions do not.
     #[error("shard {} has sealed nothing for {} s", shard.0, age.as_secs())]
     SealsStopped { shard: ShardId, age: Duration },
+    /// Its replicas were started with clocks that were ahead. Only [`Client::status`](crate::Client::status) says this.
+    #[error("shard {} has closed the next {} s, since its clocks were ahead", shard.0, by.as_secs())]
+    ClosedAhead { shard: ShardId, by: Duration },
     #[error("{0}")]
     Refused(Refusal),
     /// Most likely, the replicas have another charter than this client.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use ledgerline_protocol::quorum::{FAULTS, OVERLAP, VOUCH};
 use ledgerline_protocol::{
-    Contradiction, Epoch, Header, Health, Phase, ReplicaId, ShardId, Stamp, Stranded, Tally,
-    Timestamp, Verifier,
+    Charter, Contradiction, Epoch, Header, Health, Phase, ReplicaId, ShardId, Stamp, Stranded,
+    Tally, Timestamp, Verifier,
 };
 
 use crate::driver::now;
@@ -28,7 +28,7 @@ pub struct ShardStatus {
     pub sealed: Option<Epoch>,
     /// How long ago that epoch ended. With the default timing, 2 to 3 seconds is healthy.
     pub seal_lag: Option<Duration>,
-    /// [`Outage::SealsStopped`], if they have.
+    /// [`Outage::SealsStopped`] or [`Outage::ClosedAhead`], if its seals have stopped.
     pub stoppage: Option<Outage>,
     /// The oldest few transactions that hold up the seals, and whom each waits for, on the word of 2.
     pub stranded: Vec<Stranded>,
@@ -107,11 +107,21 @@ impl Client {
             let sealed = vouched_epoch(&replicas);
             let seal_lag = sealed.map(|epoch| asked.since(self.charter().end_of(epoch)));
             let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
+            let stoppage = closed_ahead(self.charter(), shard, &replicas).or(stoppage);
             let stranded = vouched_stranded(&replicas);
             ShardStatus { shard, replicas, sealed, seal_lag, stoppage, stranded }
         };
         ClusterStatus { shards: self.charter().shards().map(summarize).collect() }
     }
+}
+
+/// Whether half of a shard's replicas have closed a time that their own clocks have yet to reach.
+fn closed_ahead(charter: &Charter, shard: ShardId, replicas: &[ReplicaStatus]) -> Option<Outage> {
+    let healths = replicas.iter().filter_map(|replica| replica.health.as_ref());
+    let mut leads = Vec::from_iter(healths.map(|it| charter.end_of(it.closed).since(it.clock)));
+    leads.sort_unstable();
+    let by = *leads.iter().nth_back(VOUCH).filter(|by| **by > charter.timing().epoch())?;
+    Some(Outage::ClosedAhead { shard, by })
 }
 
 /// An honest replica keeps only evidence that holds, so an accuser is heard until its first forgery.

@@ -44,7 +44,7 @@ pub use token::{Token, TokenError};
 pub mod json {
     pub use crate::commit::{Saved, Write};
     pub use crate::feed::Changed;
-    pub use crate::forms::{Base64, Contents, date, version};
+    pub use crate::forms::{Base64, Contents, Whole, date, version};
     pub use crate::proofs::{Outcome, Verdict};
     pub use crate::reads::Item;
     pub use crate::status::{Lie, Status};

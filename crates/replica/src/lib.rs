@@ -47,4 +47,4 @@ pub use io::{
 };
 pub use node::{Recovery, Replica};
 pub use read::Disclosure;
-pub use sync::{Checked, Compared, Flaw, SealedCopy};
+pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};

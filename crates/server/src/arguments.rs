@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::ensure;
+use ledgerline_storage::DEFAULT_CACHE_BYTES;
 use ledgerline_transport::{read_charter, read_key};
 
 use crate::Config;
@@ -36,6 +37,10 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     read_log: Option<PathBuf>,
 
+    /// The most that the store's cache grows to. It wants 64 MiB, and 2 bytes for each key.
+    #[arg(long, value_name = "MIB", default_value_t = (DEFAULT_CACHE_BYTES >> 20) as u32)]
+    cache_mib: u32,
+
     /// Help to decide transactions although their votes may have been on a disk that was found lost
     /// before this UTC time. Safe for one replica of a shard, if no other lies: see docs/operating.md.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
@@ -53,6 +58,7 @@ impl Arguments {
             listen: self.listen,
             monitor: self.monitor,
             read_log: self.read_log,
+            cache_bytes: (self.cache_mib as usize) << 20,
             waive_fence_before: self.waive_fence_before.map(Into::into),
         })
     }

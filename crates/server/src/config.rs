@@ -17,6 +17,8 @@ pub struct Config {
     pub monitor: Option<String>,
     /// A file to append to who read what.
     pub read_log: Option<PathBuf>,
+    /// The most that the store's cache grows to.
+    pub cache_bytes: usize,
     /// The way out for a shard whose seals two lost disks have stopped. See `docs/operating.md`.
     pub waive_fence_before: Option<Timestamp>,
 }

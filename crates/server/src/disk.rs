@@ -69,11 +69,12 @@ impl Disk {
     }
 
     /// Opens the store, or an empty one in its place if it is damaged.
-    pub fn open_store(&self) -> Result<RocksStore, ServerError> {
-        match RocksStore::open(self.0.store()) {
+    pub fn open_store(&self, cache_bytes: usize) -> Result<RocksStore, ServerError> {
+        let open = || RocksStore::open_with_cache(self.0.store(), cache_bytes);
+        match open() {
             Err(StoreError::Damaged(damage)) => {
                 self.discard_store(&damage)?;
-                RocksStore::open(self.0.store()).map_err(ServerError::Store)
+                open().map_err(ServerError::Store)
             }
             opened => opened.map_err(ServerError::Store),
         }

@@ -75,8 +75,9 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
+    let (load, clock) = (Load::new(), Clock::default());
     let mut server =
-        Server { config, mac_keys, disk, metrics, read_log, stop, cadence, load: Load::new() };
+        Server { config, mac_keys, disk, metrics, read_log, stop, cadence, load, clock };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -100,6 +101,8 @@ struct Server {
     stop: StopSignal,
     cadence: Cadence,
     load: Load,
+    /// As the last life left it.
+    clock: Clock,
 }
 
 /// What lasts from one start of the replica to the next.
@@ -136,22 +139,24 @@ impl Server {
     fn serve(&mut self, network: &mut Network<impl Intercept>) -> Result<Ending, ServerError> {
         let (mut life, mut log) = self.recover()?;
         self.log_reads(life.clock.now(), &mut life.replica);
-        loop {
+        let ending = loop {
             match self.round(network, &mut log, &mut life) {
                 Ok(None) => {}
-                Ok(Some(ending)) => return Ok(ending),
+                Ok(Some(ending)) => break ending,
                 Err(ServerError::Store(StoreError::Damaged(damage))) => {
-                    return Ok(Ending::StoreDamaged(damage));
+                    break Ending::StoreDamaged(damage);
                 }
                 Err(error) => return Err(error),
             }
-        }
+        };
+        self.clock = life.clock;
+        Ok(ending)
     }
 
     fn recover(&self) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
-        let mut recovery =
-            Recovery::new(self.mac_keys.clone(), verifier, self.disk.open_store()?, rand::random());
+        let store = self.disk.open_store(self.config.cache_bytes)?;
+        let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
         if let Some(time) = self.config.waive_fence_before {
             tracing::warn!("its fence is waived: take the flag away once the seals have resumed");
             recovery.waive_fence_before(time);
@@ -160,7 +165,7 @@ impl Server {
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =
-            (self.metrics.as_ref().map(|it| it.syncs.clone()), Clock::default());
+            (self.metrics.as_ref().map(|it| it.syncs.clone()), self.clock.restarted());
         let life = Life { replica: recovery.start(clock.now()), clock, phase: None };
         Ok((life, LogStage { log, signer, syncs }))
     }
@@ -254,6 +259,7 @@ impl Server {
 
     fn step(&mut self, life: &mut Life, now: Timestamp) -> Result<Effects, ServerError> {
         let effects = life.replica.step(now).map_err(ServerError::Store)?;
+        life.clock.weigh_leap(life.replica.peers_time(), life.replica.closed_until());
         self.keep_charter(life.replica.charter())?;
         self.log_reads(now, &mut life.replica);
         Ok(effects)

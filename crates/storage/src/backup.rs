@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use ledgerline_protocol::{Epoch, ReplicaId, Report};
 use ledgerline_replica::{Flaw, Log, SealedCopy, stale_record};
 
-use crate::{DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
+use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
 /// For a replica that has yet to flush its store, which it does about every 10 seconds, or to catch up.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -33,8 +33,10 @@ pub enum BackupError {
     File(PathBuf, io::Error),
     #[error("another backup of {0} is under way")]
     Busy(PathBuf),
-    #[error("the store has no seal, or is catching up. Is its replica serving?")]
+    #[error("the store was not at a seal for two minutes. Is its replica serving?")]
     NeverAtSeal,
+    #[error("the vote log in {0} is damaged")]
+    DamagedLog(PathBuf),
     #[error("{0} holds no backup")]
     Missing(PathBuf),
     #[error("{0} is not empty. Restore into a new folder")]
@@ -49,7 +51,7 @@ fn at(path: &Path) -> impl Fn(io::Error) -> BackupError {
     move |error| BackupError::File(path.to_owned(), error)
 }
 
-/// A store as it was at one moment. Each is whole by itself, and can be deleted without the others.
+/// A store as it was at one seal. Each is whole by itself, and can be deleted without the others.
 pub struct Backup(DataFolder);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -108,8 +110,31 @@ impl Backup {
         self.0.path()
     }
 
+    pub fn owner(&self) -> Result<Owner> {
+        Ok(self.0.owner()?)
+    }
+
     pub fn contents(&self) -> Result<SealedCopy<RocksStore>> {
         Ok(open_copy(&self.0.store())?)
+    }
+
+    /// Reads the vote log, which is there if this is a stopped replica's own folder.
+    pub fn replay_log(
+        &self,
+        mut replay: impl FnMut(&[u8]) -> std::result::Result<(), Flaw>,
+    ) -> Result<()> {
+        let (log, mut replayed) = (self.0.log(), Ok(()));
+        fs::metadata(&log).map_err(at(&log))?;
+        let _stopped = DataFolder::lock(self.path(), self.0.owner()?)?;
+        let each = |record: &[u8]| {
+            if replayed.is_ok() {
+                replayed = replay(record);
+            }
+        };
+        match VoteLog::open(&log, each).map_err(at(&log))? {
+            (_, Condition::Intact) => Ok(replayed?),
+            (_, Condition::Damaged) => Err(BackupError::DamagedLog(log)),
+        }
     }
 
     /// Makes a replica's folder that knows itself stale. With an empty log instead, six restored
@@ -183,8 +208,9 @@ fn freeze_at_seal(store: &Path, frozen: &Path) -> Result<Report> {
     while Instant::now() < deadline {
         match freeze(store, frozen) {
             Ok(true) => match open_copy(frozen) {
-                Err(Flaw::BetweenSeals) => {}
-                copy => return Ok(copy?.report()),
+                Ok(copy) if copy.is_at_seal() => return Ok(copy.report()),
+                Ok(_) | Err(Flaw::BetweenSeals) => {}
+                Err(flaw) => return Err(flaw.into()),
             },
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(at(store)(error)),
             Ok(false) | Err(_) => {}

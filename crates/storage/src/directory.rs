@@ -1,19 +1,30 @@
 //! Making names durable. Syncing a file does not sync the entry that leads to it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub fn sync(directory: &Path) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Creates a directory and those above it, so that a power loss cannot take them away again.
+/// Creates a directory that no other user can look into, or makes one so. All that we keep is private.
 pub fn create(directory: &Path) -> io::Result<()> {
+    create_durably(directory)?;
+    match fs::set_permissions(directory, Permissions::from_mode(0o700)) {
+        // A volume may be another user's, and lent to us. The folders that we make in it are our own.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        result => result,
+    }
+}
+
+/// With those above it, so that a power loss cannot take them away again.
+fn create_durably(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
     let Some(parent) = directory.parent() else { return Ok(()) };
     if !parent.is_dir() {
-        create(parent)?;
+        create_durably(parent)?;
     }
     fs::create_dir_all(&directory)?;
     // Even if it was there: whoever made it may have been killed before this line.

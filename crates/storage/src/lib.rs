@@ -15,4 +15,4 @@ pub use data_folder::{DataFolder, FolderError, Owner};
 pub use directory::replace_file;
 pub use log::{Condition, VoteLog};
 #[cfg(feature = "store")]
-pub use store::RocksStore;
+pub use store::{DEFAULT_CACHE_BYTES, RocksStore};

@@ -9,7 +9,9 @@ mod batch;
 mod fetching;
 mod flusher;
 mod key_filter;
+mod manifest;
 mod options;
+mod pause;
 mod readers;
 mod upkeep;
 mod warmth;
@@ -30,14 +32,19 @@ use crate::directory;
 use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
 use fetching::Fetching;
-use flusher::Flusher;
+use flusher::{Flusher, Occasion};
+use pause::Pause;
 use readers::Readers;
+pub use upkeep::DEFAULT_CACHE_BYTES;
 use upkeep::Upkeep;
 use warmth::Warmth;
 
 /// A value that was replaced or deleted is in none of the store's files after this long, counted from
 /// when the last snapshot that has it is let go, and provided that the store is being written to.
 const REMOVAL: Duration = Duration::from_hours(28 * 24);
+
+/// How long a regular flush waits for a seal. The writer may be an epoch and a half behind the replica.
+const SEAL_PATIENCE: Duration = Duration::from_secs(4);
 
 /// How many threads fetch a tick's rows at most, and how many keys make it worth waking another.
 /// From a disk they mostly wait, so that is the depth of its queue. From memory they only compute.
@@ -51,6 +58,7 @@ const BACKGROUND_READERS: usize = 6;
 struct Database {
     rocks: DB,
     backlog: Backlog,
+    pause: Pause,
     failure: OnceLock<StoreError>,
     /// For reading the newest state, kept so that each read need not allocate its own.
     of_newest: ReadOptions,
@@ -172,7 +180,15 @@ pub struct RocksStore {
 impl RocksStore {
     /// Opens the store in `directory`, or creates an empty one.
     pub fn open(directory: impl AsRef<Path>) -> Result<RocksStore, StoreError> {
-        RocksStore::open_with_removal(directory, REMOVAL)
+        RocksStore::open_with_cache(directory, DEFAULT_CACHE_BYTES)
+    }
+
+    /// The same, with another bound on its cache, which grows with the number of keys.
+    pub fn open_with_cache(
+        directory: impl AsRef<Path>,
+        most_bytes: usize,
+    ) -> Result<RocksStore, StoreError> {
+        RocksStore::open_with(directory.as_ref(), REMOVAL, most_bytes)
     }
 
     /// The same, with another bound than 28 days on how long a dead value stays on the disk.
@@ -180,18 +196,28 @@ impl RocksStore {
         directory: impl AsRef<Path>,
         removal: Duration,
     ) -> Result<RocksStore, StoreError> {
-        directory::create(directory.as_ref()).map_err(failed)?;
+        RocksStore::open_with(directory.as_ref(), removal, DEFAULT_CACHE_BYTES)
+    }
+
+    fn open_with(
+        directory: &Path,
+        removal: Duration,
+        cache_bytes: usize,
+    ) -> Result<RocksStore, StoreError> {
+        directory::create(directory).map_err(failed)?;
+        manifest::check(directory)?;
         let (options, cache) = options::options(removal);
         let rocks = DB::open(&options, directory).map_err(classify)?;
-        RocksStore::new(rocks, Upkeep::new(cache, removal))
+        RocksStore::new(rocks, Upkeep::new(cache, cache_bytes, removal))
     }
 
     /// Opens a store that nothing is writing to, and leaves its files as they are.
     pub(crate) fn open_read_only(directory: &Path) -> Result<RocksStore, StoreError> {
+        manifest::check(directory)?;
         let (mut options, cache) = options::options(REMOVAL);
         options.create_if_missing(false);
         let rocks = DB::open_for_read_only(&options, directory, false).map_err(classify)?;
-        RocksStore::new(rocks, Upkeep::new(cache, REMOVAL))
+        RocksStore::new(rocks, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL))
     }
 
     fn new(rocks: DB, upkeep: Upkeep) -> Result<RocksStore, StoreError> {
@@ -202,12 +228,17 @@ impl RocksStore {
 
     fn without_writer(rocks: DB, mut upkeep: Upkeep) -> Result<RocksStore, StoreError> {
         upkeep.size_cache(&rocks).map_err(classify)?;
-        let (backlog, failure, of_newest, warmth) = Default::default();
-        let database = Arc::new(Database { rocks, backlog, failure, of_newest, warmth });
+        let (backlog, pause, failure, of_newest, warmth) = Default::default();
+        let database = Arc::new(Database { rocks, backlog, pause, failure, of_newest, warmth });
         let shared = Arc::clone(&database);
-        let flush = move || {
+        let flush = move |occasion| {
             shared.backlog.wait();
-            shared.attempt(|rocks| upkeep.tend(rocks).and_then(|()| rocks.flush())).is_some()
+            let patience = match occasion {
+                Occasion::Regular => SEAL_PATIENCE,
+                Occasion::Requested => Duration::ZERO,
+            };
+            shared.attempt(|rocks| upkeep.tend(rocks)).is_some()
+                && shared.pause.at_next_seal(patience, || shared.attempt(DB::flush)).is_some()
         };
         Ok(RocksStore {
             database,
@@ -224,6 +255,7 @@ impl RocksStore {
         let (database, options) = (Arc::clone(&self.database), options::write_options());
         let work = move || {
             database.backlog.drain(|run| {
+                database.pause.sit_out();
                 database.attempt(|rocks| rocks.write_opt(batch::for_rocks(run), &options));
             });
         };
@@ -251,6 +283,7 @@ impl RocksStore {
 impl Drop for RocksStore {
     /// Waits for the writer, so that the store is closed and can be opened again at once.
     fn drop(&mut self) {
+        self.database.pause.close();
         self.database.backlog.close();
         let _ = self.writer.take().map(JoinHandle::join);
     }
@@ -311,6 +344,7 @@ impl Store for RocksStore {
         self.pins.insert(epoch, Arc::clone(&pin));
         self.database.backlog.when_written(Box::new(move || {
             *pin.lock().unwrap_or_else(PoisonError::into_inner) = View::new(&database, Vec::new());
+            database.pause.reach_seal();
         }));
         self.flusher.pin(epoch);
     }
@@ -321,6 +355,7 @@ impl Store for RocksStore {
 
     fn flush(&mut self) {
         self.flusher.request();
+        self.database.pause.hurry();
     }
 
     fn durable(&self) -> Option<Epoch> {

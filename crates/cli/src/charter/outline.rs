@@ -32,10 +32,33 @@ struct Outline {
     /// Credit limits for Harbor's accounts, in cents, by role or by name. They override its own.
     #[serde(default)]
     credit: BTreeMap<String, u64>,
+    /// Whether the tables are [open for loading](open_for_loading), in place of their rules.
+    #[serde(default)]
+    loading: bool,
     #[serde(default)]
     tables: Vec<TableTerms>,
     members: Vec<Member>,
     shards: Vec<Shard>,
+}
+
+/// The role of the member that loads what was saved from another consortium.
+const LOADER: &str = "loader";
+
+/// Rules allow steps, and an export has only where they led. So a table is loaded without them, and
+/// only by the loader. Its layout stays, so that an amendment can put the rules in force.
+fn open_for_loading(table: &mut TableTerms) {
+    (table.delete, table.transfer) = (None, None);
+    (table.consults, table.changes, table.rules, table.create) = Default::default();
+    // The rows of an index follow from the record that a write replaces.
+    table.look_up.push(LOADER.into());
+    if table.credit.is_empty() {
+        table.write = vec![LOADER.into()];
+    } else {
+        // Only its owner may take an account into debt, so the loader needs one of its own.
+        let owner = table.write.first().and_then(|grant| grant.split_whitespace().last());
+        table.write = owner.map(String::from).into_iter().collect();
+        table.credit.insert(LOADER.into(), i64::MAX.unsigned_abs());
+    }
 }
 
 fn harbor_roles() -> Vec<String> {
@@ -133,6 +156,10 @@ impl Outline {
             None if self.credit.is_empty() => {}
             None => bail!("`credit` is for Harbor's accounts. Any other table states its own"),
         }
+        let mut tables = [harbor, self.tables].concat();
+        if self.loading {
+            tables.iter_mut().for_each(open_for_loading);
+        }
         Ok(Terms {
             consortium: ConsortiumId(rand::random()),
             version: 1,
@@ -141,7 +168,7 @@ impl Outline {
             succeeds: None,
             founded,
             timing: self.timing,
-            tables: [harbor, self.tables].concat(),
+            tables,
             shards: self.shards.into_iter().enumerate().map(shard).collect::<Result<_, _>>()?,
             members: self.members.into_iter().map(member).collect::<Result<_, _>>()?,
         })

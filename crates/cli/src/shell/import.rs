@@ -23,9 +23,10 @@ use super::failure::Failure;
 use super::member::may_pass;
 use super::output::{count, progress_bar, say, say_json};
 
-pub const LINES: &str = r#"A line is a record, a write, or several writes that go together:
+pub const LINES: &str = r#"A line is a record, a total to add to a counter, a write, or several writes that go together:
   {"key": "rec/r0/ward-3/bed-1", "value": {"text": "free"}}
   {"key": "rec/r0/ward-3/scan", "value": {"base64": "AAEC"}}
+  {"key": "acct/m1/a", "total": "120"}
   {"op": "delete", "key": "rec/r0/ward-3/bed-2"}
   {"writes": [{"op": "add", "key": "acct/m0/a", "amount": -5}, {"op": "add", "key": "acct/m1/a", "amount": 5}]}
 The ops are put, create, delete and add."#;
@@ -40,6 +41,10 @@ pub struct Arguments {
     /// What the ledger remembers this import by, for good [default: the file's name]
     #[arg(long, value_name = "TEXT", value_parser = NonEmptyStringValueParser::new())]
     name: Option<String>,
+
+    /// The account that takes the other side of each total in its zero-sum table.
+    #[arg(long, value_name = "KEY")]
+    against: Vec<String>,
 }
 
 /// How many lines a batch had, and their digest.
@@ -54,14 +59,15 @@ struct Import<'a> {
     saved_earlier: u64,
 }
 
-pub async fn run(member: &Member, Arguments { file: path, name }: Arguments) -> anyhow::Result<()> {
+pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { file: path, name, against } = arguments;
     let file = File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let length = Some(file.metadata()?).filter(|it| it.is_file()).map(|it| it.len());
     let Some(name) = name.or_else(|| name_of(&path).filter(|_| length.is_some())) else {
         let failure = Failure::other("a stream has no name to resume it by");
         return Err(failure.advise("Give it one with --name.").into());
     };
-    let lines = Lines::new(BufReader::new(file));
+    let lines = Lines::new(BufReader::new(file), against);
     let mut import = Import { member, name, lines, batch_lines: BATCH_LINES, saved_earlier: 0 };
 
     let bar = progress_bar(length);

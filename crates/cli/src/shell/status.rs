@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use ledgerline_client::{Charter, ClusterStatus, ReplicaStatus, ShardStatus, Stranded};
+use ledgerline_client::{Charter, ClusterStatus, Outage, ReplicaStatus, ShardStatus, Stranded};
 use ledgerline_gateway::json::Status;
 use ledgerline_protocol::{Phase, ReplicaId};
 
@@ -71,6 +71,9 @@ fn verdict(status: &ClusterStatus) -> Result<(), Failure> {
     let stopped = status.shards.iter().find_map(|shard| shard.stoppage);
     let advice = match (lost, stopped) {
         (None, None) => return Ok(()),
+        (None, Some(Outage::ClosedAhead { .. })) => {
+            "It takes no write until then. See docs/operating.md."
+        }
         (None, Some(_)) => SEALS_STOPPED,
         _ if status.replicas().all(|replica| replica.health.is_none()) => {
             "No replica answered. Is the cluster running, with this charter? `ledgerline dev` starts one."

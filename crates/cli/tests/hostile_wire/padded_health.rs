@@ -78,6 +78,7 @@ fn cluster_with_liar() -> (TestCluster, Arc<AtomicBool>) {
         listen: None,
         monitor: None,
         read_log: None,
+        cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
         waive_fence_before: None,
     };
     std::thread::spawn(move || ledgerline_server::run(config, wordy));

@@ -6,6 +6,7 @@ mod common;
 mod failures;
 mod interruptions;
 mod keeping;
+mod leaps;
 mod reading;
 mod time;
 mod x12;

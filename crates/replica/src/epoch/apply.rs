@@ -210,7 +210,7 @@ impl Epochs {
     pub fn reach(&mut self, cx: &mut Context, txns: &mut Transactions, seal: Seal) {
         let epoch = seal.report.epoch;
         txns.drop_through(cx, epoch, |cx, left| self.archive.send_receipts(cx, left));
-        cx.ledger.reach(seal.clone());
+        cx.ledger.reach(seal.clone(), cx.charter.end_of(epoch));
         cx.gate.tenure.note_new_data();
         self.keep_seal(cx, txns, seal);
     }

@@ -98,6 +98,11 @@ impl Peers {
         corrected.min(reading + LEASE + skew)
     }
 
+    /// The latest time that a majority of our peers have shown.
+    pub fn time(&self) -> Option<Timestamp> {
+        self.clocks.by(|clock| Some(clock.last_reading)).reached_by(REPLICAS / 2)
+    }
+
     /// The newest epoch that `count` peers say they have applied.
     pub fn applied_by(&self, count: usize) -> Option<Epoch> {
         self.beacons.by(|beacon| Some(beacon.applied)).reached_by(count)

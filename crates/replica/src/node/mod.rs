@@ -205,6 +205,16 @@ impl<S: Store> Replica<S> {
         self.cx.phase()
     }
 
+    /// The latest time that a majority of its peers have shown.
+    pub fn peers_time(&self) -> Option<Timestamp> {
+        self.cx.peers.time()
+    }
+
+    /// The time before which it takes no new transaction.
+    pub fn closed_until(&self) -> Timestamp {
+        self.cx.charter.end_of(self.cx.closed())
+    }
+
     /// The chain of charters. When a [`step`](Self::step) has made it longer, the driver must store
     /// it durably before it acts on that step's effects, and give it to every later start.
     pub fn charter(&self) -> &Arc<Charter> {

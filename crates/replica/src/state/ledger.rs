@@ -135,8 +135,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.write(vec![schema::put(schema::history(epoch, 0), &History::Seal(seal.clone()))]);
     }
 
-    /// The store now holds exactly the state at `seal`.
-    pub fn reach(&mut self, seal: Seal) {
+    /// The store now holds exactly the state at `seal`, whose epoch `ended` then.
+    pub fn reach(&mut self, seal: Seal, ended: Timestamp) {
+        self.metadata.applied_until = ended;
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);

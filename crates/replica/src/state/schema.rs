@@ -8,8 +8,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Value, Version,
-    Write, encode, limits,
+    Digest, Entry, Epoch, Hasher, Header, Key, ReplicaId, Seal, Selection, Stamp, Timestamp, Value,
+    Version, Write, encode, limits,
 };
 
 use crate::io::{Change, Rows};
@@ -357,6 +357,8 @@ pub(crate) struct Metadata {
     pub oldest: Epoch,
     /// Where the scrub goes on.
     pub scrubbing: Option<Selection>,
+    /// When the epoch of `seal` ended, so that a backup can tell its age without a charter.
+    pub applied_until: Timestamp,
 }
 
 impl Metadata {

@@ -8,20 +8,22 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use ledgerline_protocol::{
-    Charter, Digest, Entry, Epoch, Key, Kind, Report, Seal, SealedIds, Verifier, decode_stored,
+    Charter, Digest, Entry, Epoch, Header, Key, Kind, Report, Seal, SealedIds, Timestamp, Verifier,
+    decode_stored,
 };
 
 use crate::io::{Store, StoreError};
 use crate::state::schema::{self, History, Metadata, Stored};
 
-/// A store that holds the state at one seal, and perhaps part of the next epoch. A busy replica is
-/// applying an epoch most of the time.
+/// A store that holds the state at one seal, and perhaps part of the next epoch. A backup holds none of that,
+/// but a busy replica's own store does most of the time.
 pub struct SealedCopy<S> {
     store: S,
     seal: Seal,
     oldest: Epoch,
     /// The newest epoch that it holds any of.
     frontier: Epoch,
+    as_of: Timestamp,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +34,8 @@ pub enum Flaw {
     Undecodable,
     #[error("the store has no seal yet, or is in the midst of catching up")]
     BetweenSeals,
+    #[error("the log lacks what a committed transaction wrote")]
+    PartMissing,
     #[error("the seal of epoch {0} is missing, or is not signed by a quorum of this charter")]
     Unsealed(Epoch),
     #[error("the seal of epoch {0} does not belong to the chain")]
@@ -79,12 +83,28 @@ impl<S: Store> SealedCopy<S> {
             seal,
             oldest: metadata.oldest.max(Epoch(1)),
             frontier: metadata.frontier,
+            as_of: metadata.applied_until,
         })
     }
 
     /// What the copy says that its newest seal is about.
     pub fn report(&self) -> Report {
         self.seal.report
+    }
+
+    /// When the epoch of that seal ended.
+    pub fn as_of(&self) -> Timestamp {
+        self.as_of
+    }
+
+    /// Whether it holds nothing of the next epoch.
+    pub fn is_at_seal(&self) -> bool {
+        self.frontier == self.report().epoch
+    }
+
+    /// The first epoch of its history.
+    pub fn oldest(&self) -> Epoch {
+        self.oldest
     }
 
     /// Reads every row of history and data, and holds them against the seals.
@@ -201,7 +221,22 @@ impl<S: Store> SealedCopy<S> {
         self.visit_stored(|key, stored| visit(key, stored.into()))
     }
 
-    fn visit_stored<E: From<Flaw>>(
+    /// Visits the headers of its sealed epochs after `epoch`, in serial order.
+    pub(super) fn visit_headers_after<E: From<Flaw>>(
+        &self,
+        epoch: Epoch,
+        mut visit: impl FnMut(&Header) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let [from, before] = [epoch.min(self.report().epoch), self.report().epoch]
+            .map(|last| schema::history(last + 1, 0));
+        self.visit(&from, &before, |_, row| match decode_stored(row) {
+            Ok(History::Seal(_)) => Ok(()),
+            Ok(History::Slice { headers, .. }) => headers.iter().try_for_each(&mut visit),
+            Err(_) => Err(Flaw::Undecodable.into()),
+        })
+    }
+
+    pub(super) fn visit_stored<E: From<Flaw>>(
         &self,
         mut visit: impl FnMut(Key, Stored) -> Result<(), E>,
     ) -> Result<(), E> {

@@ -6,6 +6,7 @@ mod backup_check;
 mod catch_up;
 mod key_ranges;
 mod page_server;
+mod salvage;
 mod scrub;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use ledgerline_protocol::{Digest, MemberId, Page, ReplicaId, Tag};
 
 use crate::context::Context;
 pub use backup_check::{Checked, Compared, Flaw, SealedCopy};
+pub use salvage::Salvage;
 
 pub(crate) struct Syncer {
     catch_up: catch_up::CatchUp,

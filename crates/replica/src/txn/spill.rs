@@ -28,8 +28,9 @@ const SPILL_BEYOND_BYTES: usize = 160 << 20;
 /// The room for what questions have brought back. They can come much faster than a sweep does.
 const RESTORED_BYTES: usize = 16 << 20;
 
-/// Transactions moved at a time.
+/// Transactions moved at a time, unless their parts come to so many bytes first.
 const BATCH: usize = 512;
+const BATCH_BYTES: usize = 8 << 20;
 
 pub(super) struct Spill {
     beyond_bytes: usize,
@@ -92,6 +93,19 @@ fn undo(change: Change) -> Change {
     }
 }
 
+/// Also says whether it is full, so that there may be more.
+fn next_batch<'a>(transactions: impl Iterator<Item = &'a Transaction>) -> (Vec<Stamp>, bool) {
+    let (mut stamps, mut bytes) = (Vec::new(), 0);
+    for transaction in transactions {
+        stamps.push(transaction.header.stamp());
+        bytes += transaction.committed_part().map_or(0, |part| part.bytes());
+        if stamps.len() >= BATCH || bytes >= BATCH_BYTES {
+            return (stamps, true);
+        }
+    }
+    (stamps, false)
+}
+
 fn first_to_spill_whole(cx: &Context) -> Epoch {
     cx.ledger.applied() + 1 + EPOCHS_IN_MEMORY
 }
@@ -122,8 +136,8 @@ impl Transactions {
         let start =
             self.spill.sweep_reached.take().filter(|it| (start..end).contains(it)).unwrap_or(start);
         let old = self.table.range(start..end).filter(|(_, it)| self.may_spill(cx, it));
-        let stamps: Vec<Stamp> = old.map(|(stamp, _)| *stamp).take(BATCH).collect();
-        if stamps.len() < BATCH {
+        let (stamps, is_full) = next_batch(old.map(|(_, transaction)| transaction));
+        if !is_full {
             self.spill.swept_through = last;
         } else {
             self.spill.sweep_reached = stamps.last().copied();

@@ -12,6 +12,11 @@ use ledgerline_protocol::Epoch;
 /// that share a disk do not flush in step.
 const INTERVAL: Duration = Duration::from_secs(10);
 
+pub enum Occasion {
+    Regular,
+    Requested,
+}
+
 #[derive(Default)]
 struct Progress {
     pinned: Option<Epoch>,
@@ -45,7 +50,7 @@ pub struct Flusher {
 
 impl Flusher {
     /// `flush` blocks until all that was written before it is durable, and says whether it worked.
-    pub fn start(flush: impl FnMut() -> bool + Send + 'static) -> io::Result<Flusher> {
+    pub fn start(flush: impl FnMut(Occasion) -> bool + Send + 'static) -> io::Result<Flusher> {
         let progress = Arc::new(Mutex::default());
         let (requests, requested) = sync_channel(1);
         let shared = Arc::clone(&progress);
@@ -77,7 +82,11 @@ impl Drop for Flusher {
     }
 }
 
-fn run(progress: &Mutex<Progress>, requested: &Receiver<()>, mut flush: impl FnMut() -> bool) {
+fn run(
+    progress: &Mutex<Progress>,
+    requested: &Receiver<()>,
+    mut flush: impl FnMut(Occasion) -> bool,
+) {
     let is_behind = || {
         let progress = lock(progress);
         progress.pinned != progress.durable
@@ -85,13 +94,14 @@ fn run(progress: &Mutex<Progress>, requested: &Receiver<()>, mut flush: impl FnM
     let mut share = 0.0..1.0;
     loop {
         let wait = INTERVAL.mul_f64(rand::random_range(std::mem::replace(&mut share, 0.75..1.25)));
-        match requested.recv_timeout(wait) {
+        let occasion = match requested.recv_timeout(wait) {
             Err(RecvTimeoutError::Disconnected) => return,
             Err(RecvTimeoutError::Timeout) if !is_behind() => continue,
-            Err(RecvTimeoutError::Timeout) | Ok(()) => {}
-        }
+            Err(RecvTimeoutError::Timeout) => Occasion::Regular,
+            Ok(()) => Occasion::Requested,
+        };
         lock(progress).begin_flush();
-        if !flush() {
+        if !flush(occasion) {
             return;
         }
         lock(progress).end_flush();

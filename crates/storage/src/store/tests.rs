@@ -15,7 +15,7 @@ use model::{Model, key, write};
 fn stalled(directory: &Path) -> RocksStore {
     let (options, cache) = options::options(REMOVAL);
     let rocks = DB::open(&options, directory).unwrap();
-    RocksStore::without_writer(rocks, Upkeep::new(cache, REMOVAL)).unwrap()
+    RocksStore::without_writer(rocks, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL)).unwrap()
 }
 
 fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
@@ -97,4 +97,24 @@ fn a_stalled_store_says_that_it_is_behind_and_claims_nothing_durable() {
     assert_eq!(claimed, None);
     store.database.backlog.wait();
     assert!(!store.is_behind());
+}
+
+#[test]
+fn the_cache_grows_with_the_keys_only_as_far_as_its_bound() {
+    let most = upkeep::LEAST_CACHE_BYTES + 1_000;
+    let capacity_with = |keys: u32| {
+        let folder = tempfile::tempdir().unwrap();
+        let mut store = RocksStore::open_with_cache(&folder, most).unwrap();
+        let put = |key: u32| Change::Put { key: key.to_be_bytes().into(), value: Vec::new() };
+        store.write((0..keys).map(put).collect());
+        store.pin(Epoch(1));
+        store.flush();
+        while store.durable().is_none() {
+            thread::sleep(Duration::from_millis(5));
+        }
+        let capacity = store.database.rocks.property_int_value("rocksdb.block-cache-capacity");
+        capacity.unwrap().unwrap() as usize
+    };
+    assert_eq!(capacity_with(100), upkeep::LEAST_CACHE_BYTES + 200);
+    assert_eq!(capacity_with(10_000), most);
 }

@@ -18,6 +18,10 @@ use rocksdb::{Cache, DB, properties};
 pub const LEAST_CACHE_BYTES: usize = 64 << 20;
 const CACHE_BYTES_FOR_A_KEY: usize = 2;
 
+/// The most that it grows to, unless the operator says otherwise: enough for 500 million keys. Any member
+/// can make keys, so without a bound one could use up the memory of all six replicas together.
+pub const DEFAULT_CACHE_BYTES: usize = 1 << 30;
+
 /// The ages of the files are looked at this many times in the time for removal.
 const LOOKS: u32 = 1_000;
 
@@ -26,6 +30,7 @@ const SHARE_WHEN_WASTEFUL: f64 = 0.25;
 
 pub struct Upkeep {
     cache: Cache,
+    most_cache_bytes: usize,
     removal: Duration,
     /// When the files were last looked at, and the share of them that was old.
     old: Option<(Instant, f64)>,
@@ -33,13 +38,14 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(cache: Cache, removal: Duration) -> Upkeep {
-        Upkeep { cache, removal, old: None, collected_share: 0.0 }
+    pub fn new(cache: Cache, most_cache_bytes: usize, removal: Duration) -> Upkeep {
+        Upkeep { cache, most_cache_bytes, removal, old: None, collected_share: 0.0 }
     }
 
     pub fn size_cache(&mut self, rocks: &DB) -> Result<(), rocksdb::Error> {
         let keys = rocks.property_int_value(properties::ESTIMATE_NUM_KEYS)?.unwrap_or(0);
-        self.cache.set_capacity(LEAST_CACHE_BYTES + keys as usize * CACHE_BYTES_FOR_A_KEY);
+        let wanted = LEAST_CACHE_BYTES + keys as usize * CACHE_BYTES_FOR_A_KEY;
+        self.cache.set_capacity(wanted.min(self.most_cache_bytes));
         Ok(())
     }
 

@@ -83,3 +83,16 @@ fn transactions_that_wait_for_a_dead_shard_leave_finishers_for_the_rest() {
     }
     world.settle();
 }
+
+#[test]
+fn large_parts_are_spilled_a_few_at_a_time() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
+    let ([_, r, ..], large) = (cast(), "x".repeat(1 << 20));
+    for number in 0..32 {
+        save(&mut world, &format!("rec/r0/g/{number}"), &large);
+    }
+    world.run_until(|world| world.health(r).transactions == 1);
+    assert!(world.count(r, Event::Spilled) >= 4, "32 MiB went out in too few batches");
+}

@@ -4,7 +4,7 @@ use std::io::{BufRead, Read};
 
 use anyhow::{anyhow, ensure};
 use ledgerline_client::{Key, Kind, Transaction, limits};
-use ledgerline_gateway::json::{Contents, Write};
+use ledgerline_gateway::json::{Contents, Whole, Write};
 use ledgerline_protocol::{Digest, Hasher};
 use serde::Deserialize;
 
@@ -32,6 +32,26 @@ struct Record {
     value: Contents,
 }
 
+/// A counter, as a backup's export has it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Total {
+    key: String,
+    total: String,
+}
+
+impl Total {
+    /// With its other side, if one of the accounts that it may be set `against` is of its table.
+    fn into_writes(self, against: &[String]) -> anyhow::Result<Vec<Write>> {
+        let Total { key, total } = self;
+        let total: i64 = total.parse().map_err(|_| anyhow!("its total is not an amount"))?;
+        let other = against.iter().find(|it| it.split('/').next() == key.split('/').next());
+        let other = other.map(|other| (other.clone(), total.saturating_neg()));
+        let adds = [(key, total)].into_iter().chain(other);
+        Ok(adds.map(|(key, amount)| Write::Add { key, amount: Whole(amount) }).collect())
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Group {
@@ -39,10 +59,11 @@ struct Group {
 }
 
 impl Line {
-    fn parse(text: &[u8]) -> anyhow::Result<Line> {
+    fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Line> {
         ensure!(text.len() <= LINE_BYTES, "it is longer than {LINE_BYTES} bytes");
         let (bytes, text) = (text.len(), text.trim_ascii_end());
-        let content = if text.is_empty() { Content::Writes(Vec::new()) } else { parse(text)? };
+        let content =
+            if text.is_empty() { Content::Writes(Vec::new()) } else { parse(text, against)? };
         Ok(Line { content, digest: Hasher::new("import line").with(text).finish(), bytes })
     }
 
@@ -68,13 +89,15 @@ impl Line {
 }
 
 /// Picks the form by its telling field, so that an error speaks of the form that was meant.
-fn parse(text: &[u8]) -> anyhow::Result<Content> {
+fn parse(text: &[u8], against: &[String]) -> anyhow::Result<Content> {
     let json: serde_json::Value = serde_json::from_slice(text)
         .map_err(|error| anyhow!("it is not JSON, at column {}", error.column()))?;
     Ok(if json.get("writes").is_some() {
         Content::Writes(Group::deserialize(json)?.writes)
     } else if json.get("op").is_some() {
         Content::Writes(vec![Write::deserialize(json)?])
+    } else if json.get("total").is_some() {
+        Content::Writes(Total::deserialize(json)?.into_writes(against)?)
     } else {
         Content::Record(Record::deserialize(json)?)
     })
@@ -82,6 +105,8 @@ fn parse(text: &[u8]) -> anyhow::Result<Content> {
 
 pub struct Lines<R> {
     reader: R,
+    /// The accounts that take the other side of totals.
+    against: Vec<String>,
     /// Read, and not yet saved.
     ahead: Vec<Line>,
     /// What is wrong with the line after those.
@@ -91,8 +116,8 @@ pub struct Lines<R> {
 }
 
 impl<R: BufRead> Lines<R> {
-    pub fn new(reader: R) -> Lines<R> {
-        Lines { reader, ahead: Vec::new(), wrong: None, done: 0, bytes_done: 0 }
+    pub fn new(reader: R, against: Vec<String>) -> Lines<R> {
+        Lines { reader, against, ahead: Vec::new(), wrong: None, done: 0, bytes_done: 0 }
     }
 
     pub fn done(&self) -> u64 {
@@ -126,7 +151,7 @@ impl<R: BufRead> Lines<R> {
     fn read(&mut self) -> anyhow::Result<Option<Line>> {
         let mut text = Vec::new();
         self.reader.by_ref().take(LINE_BYTES as u64 + 1).read_until(b'\n', &mut text)?;
-        if text.is_empty() { Ok(None) } else { Line::parse(&text).map(Some) }
+        if text.is_empty() { Ok(None) } else { Line::parse(&text, &self.against).map(Some) }
     }
 
     /// Passes lines that [`peek`](Self::peek) has shown.

@@ -1,0 +1,19 @@
+# 15. The runbook for a lost shard could not reload a claim
+
+**How it showed.** Harbor's rules refused every claim, contract, ruling and payment of an export. The export also had the rows of
+indexes, and three of six busy backups held thousands of keys from after the seal that they named.
+
+**Cause.** Rules allow steps, and an export has only where they led. And the store was flushed on a timer, often in the middle of
+an epoch. There was a third: one transaction that waits for the lost shard stops the other shards' seals, so what they save
+afterwards is in no backup.
+
+**Fix.** The regular flush now waits for a seal, and holds the store's writer there. `backup take` accepts only such a state.
+`backup salvage` exports a stopped replica with the commits in its log, and lists what must be reconciled. An outline with
+`loading = true` founds a consortium in which only a loader writes, and an amendment then puts the rules in force unchanged.
+`import --against` gives each balance its other side. [The runbook](../../docs/lost-shard.md) has the steps.
+
+**Test.** `harbor_is_founded_anew_and_loaded_after_the_loss_of_one_shard_of_two` runs that page, and compares both new shards
+with their exports. `a_busy_replicas_backup_is_exactly_the_state_at_its_seal`.
+
+**Cost.** A regular flush comes up to 4 s later, and writes to the store queue while it runs. A replica that died in the middle of
+an epoch can be salvaged, but not backed up. Loaded records bear the time of their loading.
