@@ -128,8 +128,4 @@ impl Caller {
         let detail = format!("this route needs the scope {name}");
         Err(Problem::new(ProblemType::OutOfScope, detail).with_challenge(challenge))
     }
-
-    pub fn has_expired(&self) -> bool {
-        self.expires.is_some_and(|expires| expires <= SystemTime::now())
-    }
 }

@@ -2,6 +2,7 @@
 //! pattern, and the ids of transactions, which mean something only to those who may read them.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::IpAddr;
@@ -13,8 +14,10 @@ use std::time::{Duration, Instant, SystemTime};
 use ledgerline_protocol::Header;
 use serde::Serialize;
 
-/// Strangers get one line in this long, so that they cannot fill the disk and so stop the gateway.
-const STRANGERS_TURN: Duration = Duration::from_secs(1);
+/// Callers who are refused get one line each in this long, and only so many of them do, so that
+/// they cannot fill the disk and so stop the gateway. Those with no valid token count as one.
+const TURN: Duration = Duration::from_secs(1);
+const SUBJECTS_PER_TURN: usize = 8;
 
 tokio::task_local! {
     static TRANSACTIONS: RefCell<Vec<String>>;
@@ -23,8 +26,35 @@ tokio::task_local! {
 /// A file of JSON lines. It is opened for each one, so it can be rotated by renaming it.
 pub struct AccessLog {
     path: Arc<Path>,
-    /// When strangers next get a line, and how many have gone without since the last.
-    strangers: Mutex<(Instant, u64)>,
+    pub(crate) rejections: Ration,
+    pub(crate) prohibitions: Ration,
+}
+
+/// The lines for one kind of refusal.
+#[derive(Default)]
+pub(crate) struct Ration(Mutex<Turn>);
+
+#[derive(Default)]
+struct Turn {
+    ends: Option<Instant>,
+    served: HashSet<Option<String>>,
+    omitted: u64,
+}
+
+impl Ration {
+    /// If this subject may have a line now, how many have been left out since the last.
+    pub fn take(&self, subject: &Option<String>, now: Instant) -> Option<u64> {
+        let mut turn = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        if turn.ends.is_none_or(|ends| ends <= now) {
+            turn.ends = Some(now + TURN);
+            turn.served.clear();
+        }
+        if turn.served.len() < SUBJECTS_PER_TURN && turn.served.insert(subject.clone()) {
+            return Some(std::mem::take(&mut turn.omitted));
+        }
+        turn.omitted += 1;
+        None
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,8 +86,9 @@ pub(crate) enum Event {
     /// Its token lacks this scope.
     Forbidden {
         scope: &'static str,
+        omitted: u64,
     },
-    /// Written before anything is done, since a caller may hang up, or the gateway crash.
+    /// Written before anything is done, since the gateway may crash.
     Began {
         scope: &'static str,
     },
@@ -82,7 +113,8 @@ impl AccessLog {
     /// Makes the file, for its owner's eyes, if there is none.
     pub fn open(path: &Path) -> Result<AccessLog, AccessLogError> {
         append(path, b"")?;
-        Ok(AccessLog { path: path.into(), strangers: Mutex::new((Instant::now(), 0)) })
+        let (rejections, prohibitions) = Default::default();
+        Ok(AccessLog { path: path.into(), rejections, prohibitions })
     }
 
     pub(crate) async fn write(&self, visit: &Visit, event: Event) -> Result<(), AccessLogError> {
@@ -92,18 +124,6 @@ impl AccessLog {
         let path = self.path.clone();
         let written = tokio::task::spawn_blocking(move || append(&path, &line)).await;
         written.map_err(|ended| AccessLogError(self.path.to_path_buf(), ended.into()))?
-    }
-
-    /// If a stranger may have a line now, how many have gone without since the last.
-    pub(crate) fn strangers_turn(&self) -> Option<u64> {
-        let mut strangers = self.strangers.lock().unwrap_or_else(PoisonError::into_inner);
-        let ((next_turn, omitted), now) = (&mut *strangers, Instant::now());
-        if now < *next_turn {
-            *omitted += 1;
-            return None;
-        }
-        *next_turn = now + STRANGERS_TURN;
-        Some(std::mem::take(omitted))
     }
 }
 
@@ -123,4 +143,19 @@ pub fn note_transaction(header: &Header) {
 pub(crate) async fn noting<T>(handler: impl Future<Output = T>) -> (T, Vec<String>) {
     let run = async { (handler.await, TRANSACTIONS.with(RefCell::take)) };
     TRANSACTIONS.scope(RefCell::default(), run).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_subject_cannot_crowd_out_another_and_many_cannot_fill_the_log() {
+        let (ration, now) = (Ration::default(), Instant::now());
+        let take = |subject: usize, now| ration.take(&Some(subject.to_string()), now);
+        assert_eq!((0..100).filter_map(|_| take(0, now)).count(), 1);
+        assert_eq!(take(1, now), Some(99));
+        assert_eq!((2..100).filter_map(|it| take(it, now)).count(), SUBJECTS_PER_TURN - 2);
+        assert!(take(0, now + TURN).is_some());
+    }
 }

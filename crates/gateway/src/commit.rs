@@ -154,6 +154,7 @@ pub async fn commit(
             Ok(Json(Saved { repeated: false, ..Saved::new(charter, proof, parts) }))
         }
         Err(Failure::Ledger(Error::AlreadySaved { proof })) => {
+            proof.iter().for_each(|proof| note_transaction(&proof.header));
             Ok(Json(Saved::new(charter, proof.as_deref(), None)))
         }
         Err(Failure::Ledger(error)) => Err(error.into()),

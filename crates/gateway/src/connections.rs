@@ -1,16 +1,20 @@
 //! Taking connections. Their callers have shown no token yet, so what they can hold is bounded.
+//!
+//! A connection is kept only by requests that are let in, and only until their token expires.
+
+mod impatient;
+mod peer;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
 use axum::serve::Listener;
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -18,8 +22,11 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use self::impatient::Impatient;
+pub(crate) use self::peer::Peer;
 use crate::Tls;
 
 /// Room for a token that lists many groups.
@@ -28,28 +35,23 @@ const HEADER_BYTES: usize = 64 << 10;
 /// Long enough for a commit that is under way to learn its outcome. Feeds never end by themselves.
 const FAREWELL: Duration = Duration::from_secs(6);
 
+/// How many strangers may be waiting for a processor. The rest wait for one of these turns.
+const STRANGERS_TURNS: usize = 4;
+
+/// The listener takes a turn too, after so many connections. Otherwise a flood of them would push
+/// a new caller out before its own turn had come.
+const ACCEPTED_PER_TURN: usize = 32;
+
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
     /// Any more wait in the kernel's queue.
     pub connections: usize,
-    /// A connection is closed unless it has shown a token by the time that so many more have come.
+    /// A connection is closed unless it has been let in by the time that so many more have come.
     /// So strangers never hold more than this, and cannot keep a caller out by sitting still.
     pub strangers: usize,
-    /// For the handshake, and for a request's headers, from then or from the last response.
+    /// For the handshake, for a request's headers from then or from the last response, and for
+    /// taking a response.
     pub patience: Duration,
-}
-
-/// The other end of a request's connection.
-#[derive(Clone)]
-pub(crate) struct Peer {
-    pub address: SocketAddr,
-    is_known: Arc<AtomicBool>,
-}
-
-impl Peer {
-    pub fn has_shown_token(&self) {
-        self.is_known.store(true, Ordering::Relaxed);
-    }
 }
 
 /// Serves until `stop`, and then for as long as requests under way need.
@@ -62,27 +64,51 @@ pub(crate) async fn serve(
 ) {
     let (stop, mut open, mut newest) = (stop.shared(), JoinSet::new(), VecDeque::new());
     let host = Host { tls, router, patience: limits.patience };
+    let turns = Arc::new(Semaphore::new(STRANGERS_TURNS));
+    let mut accepted = 0;
     loop {
         let has_room = open.len() < limits.connections;
         tokio::select! {
             (stream, address) = Listener::accept(&mut listener), if has_room => {
-                let peer = Peer { address, is_known: Arc::default() };
-                let task = open.spawn(host.clone().greet(stream, peer.clone(), stop.clone()));
+                let peer = Peer::new(address);
+                let visit = host.clone().greet(stream, peer.clone(), stop.clone());
+                let task = open.spawn(by_turns(visit, peer.clone(), turns.clone()));
                 newest.push_back((peer, task));
+                accepted += 1;
             }
             Some(_) = open.join_next() => {}
             () = stop.clone() => break,
         }
         if newest.len() > limits.strangers
             && let Some((peer, task)) = newest.pop_front()
-            && !peer.is_known.load(Ordering::Relaxed)
+            && peer.is_stranger()
         {
             task.abort();
+        }
+        if accepted == ACCEPTED_PER_TURN {
+            drop(turns.acquire().await);
+            accepted = 0;
         }
     }
     drop(listener);
     let all_ended = async { while open.join_next().await.is_some() {} };
     let _ = tokio::time::timeout(FAREWELL, all_ended).await;
+}
+
+/// Runs a connection. While its caller is a stranger, each step takes a turn, so however many
+/// strangers there are and whatever they ask, other work waits behind only a few of them.
+async fn by_turns(visit: impl Future<Output = ()>, peer: Peer, turns: Arc<Semaphore>) {
+    let mut visit = pin!(visit);
+    while peer.is_stranger() {
+        let turn = turns.acquire().await;
+        tokio::task::yield_now().await;
+        if futures::poll!(visit.as_mut()).is_ready() {
+            return;
+        }
+        drop(turn);
+        futures::pending!();
+    }
+    visit.await
 }
 
 /// Our end of every connection.
@@ -116,15 +142,22 @@ impl Host {
         stop: impl Future<Output = ()>,
     ) {
         let (router, is_tls) = (TowerToHyperService::new(self.router), self.tls.is_some());
-        let service = service_fn(move |mut request: Request<Incoming>| {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            peer.begin_request();
             request.extensions_mut().insert(peer.clone());
             // As a proxy would, for routes that give absolute links.
             if is_tls {
                 let scheme = HeaderValue::from_static("https");
                 request.headers_mut().insert("x-forwarded-proto", scheme);
             }
-            router.call(request)
+            router.call(request).map_ok(|mut response| {
+                if !peer.is_admitted() {
+                    response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                }
+                response
+            })
         });
+        let stream = Impatient::new(stream, peer.clone(), self.patience);
         let mut connection = pin!(
             http1::Builder::new()
                 .timer(TokioTimer::new())
@@ -134,8 +167,10 @@ impl Host {
         );
         tokio::select! {
             _ = connection.as_mut() => return,
-            () = stop => connection.as_mut().graceful_shutdown(),
+            () = stop => {}
+            () = peer.expiry() => {}
         }
+        connection.as_mut().graceful_shutdown();
         let _ = connection.await;
     }
 }
@@ -143,7 +178,9 @@ impl Host {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::time::Instant;
+    use std::net::SocketAddr;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::{Instant, SystemTime};
 
     use axum::Extension;
     use axum::routing::get;
@@ -189,7 +226,10 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_answer_is_not_cut_off_but_the_silence_after_it_is() {
-        let slow = || tokio::time::sleep(PATIENCE * 3 / 2).map(|()| "served");
+        let slow = |Extension(peer): Extension<Peer>| {
+            peer.admit(None);
+            tokio::time::sleep(PATIENCE * 3 / 2).map(|()| "served")
+        };
         let address = start(Router::new().route("/", get(slow))).await;
         let caller = send(address, "GET / HTTP/1.1\r\n\r\n").await;
         assert!(last_words(caller).await.ends_with("served"));
@@ -197,7 +237,7 @@ mod tests {
 
     #[tokio::test]
     async fn strangers_who_sit_still_neither_keep_a_caller_out_nor_push_one_out() {
-        let admit = async |Extension(peer): Extension<Peer>| peer.has_shown_token();
+        let admit = async |Extension(peer): Extension<Peer>| peer.admit(None);
         let router = Router::new().route("/token", get(admit)).route("/", get(async || "served"));
         let limits = Limits { connections: 4, strangers: 2, patience: 1_000 * PATIENCE };
         let address = start_with(router, limits).await;
@@ -212,5 +252,60 @@ mod tests {
         assert!(last_words(send(address, request).await).await.ends_with("served"));
         known.write_all(request.as_bytes()).await.unwrap();
         assert!(last_words(known).await.ends_with("served"));
+    }
+
+    #[tokio::test]
+    async fn a_connection_ends_with_its_token_but_an_answer_under_way_does_not() {
+        let slow = |Extension(peer): Extension<Peer>| async move {
+            peer.admit(Some(SystemTime::now() + PATIENCE / 10));
+            peer.expiry().await;
+            tokio::time::sleep(PATIENCE / 10).await;
+            "served"
+        };
+        let limits = Limits { connections: 1, strangers: 2, patience: 1_000 * PATIENCE };
+        let address = start_with(Router::new().route("/", get(slow)), limits).await;
+        let caller = send(address, "GET / HTTP/1.1\r\n\r\n").await;
+        assert!(last_words(caller).await.ends_with("served"));
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_only_sips_at_its_answer_is_cut_off() {
+        let long = async |Extension(peer): Extension<Peer>| {
+            peer.admit(None);
+            vec![0_u8; 256 << 20]
+        };
+        let router = Router::new().route("/long", get(long)).route("/", get(async || "served"));
+        let address = start(router).await;
+        let mut sipper = send(address, "GET /long HTTP/1.1\r\n\r\n").await;
+        tokio::spawn(async move {
+            while sipper.read_exact(&mut vec![0; 64 << 10]).await.is_ok() {
+                tokio::time::sleep(PATIENCE / 20).await;
+            }
+        });
+        let next = send(address, "GET / HTTP/1.1\r\n\r\n").await;
+        assert!(last_words(next).await.ends_with("served"));
+    }
+
+    #[tokio::test]
+    async fn other_work_waits_behind_only_a_few_strangers_however_many_are_busy() {
+        static STEPS: AtomicUsize = AtomicUsize::new(0);
+        let busy = || {
+            std::future::poll_fn(|cx| {
+                STEPS.fetch_add(1, Ordering::Relaxed);
+                cx.waker().wake_by_ref();
+                std::task::Poll::<()>::Pending
+            })
+        };
+        let limits = Limits { connections: 400, strangers: 400, patience: 1_000 * PATIENCE };
+        let address = start_with(Router::new().route("/", get(busy)), limits).await;
+        let mut strangers = Vec::new();
+        for _ in 0..200 {
+            strangers.push(send(address, "GET / HTTP/1.1\r\n\r\n").await);
+        }
+        for _ in 0..100 {
+            let before = STEPS.load(Ordering::Relaxed);
+            let waited = tokio::spawn(async move { STEPS.load(Ordering::Relaxed) - before });
+            assert!(waited.await.unwrap() <= STRANGERS_TURNS);
+        }
     }
 }

@@ -8,10 +8,10 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use serde::de::DeserializeOwned;
 
+use crate::access::Rejection;
+use crate::connections::Peer;
 use crate::{Problem, ProblemType};
 
-/// A token is checked before the body is read. With no limit, a caller could open requests while
-/// its token was good, and say what they were for long after.
 const BODY_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A JSON object, whatever the content type says. It is the token that keeps other sites out.
@@ -37,7 +37,14 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
-        let bytes = read_body(request, BODY_PATIENCE).await?;
+        // A token is checked before the body is read. A caller must not be able to open requests
+        // while it is good, and to hold them, or say what they are for, once it is not.
+        let peer = request.extensions().get::<Peer>().cloned().expect("each request has its peer");
+        let bytes = tokio::select! {
+            biased;
+            bytes = read_body(request, BODY_PATIENCE) => bytes?,
+            () = peer.expiry() => return Err(Rejection::Expired.into()),
+        };
         // Serde would take an array as the fields in their order.
         if !bytes.trim_ascii_start().starts_with(b"{") {
             return Err(malformed("the body must be a JSON object"));

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::access::{Caller, Rejection};
+use crate::access::Rejection;
+use crate::connections::Peer;
 use crate::extract::single;
 use crate::forms::{self, Contents};
 use crate::server::State;
@@ -91,7 +92,7 @@ pub struct Position {
     responses((status = OK, description = "Server-sent events", content_type = "text/event-stream")))]
 pub async fn feed(
     shared: State,
-    Extension(caller): Extension<Caller>,
+    Extension(peer): Extension<Peer>,
     headers: HeaderMap,
     Parameters(subscription): Parameters<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
@@ -106,7 +107,7 @@ pub async fn feed(
     let subscriber = Subscriber {
         feed: shared.client.feed(&subscription.prefix, start).await?,
         client: shared.client.clone(),
-        caller,
+        peer,
         once: subscription.once,
         stage: Stage::Opening,
         _permit,
@@ -120,7 +121,7 @@ pub async fn feed(
 struct Subscriber {
     feed: Feed,
     client: Client,
-    caller: Caller,
+    peer: Peer,
     once: bool,
     stage: Stage,
     _permit: OwnedSemaphorePermit,
@@ -135,12 +136,19 @@ enum Stage {
 
 impl Subscriber {
     async fn next_event(&mut self) -> Option<Result<Event, axum::Error>> {
+        let peer = self.peer.clone();
+        tokio::select! {
+            biased;
+            () = peer.expiry(), if !matches!(self.stage, Stage::Ended) => {}
+            event = self.advance() => return event,
+        }
+        self.stage = Stage::Ended;
+        Some(self.event("problem", Problem::from(Rejection::Expired)))
+    }
+
+    async fn advance(&mut self) -> Option<Result<Event, axum::Error>> {
         let next = match self.stage {
             Stage::Ended => return None,
-            _ if self.caller.has_expired() => {
-                self.stage = Stage::Ended;
-                return Some(self.event("problem", Problem::from(Rejection::Expired)));
-            }
             Stage::Opening => {
                 self.stage = Stage::CatchingUp;
                 return Some(self.event("position", Position { caught_up: false }));

@@ -1,5 +1,7 @@
 //! Reading keys and ranges, as they are now or in a snapshot.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use axum::Json;
 use futures::future::try_join_all;
 use ledgerline_client::{
@@ -84,7 +86,8 @@ pub struct Items {
 
 /// Read several keys at one moment
 ///
-/// Without an epoch this is a transaction of its own, so it may conflict on busy keys.
+/// Without an epoch this is a transaction of its own, so it may conflict on busy keys. The values may
+/// come to 8 MiB.
 #[utoipa::path(post, path = "/v1/get-many", tag = "Reading", request_body = GetMany,
     responses((status = OK, description = "What the keys hold", body = Items)))]
 pub async fn get_many(shared: State, Body(get): Body<GetMany>) -> Result<Json<Items>, Problem> {
@@ -92,15 +95,32 @@ pub async fn get_many(shared: State, Body(get): Body<GetMany>) -> Result<Json<It
     let client = &shared.client;
     let keys: &[Key] = &get.keys.into_iter().map(Key::from).collect::<Vec<_>>();
     let read = |transaction: Transaction| async move {
-        try_join_all(keys.iter().map(|key| transaction.entry(key.clone()))).await
+        within_limit(keys.iter().map(|key| transaction.entry(key.clone()))).await
     };
     let entries = match snapshot_at(client, get.epoch)? {
-        Some(snapshot) => try_join_all(keys.iter().map(|key| snapshot.entry(key))).await?,
+        Some(snapshot) => within_limit(keys.iter().map(|key| snapshot.entry(key))).await?,
         None if keys.is_empty() => Vec::new(),
         None => client.transact(read).await?.value,
     };
     let items = keys.iter().zip(&entries).map(|(key, entry)| Item::new(client, key, entry));
     Ok(Json(Items { items: items.collect() }))
+}
+
+/// Makes all the reads at once, and gives up as soon as what has come is too much for one answer.
+async fn within_limit(
+    reads: impl Iterator<Item = impl Future<Output = Result<Entry, Error>>>,
+) -> Result<Vec<Entry>, Problem> {
+    let total = &AtomicUsize::new(0);
+    let counted = reads.map(|read| async move {
+        let entry = read.await?;
+        let bytes = if let Entry::Record { value, .. } = &entry { value.len() } else { 0 };
+        if total.fetch_add(bytes, Ordering::Relaxed) + bytes > limits::PART_BYTES {
+            let detail = "the values come to more than 8 MiB: ask for fewer keys";
+            return Err(Problem::new(ProblemType::TooLarge, detail));
+        }
+        Ok(entry)
+    });
+    try_join_all(Vec::from_iter(counted)).await
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -24,6 +24,11 @@ const BODY_BYTES: usize = 16 << 20;
 const REQUESTS_IN_FLIGHT: usize = 1_024;
 const OPEN_FEEDS: usize = 64;
 
+/// The room for the answers to reads that have yet to be taken: 256 MiB, counted in whole units,
+/// so that a small answer needs none.
+pub(crate) const ANSWER_UNIT: u64 = 64 << 10;
+const ANSWER_UNITS: usize = 4_096;
+
 /// More connections than requests, so that a caller who is one too many can be told so.
 const LIMITS: Limits =
     Limits { connections: 4_096, strangers: 2_048, patience: Duration::from_secs(30) };
@@ -49,7 +54,8 @@ pub(crate) struct Shared {
     pub client: Client,
     pub access: Access,
     pub access_log: Option<AccessLog>,
-    pub requests: Semaphore,
+    pub requests: Arc<Semaphore>,
+    pub answers: Arc<Semaphore>,
     pub feeds: Arc<Semaphore>,
     pub status: Survey<Arc<ClusterStatus>>,
     pub readiness: Survey<Result<(), Error>>,
@@ -66,7 +72,8 @@ impl Gateway {
             client,
             access: access.into(),
             access_log: None,
-            requests: Semaphore::new(REQUESTS_IN_FLIGHT),
+            requests: Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)),
+            answers: Arc::new(Semaphore::new(ANSWER_UNITS)),
             feeds: Arc::new(Semaphore::new(OPEN_FEEDS)),
             status: Survey::new(),
             readiness: Survey::new(),
@@ -110,7 +117,10 @@ impl Gateway {
         if let Some(issuer) = self.shared.access.issuer.clone() {
             refreshing.spawn(issuer.keep_fresh());
         }
+        let requests = self.shared.requests.clone();
         connections::serve(listener, self.tls.clone(), self.router(), LIMITS, stop).await;
+        // A write outlives its connection, until its transaction is in the access log.
+        let _ = requests.acquire_many(REQUESTS_IN_FLIGHT as u32).await;
     }
 
     fn router(self) -> Router {

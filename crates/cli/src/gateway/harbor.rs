@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
 use ledgerline_client::Error::AlreadySaved;
@@ -58,7 +60,9 @@ pub fn open_routes(described: &Routes) -> Router {
             "schema": { "type": "string" },
         }]);
     }
-    Router::new().route("/harbor/openapi.json", get(async || Json(document)))
+    // Anyone may ask for it, so it is rendered only once.
+    let document = ([(CONTENT_TYPE, "application/json")], Bytes::from(document.to_string()));
+    Router::new().route("/harbor/openapi.json", get(async || document))
 }
 
 pub fn problem(error: Error) -> Problem {
@@ -126,6 +130,7 @@ async fn save<O: Operation, T: ToSchema>(
             Ok(Json(Done { result: Some(result(done.value)), saved }))
         }
         Err(Error::Ledger(AlreadySaved { proof })) => {
+            proof.iter().for_each(|proof| note_transaction(&proof.header));
             Ok(Json(Done { result: None, saved: Saved::new(charter, proof.as_deref(), None) }))
         }
         Err(error) => Err(problem(error)),

@@ -55,12 +55,12 @@ fn ask(gateway: &Gateway, token: &str) -> (u16, String) {
     (status, body["detail"].as_str().unwrap_or_default().into())
 }
 
-fn access_log(gateway: &Gateway) -> Vec<Value> {
+pub fn access_log(gateway: &Gateway) -> Vec<Value> {
     let text = fs::read_to_string(gateway.file("access.log")).unwrap();
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-fn put(key: &str) -> Value {
+pub fn put(key: &str) -> Value {
     json!({"writes": [{"op": "put", "key": format!("rec/r0/g/{key}"), "value": {"text": "x"}}]})
 }
 

@@ -7,6 +7,7 @@ mod common;
 mod console;
 mod contract;
 mod errors;
+mod hostile;
 mod issuer;
 mod monitoring;
 mod transactions;

@@ -4,7 +4,7 @@ use axum::http::header::LOCATION;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use ledgerline_client::{Client, Options, Transaction};
-use ledgerline_gateway::{Body, Problem, ProblemType, note_transaction};
+use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
 use ledgerline_harbor::fhir::{self, resource_id};
 use ledgerline_harbor::{Bill, Billed, Effect, Error, Obstacles, Operation, Version};
 use serde_json::{Value, json};
@@ -32,6 +32,7 @@ struct Done {
 
 /// In one transaction.
 async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Error> {
+    expect_caller()?;
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
         for bill in bills {

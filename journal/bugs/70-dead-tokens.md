@@ -1,0 +1,15 @@
+# 70. An expired or scopeless token kept every connection and feed, and filled the log's disk
+
+**How it showed.** 4,096 connections that had each had one 403, and were kept alive by `/healthz`, shut the gateway for good. 64 feeds
+that were never read refused every other feed long after their token had expired. A token with no scope wrote 20 GB of log an hour.
+
+**Cause.** A connection was known for life once any token had been believed on it. A feed looked at its token only between
+events, and a write had no deadline. Only the lines for strangers were rationed.
+
+**Fix.** A connection is known only by a request that passes the check of scope, and only until that token expires. Then it is shut
+down, a body that has not come is refused, and a feed ends, even in the middle of a wait. Whatever is written must be taken in
+30 s, or 6 s after the expiry. `forbidden` lines are rationed by subject, and in all.
+
+**Test.** `crates/cli/tests/http/hostile.rs`, and the tests in `crates/gateway/src/{connections,access_log}.rs`.
+
+**Cost.** A caller that stops reading its feed for 30 s is cut off, and must resume from its last id.

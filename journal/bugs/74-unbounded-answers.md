@@ -1,0 +1,14 @@
+# 74. A request of 16 KB held 390 MB of the gateway
+
+**How it showed.** `/v1/get-many` named one record of 64 KB of control characters 1,000 times. Eight such requests, whose answers were
+never read, took the gateway from 50 MB to 3.2 GB.
+
+**Cause.** The answer had no limit, its permit was given back before it was sent, and sending had no deadline.
+
+**Fix.** `get-many` gives up as soon as the values come to 8 MiB, repeats included. Every answer keeps its request's permit until its
+last byte is sent, which has a deadline ([70](70-dead-tokens.md)). The answers to reads share 256 MiB meanwhile. That to a write is
+never refused, since it has the only copy of the parts: its size is limited by the transaction's.
+
+**Test.** `an_answer_has_a_limit_and_so_have_all_that_are_left_untaken` in `crates/cli/tests/http/hostile.rs`.
+
+**Cost.** A caller that may read can use up that room for 30 s at a time, and others' answers of 64 KiB or more are then `unavailable`.
