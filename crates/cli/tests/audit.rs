@@ -6,12 +6,15 @@ use std::process::Output;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use common::load::Load;
 use common::tampering::{HISTORY, find_value, flipped, tamper};
 use common::{TestCluster, assert_fails_with, eventually, ledgerline, printed_by, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Address, MemberId, Message, Peer, ReplicaId, Selection, Timestamp};
+use ledgerline_protocol::{
+    Address, AuditAnswer, Epoch, MemberId, Message, Peer, ReplicaId, Reply, Selection, Timestamp,
+};
 use ledgerline_replica::Change;
 use ledgerline_server::{Config, Intercept, ServerError};
 use ledgerline_storage::Backup;
@@ -68,6 +71,40 @@ impl Intercept for NoScrub {
     }
 }
 
+/// It gives an auditor one seal at a time, each just within the 5 s that a question has.
+struct Dawdler {
+    cheat: NoScrub,
+    held: Vec<(Timestamp, (Address, Message))>,
+}
+
+impl Intercept for Dawdler {
+    fn inbound(&mut self, _: Timestamp, _: Address, message: Message) -> Option<Message> {
+        Some(message)
+    }
+
+    fn outbound(
+        &mut self,
+        now: Timestamp,
+        all: Vec<(Address, Message)>,
+    ) -> Vec<(Address, Message)> {
+        for (to, mut message) in self.cheat.outbound(now, all) {
+            let mut due = now;
+            if let Message::Reply(Reply::Audit { answer, .. }) = &mut message
+                && let AuditAnswer::Reports(reports) = &mut **answer
+            {
+                reports.truncate(1);
+                due = now + Duration::from_secs(4);
+            }
+            self.held.push((due, (to, message)));
+        }
+        self.held.extract_if(.., |(due, _)| *due <= now).map(|(_, it)| it).collect()
+    }
+
+    fn next_wake(&self) -> Timestamp {
+        self.held.iter().map(|(due, _)| *due).min().unwrap_or(Timestamp::NEVER)
+    }
+}
+
 fn audit(cluster: &TestCluster) -> Output {
     let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(7)));
     ledgerline(["audit", "--charter", charter.to_str().unwrap(), "--key", key.to_str().unwrap()])
@@ -95,6 +132,15 @@ fn cheat(
     });
     cluster.kill(cheat).unwrap();
     tamper(&data_dir.join("store"), alter);
+    run_here(cluster, cheat, |no_scrub| no_scrub)
+}
+
+fn run_here<I: Intercept + Send + 'static>(
+    cluster: &TestCluster,
+    cheat: ReplicaId,
+    intercept: impl FnOnce(NoScrub) -> I,
+) -> Cheat {
+    let data_dir = cluster.data_dir(cheat);
     let (charter, key) = (cluster.charter().clone(), cluster.replica_key(cheat).clone());
     let config = Config {
         charter,
@@ -107,7 +153,7 @@ fn cheat(
         waive_fence_before: None,
     };
     let is_stopped = Arc::<AtomicBool>::default();
-    let intercept = NoScrub { is_stopped: is_stopped.clone() };
+    let intercept = intercept(NoScrub { is_stopped: is_stopped.clone() });
     let thread = Some(std::thread::spawn(|| ledgerline_server::run(config, intercept)));
     let running = Cheat { is_stopped, thread };
     cluster.wait_until_sealed_by(&cluster.replicas());
@@ -170,4 +216,16 @@ async fn a_replica_with_an_altered_seal_is_named() {
     let alter =
         |key: &[u8], row: &[u8]| (key == second_seal).then(|| flipped(key, row, IN_THE_ROOT));
     assert_named(alter, "its seal of epoch 2 is not the chain's").await;
+}
+
+#[test]
+fn one_liar_cannot_draw_out_an_audit() {
+    let (mut cluster, liar) = (TestCluster::start(&Plan::default()), replica(0, 5));
+    cluster.wait_until_sealed();
+    cluster.kill(liar).unwrap();
+    let _liar = run_here(&cluster, liar, |cheat| Dawdler { cheat, held: Vec::new() });
+    cluster.wait_for(&[replica(0, 0)], |health| health.applied >= Epoch(15)).unwrap();
+    let (began, output) = (Instant::now(), audit(&cluster));
+    assert!(began.elapsed() < Duration::from_secs(24), "it took {:?}", began.elapsed());
+    assert_fails_with(&output, "error: the audit could not check s0-5 (run by m5)\n");
 }

@@ -3,9 +3,10 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use ledgerline_commit::Done;
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
     AuditAnswer, AuditQuery, Comparison, Epoch, ReplicaId, Report, ShardId, Tallies, Walk,
 };
@@ -23,6 +24,12 @@ const SNAPSHOT_USE: Duration = Duration::from_secs(20);
 
 /// History this near to being pruned is left out, as a share of the retention period.
 const EXPIRING_SHARE: u64 = 8;
+
+/// In all, a replica may keep the others waiting for this long, and for so many times as long as
+/// the audit has taken without such waits. So one that is only far away is checked, and one that
+/// stalls cannot make an audit take more than a few times as long.
+const GRACE: Duration = Duration::from_secs(10);
+const LATENESS: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub struct ShardAudit {
@@ -49,7 +56,7 @@ pub enum Verdict {
     DataDiffers {
         page: u64,
     },
-    /// It stopped answering, or too few of its peers agreed with each other to judge it by.
+    /// It stopped answering or was too slow, or too few of its peers agreed with each other to judge it by.
     Unchecked,
 }
 
@@ -67,7 +74,7 @@ impl fmt::Display for Verdict {
             Verdict::BrokenChain(epoch) => format!("its seal of epoch {epoch} is not the chain's"),
             Verdict::HistoryDiffers { page } => format!("its history differs on page {page}"),
             Verdict::DataDiffers { page } => format!("its data differs on page {page}"),
-            Verdict::Unchecked => "it did not answer, or too few others agreed".into(),
+            Verdict::Unchecked => "it did not answer in time, or too few others agreed".into(),
         })
     }
 }
@@ -89,12 +96,15 @@ impl Client {
         let oldest = newest.epoch - (retention - retention / EXPIRING_SHARE) + 1;
         (audit.oldest, audit.newest) = (oldest, newest.epoch);
 
-        let follow = |replica| async move { (replica, self.follow(replica, newest, oldest).await) };
-        audit.replicas = join_all(shard.replicas().map(follow)).await;
+        let pace = &mut Pace::new(GRACE);
+        let follow = |replica| (replica, self.follow(replica, newest, oldest));
+        let verdicts = pace.gather(shard.replicas().map(follow)).await;
+        let verdicts = verdicts.map(|verdict| verdict.unwrap_or(Verdict::Unchecked));
+        audit.replicas = shard.replicas().zip(verdicts).collect();
         let history = |page| Verdict::HistoryDiffers { page };
-        audit.history_pages = self.walk(&mut audit, Some(oldest), history).await?;
+        audit.history_pages = self.walk(&mut audit, pace, Some(oldest), history).await?;
         audit.data_pages =
-            self.walk(&mut audit, None, |page| Verdict::DataDiffers { page }).await?;
+            self.walk(&mut audit, pace, None, |page| Verdict::DataDiffers { page }).await?;
         Ok(audit)
     }
 
@@ -120,6 +130,7 @@ impl Client {
     async fn walk(
         &self,
         audit: &mut ShardAudit,
+        pace: &mut Pace,
         history_from: Option<Epoch>,
         differs: impl Fn(u64) -> Verdict,
     ) -> Result<u64, Error> {
@@ -130,7 +141,7 @@ impl Client {
             if chosen.elapsed() > SNAPSHOT_USE {
                 (at, chosen) = (self.newest_epoch(audit.shard).await?, Instant::now());
             }
-            let answers = self.tallies(audit, AuditQuery::Page { walk, number, at }).await;
+            let answers = self.tallies(audit, pace, AuditQuery::Page { walk, number, at }).await;
             for ((_, verdict), comparison) in
                 audit.replicas.iter_mut().zip(Comparison::of(&answers))
             {
@@ -151,18 +162,20 @@ impl Client {
         }
     }
 
-    async fn tallies(&self, audit: &ShardAudit, query: AuditQuery) -> [Option<Tallies>; REPLICAS] {
-        let ask = |&(replica, verdict): &(ReplicaId, Verdict)| async move {
-            if verdict != Verdict::Sound {
-                return None;
-            }
+    async fn tallies(
+        &self,
+        audit: &ShardAudit,
+        pace: &mut Pace,
+        query: AuditQuery,
+    ) -> [Option<Tallies>; REPLICAS] {
+        let ask = |replica| async move {
             match self.ask_audit(replica, query).await? {
                 AuditAnswer::Page(tallies) => Some(tallies),
                 AuditAnswer::Reports(_) => None,
             }
         };
-        let answers = join_all(audit.replicas.iter().map(ask)).await;
-        std::array::from_fn(|seat| answers[seat])
+        let sound = audit.replicas.iter().filter(|(_, verdict)| *verdict == Verdict::Sound);
+        pace.gather(sound.map(|&(replica, _)| (replica, ask(replica)))).await.map(Option::flatten)
     }
 
     async fn ask_audit(&self, replica: ReplicaId, query: AuditQuery) -> Option<AuditAnswer> {
@@ -172,5 +185,88 @@ impl Client {
             Done::Audit(answer) => answer.ok().map(|answer| *answer),
             _ => unreachable!("an auditor's question ends with its answer"),
         }
+    }
+}
+
+/// How long each replica has kept an audit waiting, when all the others had answered.
+struct Pace {
+    began: Instant,
+    grace: Duration,
+    waited: [Duration; REPLICAS],
+}
+
+impl Pace {
+    fn new(grace: Duration) -> Pace {
+        Pace { began: Instant::now(), grace, waited: Default::default() }
+    }
+
+    /// The answers by seat. The last is given up on if its replica is out of time, unless a quorum
+    /// needs it.
+    async fn gather<T>(
+        &mut self,
+        questions: impl Iterator<Item = (ReplicaId, impl Future<Output = T>)>,
+    ) -> [Option<T>; REPLICAS] {
+        let (mut open, mut awaited) = (FuturesUnordered::new(), Vec::new());
+        for (replica, question) in questions {
+            let seat = replica.seat.index();
+            awaited.push(seat);
+            open.push(async move { (seat, question.await) });
+        }
+        let (spare, mut answers) = (usize::from(open.len() > OVERLAP), [const { None }; REPLICAS]);
+        while open.len() > spare
+            && let Some((seat, answer)) = open.next().await
+        {
+            answers[seat] = Some(answer);
+        }
+        if let Some(last) = awaited.into_iter().find(|seat| answers[*seat].is_none()) {
+            let since = Instant::now();
+            let answer = tokio::time::timeout(self.time_left(last), open.next()).await;
+            answers[last] = answer.ok().flatten().map(|(_, answer)| answer);
+            self.waited[last] += since.elapsed();
+        }
+        answers
+    }
+
+    fn time_left(&self, seat: usize) -> Duration {
+        let unhindered = self.began.elapsed().saturating_sub(self.waited.iter().sum());
+        (self.grace + LATENESS * unhindered).saturating_sub(self.waited[seat])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOW: usize = 2;
+
+    /// Whether the slow replica's answer is there. All the others' must be.
+    async fn step(pace: &mut Pace, asked: usize) -> bool {
+        let ask = |replica: ReplicaId| async move {
+            if replica.seat.index() == SLOW {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let answers = pace.gather(ShardId(0).replicas().take(asked).map(|it| (it, ask(it)))).await;
+        assert!((0..asked).all(|seat| seat == SLOW || answers[seat].is_some()));
+        answers[SLOW].is_some()
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_is_a_little_late_with_every_page_runs_out_of_time() {
+        let mut pace = Pace::new(Duration::from_millis(200));
+        let mut pages = 0;
+        while step(&mut pace, REPLICAS).await {
+            pages += 1;
+            assert!(pages < 200);
+        }
+        assert!(step(&mut pace, OVERLAP).await, "a quorum cannot do without it");
+    }
+
+    #[test]
+    fn a_replica_has_more_time_as_the_audit_goes_on_and_none_is_charged_for_another() {
+        let seconds = Duration::from_secs;
+        let mut pace = Pace { began: Instant::now() - seconds(4), ..Pace::new(Duration::ZERO) };
+        pace.waited[SLOW] = seconds(2);
+        assert!(pace.time_left(SLOW) >= seconds(4) && pace.time_left(0) >= seconds(6));
     }
 }
