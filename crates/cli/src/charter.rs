@@ -54,6 +54,9 @@ pub enum Arguments {
         /// The member's secret key.
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        /// Refuse unless the proposal has this fingerprint, as `diff` printed it for what you read.
+        #[arg(long, value_name = "HEX")]
+        fingerprint: Option<String>,
         /// Sign even if a shard would lose its quorum, or its replicas cannot be reached.
         #[arg(long)]
         force: bool,
@@ -110,8 +113,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             propose(&outline, &current, delay, &out)
         }
         Arguments::Diff { proposal, current } => diff(&read(&proposal)?, &current),
-        Arguments::Sign { proposal, current, key, force } => {
-            sign(&proposal, &current, &key, force).await
+        Arguments::Sign { proposal, current, key, fingerprint, force } => {
+            sign(&proposal, &current, &key, fingerprint, force).await
         }
         Arguments::Found { proposals, out } => found(gather(&proposals)?, &out),
         Arguments::Submit { proposals, member, force } => {
@@ -188,8 +191,16 @@ fn diff(proposal: &Proposal, current: &Current) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn sign(path: &Path, current: &Current, key: &Path, force: bool) -> anyhow::Result<()> {
+async fn sign(
+    path: &Path,
+    current: &Current,
+    key: &Path,
+    fingerprint: Option<String>,
+    force: bool,
+) -> anyhow::Result<()> {
     let (mut proposal, key) = (read(path)?, read_key(key)?);
+    let is_as_read = fingerprint.is_none_or(|read| read == proposal.terms.digest().to_string());
+    ensure!(is_as_read, "these are not the terms with that fingerprint. Read them with `diff`");
     let charter = current.judge(&proposal.terms)?;
     safety::check(&proposal.terms)?;
     let is_member = matches!(charter.party(&key.public()), Some(Party::Member(_)));

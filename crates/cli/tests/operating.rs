@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use common::examples::{check_text, read_document};
 use common::{BINARY, TestCluster, assert_fails_with, files_in, ledgerline, printed_by};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{MemberId, Proposal, Terms};
+use ledgerline_protocol::{Charter, Epoch, Kind, MemberId, Proposal, TableTerms, Terms};
 
 /// A page founds a consortium of its own, so it needs only ports, which an idle cluster reserves.
 /// Returns all that its commands printed.
@@ -94,4 +94,72 @@ fn a_member_does_not_sign_unsafe_terms_however_they_were_proposed() {
         assert_fails_with(&sign(5, twins), "the same address");
     }
     printed_by(&sign(5, ["db-1.example.org:7000", "[2001:db8::1]:7000"]));
+}
+
+#[test]
+fn a_diff_shows_every_change_to_a_rule() {
+    let cluster = TestCluster::create(&Plan::default());
+    let [charter, proposal] = ["old.toml", "new.toml"].map(|name| cluster.dir().join(name));
+    let with_rule = |mut terms: Terms, (name, text): (&str, &str)| {
+        terms.tables = vec![TableTerms::new("bed/{ward}/{id}", Kind::Record, &["ward"])];
+        terms.tables[0].rules.insert(name.into(), text.into());
+        terms
+    };
+    let care = "if {ward} = 'intensive care' then author = 'm0'";
+    let old =
+        Charter::new(with_rule(cluster.charter().terms().clone(), ("only m0", care))).unwrap();
+    for text in [care.replace("e c", "e\nc"), care.replace("e c", "e\u{a0}c")] {
+        let new = ("only m0", text.as_str());
+        let new = Proposal::new(with_rule(old.successor(Epoch(1_000)), new));
+        fs::write(&charter, old.to_toml()).unwrap();
+        fs::write(&proposal, new.to_toml()).unwrap();
+        let [charter, proposal] = [&charter, &proposal].map(|path| path.to_str().unwrap());
+        let said = printed_by(&ledgerline(["charter", "diff", proposal, "--charter", charter]));
+        assert!(said.contains("\n- table bed") && said.contains("\n+ table bed"), "{said}");
+    }
+}
+
+#[test]
+fn no_error_lets_a_proposal_write_on_the_terminal() {
+    let cluster = TestCluster::create(&Plan::default());
+    let file = cluster.dir().join("proposal.toml");
+    let fake = "\x1b[2J\n+ member ginkgo\x1b]52;c;aGk=\x07\u{9b}8m\u{202e}";
+    let edited = |edit: fn(&mut Terms) -> &mut String| {
+        let mut terms = cluster.charter().terms().clone();
+        *edit(&mut terms) = fake.into();
+        Proposal::new(terms).to_toml()
+    };
+    for text in [
+        edited(|terms| &mut terms.members[0].role),
+        edited(|terms| &mut terms.tables[0].pattern),
+        format!("{} = 1", serde_json::json!(fake)),
+        fake.into(),
+    ] {
+        fs::write(&file, text).unwrap();
+        for format in ["text", "json"] {
+            let output =
+                ledgerline(["charter", "diff", file.to_str().unwrap(), "--log-format", format]);
+            assert_fails_with(&output, "");
+            let said = output.stderr.trim_ascii_end();
+            assert!(said.iter().all(|byte| matches!(byte, b' '..=b'~')), "{}", said.escape_ascii());
+        }
+    }
+}
+
+#[test]
+fn a_member_signs_only_the_terms_that_it_has_read() {
+    let cluster = TestCluster::create(&Plan::default());
+    let (file, key) = (cluster.dir().join("proposal.toml"), cluster.member_key_path(MemberId(0)));
+    let (file, key) = (file.to_str().unwrap(), key.to_str().unwrap());
+    let read = cluster.charter().terms().clone();
+    fs::write(file, Proposal::new(read.clone()).to_toml()).unwrap();
+    let shown = printed_by(&ledgerline(["charter", "diff", file]));
+    let fingerprint = shown.split("fingerprint ").nth(1).unwrap().split('.').next().unwrap();
+    let sign = || ledgerline(["charter", "sign", file, "--key", key, "--fingerprint", fingerprint]);
+    printed_by(&sign());
+
+    let swapped = Proposal::new(Terms { threshold: read.threshold + 1, ..read }).to_toml();
+    fs::write(file, &swapped).unwrap();
+    assert_fails_with(&sign(), "not the terms with that fingerprint");
+    assert_eq!(fs::read_to_string(file).unwrap(), swapped);
 }

@@ -48,7 +48,7 @@ impl Proposal {
     }
 
     pub fn from_toml(text: &str) -> Result<Proposal, CharterError> {
-        toml::from_str(text).map_err(|error| CharterError::Syntax(error.to_string()))
+        toml::from_str(text).map_err(|error| CharterError::in_toml(text, &error))
     }
 
     pub fn to_toml(&self) -> String {

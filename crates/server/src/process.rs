@@ -9,6 +9,11 @@ use ledgerline_replica::DISK_FORMAT;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
+use crate::ServerError;
+
+/// The exit code of a replica whose key has been retired. The service unit does not restart it.
+const RETIRED: u8 = 78;
+
 /// Freed memory is kept for good. By default it goes back to the kernel after a second, and the next
 /// epoch or the next burst has to wait while it is cleared again, a huge page at a time.
 const NEVER_PURGE: std::ffi::c_long = -1;
@@ -35,12 +40,26 @@ pub fn prepare(format: LogFormat, level: &str) {
 
 /// Reports the error that ends the program.
 pub fn fail(format: LogFormat, error: &anyhow::Error) -> ExitCode {
+    let words = on_one_line(&format!("{error:#}"));
     match format {
-        LogFormat::Json => tracing::error!("{error:#}"),
+        LogFormat::Json => tracing::error!("{words}"),
         // Unlike `eprintln!`, this does not panic when the error is that the disk is full.
-        LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+        LogFormat::Text => _ = writeln!(io::stderr(), "error: {words}"),
     }
-    ExitCode::FAILURE
+    match error.downcast_ref() {
+        Some(ServerError::Retired(_)) => ExitCode::from(RETIRED),
+        _ => ExitCode::FAILURE,
+    }
+}
+
+/// An error may quote a file from someone else, who must not be able to start a line, or to move
+/// the cursor.
+fn on_one_line(text: &str) -> String {
+    let shown = |character: char| match character {
+        '"' | '\'' | '\\' => character.to_string(),
+        _ => character.escape_debug().to_string(),
+    };
+    text.trim_end().chars().map(shown).collect()
 }
 
 /// `LEDGERLINE_LOG=debug` shows more.

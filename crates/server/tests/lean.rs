@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::process::Command;
+use std::process::{Command, ExitCode};
+
+use ledgerline_server::ServerError;
+use ledgerline_server::process::{LogFormat, fail};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_ledgerline-replica");
 
@@ -34,12 +37,34 @@ fn no_other_crate_of_ours_has_a_symbol_in_it() {
     assert_eq!(names_after("ledgerline_", &String::from_utf8_lossy(&binary)), TRUSTED.into());
 }
 
+/// What the service unit gives for `name`, for the replica `s0`.
+fn setting(name: &str) -> String {
+    let unit = include_str!("../../../deploy/ledgerline-replica@.service").replace("\\\n", " ");
+    let value = unit.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix('='));
+    value.unwrap_or_else(|| panic!("the unit has no {name}")).replace("%i", "s0")
+}
+
 #[test]
 fn the_service_runs_it_with_flags_that_it_has() {
-    let unit = include_str!("../../../deploy/ledgerline-replica@.service").replace("\\\n", " ");
-    let start = "ExecStart=ledgerline-replica ";
-    let flags = unit.lines().find_map(|line| line.strip_prefix(start)).unwrap();
+    let command = setting("ExecStart").replace("$FLAGS", "");
+    let flags = command.strip_prefix("ledgerline-replica ").unwrap();
     let output = Command::new(BINARY).args(flags.split_whitespace()).output().unwrap();
     let complaint = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && complaint.contains("cannot read /etc/"), "{complaint}");
+}
+
+#[test]
+fn the_service_can_keep_a_read_log_as_the_guide_says() {
+    let guide = include_str!("../../../docs/operations.md");
+    let path = guide.split("FLAGS=\"--read-log ").nth(1).unwrap().split('"').next().unwrap();
+    assert!(setting("ExecStart").ends_with(" $FLAGS"));
+    assert!(path.starts_with(&format!("/var/log/{}/", setting("LogsDirectory"))), "{path}");
+}
+
+#[test]
+fn the_service_restarts_it_unless_its_key_is_retired() {
+    let for_good = ExitCode::from(setting("RestartPreventExitStatus").parse::<u8>().unwrap());
+    let code = |error: ServerError| fail(LogFormat::Text, &error.into());
+    assert_eq!(code(ServerError::Retired(2)), for_good);
+    assert_ne!(code(ServerError::Log(std::io::ErrorKind::StorageFull.into())), for_good);
 }

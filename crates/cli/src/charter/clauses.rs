@@ -13,17 +13,27 @@ pub fn difference(old: Option<&Terms>, new: &Terms) -> Vec<String> {
     let only = |sign: char, these: &[String], those: &[String]| -> Vec<String> {
         let those: HashSet<_> = those.iter().collect();
         let only = these.iter().filter(|clause| !those.contains(clause));
-        // Whoever wrote the terms must not be able to start a line, or to move the cursor.
-        only.map(|clause| format!("{sign} {}", clause.escape_default())).collect()
+        only.map(|clause| format!("{sign} {}", visible(clause))).collect()
     };
     [only('-', &old, &new), only('+', &new, &old)].concat()
+}
+
+/// Whoever wrote the terms must not be able to start a line, to move the cursor, or to pass one
+/// letter off as another.
+fn visible(clause: &str) -> String {
+    let shown = |character: char| match character {
+        '"' | '\'' => character.to_string(),
+        _ => character.escape_default().to_string(),
+    };
+    clause.chars().map(shown).collect()
 }
 
 pub fn time(ts: Timestamp) -> String {
     humantime::format_rfc3339_seconds(ts.date()).to_string()
 }
 
-/// Every field is named, so that a new one cannot be left out of what members are shown.
+/// Every field is named, so that a new one cannot be left out of what members are shown. Text is
+/// given as it is, and quoted where more follows, so that no two terms read the same.
 fn clauses(terms: &Terms) -> Vec<String> {
     let Terms {
         consortium,
@@ -97,15 +107,14 @@ fn table_clauses(table: &TableTerms) -> Vec<String> {
     clauses.extend(delete.iter().map(|condition| format!("deleted only if {condition}")));
     let named = [("field", fields), ("consults", consults), ("rule", rules), ("index", indexes)];
     for (what, entries) in named {
-        let on_one_line = |text: &String| text.replace('\n', " ");
-        clauses
-            .extend(entries.iter().map(|(name, it)| format!("{what} {name}: {}", on_one_line(it))));
+        clauses.extend(entries.iter().map(|(name, text)| format!("{what} {name:?}: {text}")));
     }
     for (field, changes) in changes {
+        clauses.push(format!("{field} changes only as listed"));
         clauses.extend(changes.iter().map(|change| format!("{field} may go {change}")));
     }
     if let Some(TransferTerms { amount, from, to }) = transfer {
-        clauses.push(format!("comes with a transfer of {amount} from {from} to {to}"));
+        clauses.push(format!("comes with a transfer of {amount:?} from {from:?} to {to:?}"));
     }
     clauses.extend(credit.iter().map(|(who, limit)| format!("{who} may go {limit} below 0")));
     clauses.iter().map(|clause| format!("table {pattern}: {clause}")).collect()

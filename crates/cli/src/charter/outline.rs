@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
-    ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms, Timestamp, Timing,
+    CharterError, ConsortiumId, MemberTerms, ReplicaTerms, ShardTerms, TableTerms, Terms,
+    Timestamp, Timing,
 };
 use serde::Deserialize;
 
@@ -92,7 +93,9 @@ struct Replica {
 /// The terms on which the outline in `path` would found a new consortium.
 pub fn read(path: &Path, founded: Timestamp) -> anyhow::Result<Terms> {
     let read = || -> anyhow::Result<Terms> {
-        let outline: Outline = toml::from_str(&fs::read_to_string(path)?)?;
+        let text = fs::read_to_string(path)?;
+        let outline: Outline =
+            toml::from_str(&text).map_err(|error| CharterError::in_toml(&text, &error))?;
         outline.check_regions()?;
         let roles = outline.roles.clone();
         let terms = outline.into_terms(path.parent().unwrap_or(path), founded)?;

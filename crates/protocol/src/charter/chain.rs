@@ -36,10 +36,11 @@ fn require(holds: bool, rule: &'static str) -> Result<(), CharterError> {
 impl Charter {
     /// Reads the founding terms and any amendments after them, and verifies every link.
     pub fn from_toml(text: &str) -> Result<Charter, CharterError> {
-        let mut file: toml::Table = toml::from_str(text).map_err(syntax)?;
+        let in_text = |error| CharterError::in_toml(text, &error);
+        let mut file: toml::Table = toml::from_str(text).map_err(in_text)?;
         let Some(amendments) = file.remove("amendments") else {
             // From the text, so that an error can name its line.
-            return Charter::new(toml::from_str(text).map_err(syntax)?);
+            return Charter::new(toml::from_str(text).map_err(in_text)?);
         };
         let mut charter = Charter::new(file.try_into().map_err(syntax)?)?;
         for Written { proof, proposal } in amendments.try_into::<Vec<Written>>().map_err(syntax)? {

@@ -49,6 +49,15 @@ pub enum CharterError {
     Uncommitted,
 }
 
+impl CharterError {
+    /// On one line, where TOML's own message would quote the file over several.
+    pub fn in_toml(text: &str, error: &toml::de::Error) -> CharterError {
+        let before = error.span().and_then(|span| text.get(..span.start));
+        let line = before.map(|before| format!("line {}: ", 1 + before.matches('\n').count()));
+        CharterError::Syntax(format!("{}{}", line.unwrap_or_default(), error.message()))
+    }
+}
+
 pub(crate) fn is_name(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|b| b.is_ascii_alphanumeric() || b"-_.".contains(&b))
 }

@@ -126,7 +126,7 @@ impl TableTerms {
         struct File {
             tables: Vec<TableTerms>,
         }
-        let file = toml::from_str(text).map_err(|error| CharterError::Syntax(error.to_string()));
+        let file = toml::from_str(text).map_err(|error| CharterError::in_toml(text, &error));
         file.map(|File { tables }| tables)
     }
 

@@ -1,0 +1,12 @@
+# 77. The service unit could not follow the runbooks
+
+**How it showed.** By reading: the replica's unit took no further flags and could write only its data folder, so it could not keep a read
+log. It restarted a retired replica every 5 s, which bound its successor's port each time. `http.md` allowed any number of gateways.
+
+**Cause.** The guides' examples were tested with the program, and not with the unit.
+
+**Fix.** The unit passes `$FLAGS`, and has a private folder under `/var/log/ledgerline`. A retired replica exits with 78, which the unit
+does not restart. The sentence in `http.md` was wrong, and now names the limit of 64 clients, which replicas need against a member
+that lies.
+
+**Test.** The last two in `crates/server/tests/lean.rs`. They hold the unit's text against the guide and the program, and do not run systemd.
