@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 use crate::table::{Consequences, Records, Writer};
 use crate::{
     Charter, Contents, Entry, Fields, Hasher, Header, Item, Key, Kind, Location, MemberId, Net,
-    Part, Salt, Scan, ShardId, Shared, Timestamp, Transfer, Value, Version, Violation, Write,
+    Part, Salt, Scan, ShardId, Shared, Steps, Timestamp, Transfer, Value, Version, Violation,
+    Write,
 };
 
 /// A transaction that is still being put together.
@@ -107,7 +108,8 @@ impl Draft {
         let (uses, (unread, consequences)) = (self.uses(charter, newest)?, Default::default());
         let mut rehearsal = Rehearsal { draft: self, charter, uses, unread, consequences };
         let Some(author) = charter.in_good_standing(author) else { return Ok(rehearsal) };
-        let (writer, mut consequences) = (Writer { charter, author, ts }, BTreeMap::new());
+        let steps = &Steps::up_to(usize::MAX);
+        let (writer, mut consequences) = (Writer { charter, author, ts, steps }, BTreeMap::new());
         for Use { key, location, write, .. } in &rehearsal.uses {
             let Some(write) = write.filter(|_| location.has_rules()) else { continue };
             for shard in charter.shards().filter(|shard| location.is_in(*shard)) {

@@ -76,7 +76,7 @@ pub use signing::{Signature, SignedRoot, Signer};
 pub use statement::{Decision, LastViews, Past, Position, Signed, Statement, View};
 pub use table::{
     Cover, CreditLine, Fields, IDEMPOTENCY_TABLE, Index, Kind, Location, Mistake, Round, RuleId,
-    TableId, TableTerms, TransferTerms,
+    Steps, TableId, TableTerms, TransferTerms,
 };
 pub use tally::Tally;
 pub use time::{ClockOffset, Epoch, Timestamp};

@@ -18,8 +18,7 @@ pub const PART_ITEMS: usize = 3 * PART_KEYS;
 /// The longest line of fields at the start of a record.
 pub const FIELD_BYTES: usize = 16 << 10;
 
-/// The most that one table may declare of each kind. With the size of a rule, they bound what it
-/// costs to check a write.
+/// The most that one table may declare of each kind.
 pub const TABLE_FIELDS: usize = 32;
 pub const TABLE_CONSULTS: usize = 8;
 pub const TABLE_RULES: usize = 32;
@@ -34,6 +33,9 @@ pub const PART_SCANS: usize = 16;
 /// The most nets in a transaction: one for each zero-sum table in each shard. A shard checks only its
 /// own, and without this could vote for a part that has too many fields to be read back from its log.
 pub const PART_NETS: usize = 16_000;
+
+/// The most [`Steps`](crate::Steps) that the tables' rules may take over a transaction in one shard.
+pub const PART_STEPS: usize = 4_000_000;
 
 /// The most bytes that a transaction sends to one shard: its keys and values, as encoded.
 pub const PART_BYTES: usize = 8 << 20;

@@ -13,8 +13,8 @@ use crate::amendment::check_change;
 use crate::shared::View;
 use crate::table::{Consequences, Location, Origin, Records, Writer};
 use crate::{
-    Charter, Fields, Header, Item, Kind, MemberTerms, Part, RuleId, ShardId, TableId, Timestamp,
-    Version, Write, limits,
+    Charter, Fields, Header, Item, Kind, MemberTerms, Part, RuleId, ShardId, Steps, TableId,
+    Timestamp, Version, Write, limits,
 };
 
 /// A broken rule. It names no key, because it travels between regions.
@@ -85,24 +85,6 @@ pub(crate) fn require(holds: bool, otherwise: Violation) -> Result<(), Violation
 }
 
 impl Part {
-    /// Roughly how much more its tables' rules may have to read than the part itself holds: every
-    /// record may search the longest line of fields that is in it. It is 0 for a part of the usual size.
-    pub fn rule_work_bytes(&self, charter: &Charter) -> usize {
-        let records = self.writes().filter_map(|(key, write)| match write {
-            Write::Put(value) if !value.is_empty() => Some((key, value)),
-            _ => None,
-        });
-        let count = records.clone().count();
-        let long = records.filter(|(_, value)| count * value.len() > limits::FIELD_BYTES);
-        let written = long.filter_map(|(key, value)| {
-            let line = Fields::of(value)?.as_str();
-            (count * line.len() > limits::FIELD_BYTES && charter.locate(key).ok()?.has_fields())
-                .then_some(line)
-        });
-        let longest = self.quotes().chain(written).map(str::len).max().unwrap_or(0);
-        (count * longest).saturating_sub(limits::FIELD_BYTES)
-    }
-
     /// Rules run on these before anyone knows that they are true.
     fn quotes(&self) -> impl Iterator<Item = &str> {
         let shared = self.shared.quotes.iter().map(|(_, quote)| quote);
@@ -115,6 +97,17 @@ impl Part {
         charter: &Charter,
         header: &Header,
         shard: ShardId,
+    ) -> Result<(), Violation> {
+        self.check_within(charter, header, shard, &Steps::up_to(limits::PART_STEPS))
+    }
+
+    /// The same, for a caller that wants to know what it took, or to give up sooner.
+    pub fn check_within(
+        &self,
+        charter: &Charter,
+        header: &Header,
+        shard: ShardId,
+        steps: &Steps,
     ) -> Result<(), Violation> {
         let small = self.has_short_lists()
             && self.quotes().all(|quote| quote.len() <= limits::FIELD_BYTES)
@@ -142,7 +135,7 @@ impl Part {
             neighbour = if location.is_derived() { neighbour } else { Some(location) };
             locations.push(location);
         }
-        let writer = Writer { charter, author, ts: header.ts() };
+        let writer = Writer { charter, author, ts: header.ts(), steps };
         View { writer, header, shard, part: self, locations: &locations }.check()
     }
 }

@@ -8,6 +8,7 @@ mod index;
 mod mistake;
 mod parse;
 mod segments;
+mod steps;
 mod terms;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,6 +22,7 @@ pub use self::fields::Fields;
 pub use self::index::Index;
 pub use self::mistake::Mistake;
 pub(crate) use self::segments::Segments;
+pub use self::steps::Steps;
 pub use self::terms::{TableTerms, TransferTerms};
 use self::{declared::Declared, fields::FieldType, mistake::at};
 use crate::{CharterError, MemberTerms, ShardId, limits};

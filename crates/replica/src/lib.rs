@@ -42,8 +42,8 @@ mod txn;
 
 pub use context::{DISK_FORMAT, Screen, Screened};
 pub use io::{
-    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Log, RowChange, Rows, Snapshot,
-    Store, StoreError, Visit, stale_record,
+    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Log, ROW_WORK_BYTES, RowChange,
+    Rows, Scanned, Snapshot, Store, StoreError, Visit, stale_record,
 };
 pub use node::{Recovery, Replica};
 pub use read::Disclosure;

@@ -8,24 +8,28 @@ mod backlog;
 mod batch;
 mod fetching;
 mod flusher;
+mod gaps;
 mod key_filter;
 mod manifest;
 mod options;
 mod pause;
 mod readers;
+mod scanning;
 mod upkeep;
 mod warmth;
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::path::Path;
-use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{BackgroundRead, Change, Fetch, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{
+    BackgroundRead, Change, Fetch, Scanned, Snapshot, Store, StoreError, Visit,
+};
 use rocksdb::{DB, ErrorKind, ReadOptions};
 
 use crate::directory;
@@ -33,6 +37,7 @@ use backlog::Backlog;
 use batch::{Batch, get_through, scan_through};
 use fetching::Fetching;
 use flusher::{Flusher, Occasion};
+use gaps::{Gaps, Survey};
 use pause::Pause;
 use readers::Readers;
 pub use upkeep::DEFAULT_CACHE_BYTES;
@@ -63,9 +68,14 @@ struct Database {
     /// For reading the newest state, kept so that each read need not allocate its own.
     of_newest: ReadOptions,
     warmth: Warmth,
+    gaps: Mutex<Gaps>,
 }
 
 impl Database {
+    fn gaps(&self) -> MutexGuard<'_, Gaps> {
+        self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// Does nothing once anything has failed.
     fn attempt<T>(&self, action: impl FnOnce(&DB) -> Result<T, rocksdb::Error>) -> Option<T> {
         if self.failure.get().is_some() {
@@ -175,6 +185,8 @@ pub struct RocksStore {
     flusher: Flusher,
     row_readers: Readers,
     background_readers: Readers,
+    /// One thread, so that each survey knows the gaps that the last has found.
+    surveyor: Readers,
 }
 
 impl RocksStore {
@@ -228,8 +240,9 @@ impl RocksStore {
 
     fn without_writer(rocks: DB, mut upkeep: Upkeep) -> Result<RocksStore, StoreError> {
         upkeep.size_cache(&rocks).map_err(classify)?;
-        let (backlog, pause, failure, of_newest, warmth) = Default::default();
-        let database = Arc::new(Database { rocks, backlog, pause, failure, of_newest, warmth });
+        let (backlog, pause, failure, of_newest, warmth, gaps) = Default::default();
+        let database =
+            Arc::new(Database { rocks, backlog, pause, failure, of_newest, warmth, gaps });
         let shared = Arc::clone(&database);
         let flush = move |occasion| {
             shared.backlog.wait();
@@ -247,6 +260,7 @@ impl RocksStore {
             flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", COLD_READERS.0),
             background_readers: Readers::new("store-reads", BACKGROUND_READERS),
+            surveyor: Readers::new("store-surveys", 1),
         })
     }
 
@@ -272,6 +286,17 @@ impl RocksStore {
         unless_absent(fs::rename(&directory, &discarded))?;
         unless_absent(directory.parent().map_or(Ok(()), directory::sync))?;
         unless_absent(fs::remove_dir_all(&discarded))
+    }
+
+    fn survey(&self, survey: Survey) {
+        let newest = || View::new(&self.database, self.database.backlog.batches());
+        let view = survey.at.map_or_else(newest, |epoch| self.pinned(epoch));
+        if self.database.gaps().begin(&survey, view.waiting.iter().map(|batch| &**batch)) {
+            self.surveyor.run([move || {
+                let found = view.survey(&survey);
+                view.frozen.borrow_owner().gaps().finish(&survey, found);
+            }]);
+        }
     }
 
     fn pinned(&self, at: Epoch) -> Arc<View> {
@@ -307,6 +332,28 @@ impl Store for RocksStore {
         }
     }
 
+    fn scan_within(
+        &self,
+        at: Option<Epoch>,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned {
+        let (database, view) = (&self.database, at.map(|epoch| self.pinned(epoch)));
+        let waiting =
+            view.as_ref().map_or_else(|| database.backlog.batches(), |it| it.waiting.clone());
+        let options = || view.as_ref().map_or_else(ReadOptions::default, |view| view.options(true));
+        let (scanned, wants_survey) =
+            database.scan_within((at, &waiting), options, range.clone(), most_bytes, visit);
+        if wants_survey {
+            // Of the newest state too, or every later snapshot would need its own.
+            for at in at.into_iter().map(Some).chain([None]) {
+                self.survey(Survey { at, range: range.start.to_vec()..range.end.to_vec() });
+            }
+        }
+        scanned
+    }
+
     fn is_cold(&self) -> bool {
         self.database.warmth.is_cold()
     }
@@ -331,7 +378,9 @@ impl Store for RocksStore {
     }
 
     fn write(&mut self, changes: Vec<Change>) {
-        self.database.backlog.push(Batch::new(changes));
+        let batch = Batch::new(changes);
+        self.database.gaps().note_write(&batch);
+        self.database.backlog.push(batch);
     }
 
     fn is_behind(&self) -> bool {
@@ -346,11 +395,13 @@ impl Store for RocksStore {
             *pin.lock().unwrap_or_else(PoisonError::into_inner) = View::new(&database, Vec::new());
             database.pause.reach_seal();
         }));
+        self.database.gaps().pin(epoch);
         self.flusher.pin(epoch);
     }
 
     fn unpin(&mut self, epoch: Epoch) {
         self.pins.remove(&epoch);
+        self.database.gaps().unpin(epoch);
     }
 
     fn flush(&mut self) {

@@ -5,7 +5,7 @@ mod common;
 mod model;
 
 use std::fs;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ use ledgerline_replica::{Change, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
 use model::{Model, key, write};
 use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
 type Rows = Vec<(Vec<u8>, Vec<u8>)>;
@@ -308,5 +310,90 @@ proptest! {
             }
         }
         prop_assert_eq!(store.check(), Ok(()));
+    }
+}
+
+/// The keys in a range, unless finding them costs over `most_bytes`.
+fn scan_within(
+    store: &RocksStore,
+    at: Option<Epoch>,
+    range: Range<&[u8]>,
+    most_bytes: usize,
+) -> Option<Vec<Vec<u8>>> {
+    let mut keys = Vec::new();
+    let scanned = store.scan_within(at, range, most_bytes, &mut |key, _| {
+        keys.push(key.to_vec());
+        ControlFlow::Continue(())
+    });
+    (!scanned.is_cut_short).then_some(keys)
+}
+
+fn numbered(number: u32) -> Vec<u8> {
+    [&b"q"[..], &number.to_be_bytes()].concat()
+}
+
+fn put_and_delete(store: &mut RocksStore, numbers: impl Iterator<Item = u32> + Clone, epoch: u64) {
+    store.write(numbers.clone().map(|number| put(numbered(number), "")).collect());
+    make_durable(store, epoch);
+    store.write(numbers.map(|number| Change::Delete { key: numbered(number) }).collect());
+    make_durable(store, epoch + 1);
+}
+
+#[test]
+fn deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them() {
+    const MOST_BYTES: usize = 256 << 10;
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory).unwrap();
+    let left = [0, 30_000, 70_000, 100_000].map(numbered);
+    store.write(left.iter().map(|key| put(key.clone(), "")).collect());
+    put_and_delete(&mut store, (0..100_000).filter(|it| !left.contains(&numbered(*it))), 1);
+    let all = || &b"q"[..]..&b"r"[..];
+    assert_eq!(scan_within(&store, Some(Epoch(2)), all(), MOST_BYTES), None);
+    for at in [Some(Epoch(2)), None] {
+        eventually(|| scan_within(&store, at, all(), MOST_BYTES).is_some());
+        assert_eq!(scan_within(&store, at, all(), MOST_BYTES).unwrap(), left);
+    }
+
+    // A later snapshot needs no survey of its own, and an earlier one has what was deleted since.
+    store.write(vec![put(numbered(50_000), "")]);
+    make_durable(&mut store, 3);
+    assert_eq!(scan_within(&store, Some(Epoch(3)), all(), MOST_BYTES).unwrap().len(), 5);
+    assert_eq!(scan_within(&store, Some(Epoch(2)), all(), MOST_BYTES).unwrap(), left);
+    assert_eq!(scan_within(&store, Some(Epoch(1)), all(), usize::MAX).unwrap().len(), 100_001);
+}
+
+/// Surveys run while it goes on, so a run may differ from the last. No answer may.
+#[test]
+fn scans_that_jump_deleted_rows_miss_nothing_in_any_state() {
+    let (directory, mut dice) = (TempDir::new().unwrap(), StdRng::seed_from_u64(52));
+    let (mut store, mut model) = (RocksStore::open(&directory).unwrap(), Model::new());
+    let mut states = Vec::new();
+    for epoch in 1..=150 {
+        let from = dice.random_range(0..3_000);
+        let stretch = (from..from + dice.random_range(0..600)).map(numbered);
+        let mut batch = match epoch % 3 {
+            0 => Vec::from_iter(stretch.map(|key| put(key, ""))),
+            _ => Vec::from_iter(stretch.map(|key| Change::Delete { key })),
+        };
+        batch.extend((0..3).map(|_| put(numbered(dice.random_range(0..3_600)), "")));
+        write(&mut store, &mut model, batch);
+        if epoch % 5 == 0 {
+            make_durable(&mut store, epoch)
+        } else {
+            store.pin(Epoch(epoch))
+        }
+        states.push((Some(Epoch(epoch)), model.clone()));
+        if states.len() > 8 {
+            store.unpin(states.remove(0).0.unwrap());
+        }
+        for (at, model) in states.iter().map(|(at, model)| (*at, model)).chain([(None, &model)]) {
+            let [from, before] = [0..3_000, 3_000..4_000].map(|it| numbered(dice.random_range(it)));
+            let expected =
+                Vec::from_iter(model.range(from.clone()..before.clone()).map(|it| it.0.clone()));
+            let cut = scan_within(&store, at, &from..&before, dice.random_range(0..100_000));
+            assert!(cut.is_none_or(|keys| keys == expected), "at {at:?} after {epoch}");
+            let keys = scan_within(&store, at, &from..&before, usize::MAX).unwrap();
+            assert!(keys == expected, "at {at:?} after {epoch}");
+        }
     }
 }

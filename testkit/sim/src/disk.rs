@@ -1,14 +1,16 @@
 //! A disk in memory that promises exactly what [`Log`] and [`Store`] promise, and no more.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
-use ledgerline_replica::{BackgroundRead, Change, Fetch, Log, Snapshot, Store, StoreError, Visit};
+use ledgerline_replica::{
+    BackgroundRead, Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError, Visit,
+};
 
 type Bytes = Rc<[u8]>;
 
@@ -146,6 +148,8 @@ struct Contents {
     corrupt: Vec<Corruption>,
     error: Option<StoreError>,
     background: BackgroundReads,
+    /// The values that scans have loaded.
+    scanned_bytes: Cell<usize>,
 }
 
 /// They belong to a process, so a copy of the disk has none.
@@ -176,7 +180,10 @@ impl Snapshot for Past<'_> {
         if contents.error.is_none() {
             let rows = contents.rows.range::<[u8], _>(between(from, before));
             let mut rows = rows.filter_map(|(key, row)| Some((key, value_at(row, moment)?)));
-            let _ = rows.try_for_each(|(key, value)| visit(key, value));
+            let _ = rows.try_for_each(|(key, value)| {
+                contents.scanned_bytes.update(|bytes| bytes + value.len());
+                visit(key, value)
+            });
         }
     }
 }
@@ -320,6 +327,11 @@ impl MemoryStore {
         }
     }
 
+    /// How much its scans have loaded, since the last loss of power.
+    pub fn scanned_bytes(&self) -> usize {
+        self.0.borrow().scanned_bytes.get()
+    }
+
     /// How many snapshots it is keeping.
     pub fn pins(&self) -> usize {
         self.0.borrow().pins.len()
@@ -335,6 +347,28 @@ impl Store for MemoryStore {
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
         let contents = self.0.borrow();
         Past(&contents, contents.moment(at)).scan(from, before, visit);
+    }
+
+    /// It passes deleted rows anew each time. No simulation deletes so many that this would matter.
+    fn scan_within(
+        &self,
+        at: Option<Epoch>,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned {
+        let (contents, mut scanned) = (self.0.borrow(), Scanned::default());
+        let rows = contents.rows.range::<[u8], _>(between(range.start, range.end));
+        for (key, row) in rows.filter(|_| contents.error.is_none()) {
+            let value = value_at(row, contents.moment(at));
+            scanned.work_bytes += ROW_WORK_BYTES + value.map_or(0, <[u8]>::len);
+            contents.scanned_bytes.update(|bytes| bytes + value.map_or(0, <[u8]>::len));
+            scanned.is_cut_short = scanned.work_bytes > most_bytes;
+            if scanned.is_cut_short || value.is_some_and(|value| visit(key, value).is_break()) {
+                break;
+            }
+        }
+        scanned
     }
 
     fn is_cold(&self) -> bool {

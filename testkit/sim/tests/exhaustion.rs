@@ -90,10 +90,10 @@ fn reading(keys: impl Iterator<Item = Key>) -> Draft {
     Draft { reads: keys.map(|key| (key, Version::Absent)).collect(), ..Draft::default() }
 }
 
-/// Scans of a range that holds no record, and 20,000 keys that committed transactions have read.
+/// Scans of a range that holds no record, and 2,000 keys that committed transactions have deleted.
 fn dear_scans(world: &mut World) -> Draft {
-    for thousand in 0..20 {
-        save(world, HOSTILE, &reading((1_000 * thousand..).take(1_000).map(key)));
+    for thousand in 0..2 {
+        save(world, HOSTILE, &writing((1_000 * thousand..).take(1_000).map(key), &Write::Delete));
     }
     let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[]) };
     Draft { scans: vec![scan; limits::PART_SCANS], ..Draft::default() }
@@ -219,13 +219,7 @@ fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
 #[test]
 fn checking_ranges_against_claims_is_work_that_a_member_pays_for() {
     let mut world = World::new(Setup::default());
-    for thousand in 0..20 {
-        let reads = (0..1_000).map(|number| (key(1_000 * thousand + number), Version::Absent));
-        save(&mut world, HOSTILE, &Draft { reads: reads.collect(), ..Draft::default() });
-    }
-    // The range holds no record, only what those transactions have claimed.
-    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: Default::default() };
-    let scans = Draft { scans: vec![scan; limits::PART_SCANS], ..Draft::default() };
+    let scans = dear_scans(&mut world);
     let requests = (0..100).map(|_| prepare(world.build(HOSTILE, &scans))).collect();
     assert!(turned_away(&mut world, requests) >= 80);
     world.settle();

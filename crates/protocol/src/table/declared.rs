@@ -10,7 +10,9 @@ use super::expression::{Expression, Operator, Records, Subject, Template, Term};
 use super::fields::{FieldType, Texts};
 use super::mistake::at;
 use super::parse::Names;
-use super::{Fields, Index, Kind, Location, Mistake, Origin, Table, TableTerms, TransferTerms};
+use super::{
+    Fields, Index, Kind, Location, Mistake, Origin, Steps, Table, TableTerms, TransferTerms,
+};
 use crate::{Charter, Hasher, Key, MemberTerms, Timestamp, Value, Violation, Write, limits};
 
 /// Stands for a rule's name in a vote. [`Charter::rule`] gives the name back.
@@ -245,6 +247,7 @@ pub(crate) struct Writer<'a> {
     pub charter: &'a Charter,
     pub author: &'a MemberTerms,
     pub ts: Timestamp,
+    pub steps: &'a Steps,
 }
 
 /// What the writes to one shard oblige their transaction to do as well.
@@ -271,6 +274,8 @@ impl Writer<'_> {
             Write::Put(value) => Some(location.fields_of(value).ok_or(Violation::Fields)?),
             Write::Delete | Write::Add(_) => None,
         };
+        new.inspect(|new| _ = self.steps.parse(new.as_str()));
+        self.steps.check()?;
         let subject = Subject {
             charter: self.charter,
             author: self.author,
@@ -282,6 +287,7 @@ impl Writer<'_> {
             },
             records,
             consults: &declared.consults,
+            steps: self.steps,
             old: Default::default(),
             failure: Default::default(),
             consulted: Default::default(),
@@ -298,6 +304,9 @@ impl Writer<'_> {
         }
         let old = if declared.indexes.is_empty() { None } else { records.before(key.as_str())? };
         for index in &declared.indexes {
+            // The old line is only a quote, which can have any number of fields.
+            old.inspect(|(_, old)| _ = self.steps.parse(old.as_str()));
+            self.steps.check()?;
             let removed = old.map(|(written, old)| index.row(location, written, old));
             let added = new.map(|new| index.row(location, self.ts, new));
             if let Some(row) = removed.filter(|row| Some(row) != added.as_ref()) {

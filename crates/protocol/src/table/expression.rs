@@ -1,7 +1,8 @@
 //! What a rule says, and whether a write makes it true.
 //!
 //! An expression has no call and no side effect, and [`parse`](super::parse) bounds its size. Its only
-//! loop is one pass over lists, which are part of the transaction.
+//! loop is one pass over lists, which are part of the transaction. Those can be long, and quoted by many
+//! records, so all work is counted in [`Steps`].
 
 use std::cell::OnceCell;
 use std::cmp::Ordering;
@@ -9,12 +10,15 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::Segments;
 use super::fields::{self, Fields, Texts};
+use super::{Segments, Steps};
 use crate::{Charter, Key, MemberTerms, Timestamp, Violation, limits};
 
 /// For so few codes it is cheaper to search a list of prices for each than to sort it.
 const FEW_CODES: usize = 8;
+
+/// What it takes to find a record, a member or a price among others that are sorted.
+const FINDING_STEPS: usize = 6;
 
 #[derive(Debug)]
 pub(crate) enum Expression {
@@ -114,17 +118,25 @@ impl<'a> Columns<'a> {
     }
 
     /// Makes one column of the last two.
-    fn combine(&mut self, operator: Operator, left: Column, right: Column) -> Column {
+    fn combine(
+        &mut self,
+        operator: Operator,
+        left: Column,
+        right: Column,
+        steps: &Steps,
+    ) -> Column {
         let (lefts, rights) = self.0[left.start..].split_at_mut(right.start - left.start);
         match (left.varies, right.varies) {
-            (_, false) => lefts.iter_mut().for_each(|it| *it = operator.apply(*it, rights[0])),
+            (_, false) => {
+                lefts.iter_mut().for_each(|it| *it = operator.apply(*it, rights[0], steps))
+            }
             (true, true) if lefts.len() == rights.len() => {
-                lefts.iter_mut().zip(rights).for_each(|(a, b)| *a = operator.apply(*a, *b));
+                lefts.iter_mut().zip(rights).for_each(|(a, b)| *a = operator.apply(*a, *b, steps));
             }
             // Lists of different lengths have no places in common, which leaves no terms at all.
             (true, true) => self.0.truncate(left.start),
             (false, true) => {
-                operator.apply_to_each(lefts[0], rights);
+                operator.apply_to_each(lefts[0], rights, steps);
                 self.0.remove(left.start);
                 return Column { varies: true, ..left };
             }
@@ -161,6 +173,7 @@ pub(crate) struct Subject<'a> {
     pub new: Texts<'a>,
     pub records: &'a dyn Records,
     pub consults: &'a [Template],
+    pub steps: &'a Steps,
     /// Each record is looked up when a rule first needs it, so that a transaction has to read only
     /// those that bear on it.
     pub old: OnceCell<Option<Fields<'a>>>,
@@ -180,6 +193,7 @@ impl<'a> Subject<'a> {
     }
 
     fn unless_failed<T>(&self, value: T) -> Result<T, Violation> {
+        self.steps.check()?;
         self.failure.get().map_or(Ok(value), |violation| Err(*violation))
     }
 
@@ -194,13 +208,14 @@ impl<'a> Subject<'a> {
     /// After one has failed, no other is looked up: it may not bear on the rule at all.
     fn look_up(&self, source: Source) -> Option<Fields<'a>> {
         let found = match source {
-            _ if self.failure.get().is_some() => return None,
+            _ if self.failure.get().is_some() || !self.steps.take(FINDING_STEPS) => return None,
             Source::Consulted(number) => {
                 self.records.after(self.key(&self.consults[number])?.as_str())
             }
             Source::Old => self.records.before(self.key.as_str()).map(|old| Some(old?.1)),
         };
-        found.map_err(|violation| self.failure.set(violation)).ok()?
+        let found = found.map_err(|violation| self.failure.set(violation)).ok()?;
+        found.filter(|fields| self.steps.search(fields.as_str()))
     }
 
     /// A record whose key is unknown was never looked up, so it may well exist.
@@ -219,9 +234,9 @@ impl<'a> Subject<'a> {
         for segment in &template.segments {
             key.push("/");
             match self.term(segment) {
-                Term::Text(text) => key.push(text),
+                Term::Text(text) if self.steps.pass(text) => key.push(text),
                 Term::Number(number) => key.push_display(number),
-                Term::Unknown | Term::Truth(_) => return None,
+                _ => return None,
             }
         }
         Some(key)
@@ -229,6 +244,7 @@ impl<'a> Subject<'a> {
 
     fn term(&self, expression: &'a Expression) -> Term<'a> {
         match expression {
+            _ if !self.steps.take(1) => Term::Unknown,
             Expression::Number(number) => Term::Number(*number),
             Expression::Word(word) => Term::Text(word),
             Expression::Segment(place) => Term::Text(self.segments.get(*place)),
@@ -237,7 +253,8 @@ impl<'a> Subject<'a> {
                 self.new.get(*place).map_or(Term::Unknown, |it| Term::Text(it))
             }
             Expression::Field(source, name) => {
-                self.record(*source).and_then(|it| it.text(name)).map_or(Term::Unknown, Term::Text)
+                let text = self.record(*source).and_then(|it| it.text_within(name, self.steps));
+                text.map_or(Term::Unknown, Term::Text)
             }
             Expression::Exists(source) => self.exists(*source),
             Expression::IsMember(inner, _)
@@ -257,7 +274,7 @@ impl<'a> Subject<'a> {
     fn reduce(&self, expression: &'a Expression, operator: Operator) -> Term<'a> {
         let mut columns = Columns::default();
         let Column { varies, .. } = self.column(expression, &mut columns);
-        let all = columns.0.iter().copied().reduce(|a, b| operator.apply(a, b));
+        let all = columns.0.iter().copied().reduce(|a, b| operator.apply(a, b, self.steps));
         all.filter(|_| varies).unwrap_or(Term::Unknown)
     }
 
@@ -265,7 +282,10 @@ impl<'a> Subject<'a> {
     fn column(&self, expression: &'a Expression, columns: &mut Columns<'a>) -> Column {
         match expression {
             Expression::Entries(field) => match self.term(field) {
-                Term::Text(list) => columns.push(true, fields::pieces(list, b',').map(Term::Text)),
+                Term::Text(list) => {
+                    let entries = fields::pieces(list, b',').take_while(|it| self.steps.pass(it));
+                    columns.push(true, entries.map(Term::Text))
+                }
                 _ => columns.push(true, []),
             },
             Expression::IsMember(inner, _)
@@ -276,7 +296,7 @@ impl<'a> Subject<'a> {
             }
             Expression::Binary(operator, operands) => {
                 let [left, right] = operands.each_ref().map(|it| self.column(it, columns));
-                columns.combine(*operator, left, right)
+                columns.combine(*operator, left, right, self.steps)
             }
             _ => columns.push(false, [self.term(expression)]),
         }
@@ -285,7 +305,10 @@ impl<'a> Subject<'a> {
     /// Applies an expression that has one operand.
     fn convert(&self, expression: &Expression, operand: Term) -> Term<'a> {
         match (expression, operand) {
-            (Expression::IsMember(_, role), Term::Text(name)) => {
+            _ if !self.steps.take(1) => Term::Unknown,
+            (Expression::IsMember(_, role), Term::Text(name))
+                if self.steps.take(FINDING_STEPS) && self.steps.search(name) =>
+            {
                 Term::Truth(self.is_member(name, role.as_deref()))
             }
             (Expression::Not(_), Term::Truth(truth)) => Term::Truth(!truth),
@@ -307,37 +330,49 @@ impl<'a> Subject<'a> {
         let left = self.term(left);
         match (operator, left) {
             (And, Truth(false)) | (Or, Truth(true)) | (Otherwise, Number(_) | Text(_)) => left,
-            _ => operator.apply(left, self.term(right)),
+            _ => operator.apply(left, self.term(right), self.steps),
         }
     }
 }
 
 impl Operator {
-    fn apply_to_each<'a>(self, left: Term<'a>, rights: &mut [Term<'a>]) {
-        if let (Operator::Price, Term::Text(list), true) = (self, left, rights.len() > FEW_CODES) {
-            let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
-            for right in rights {
-                let price = if let Term::Text(code) = right { prices.get(code) } else { None };
-                *right = price.copied().map_or(Term::Unknown, Term::Number);
+    fn apply_to_each<'a>(self, left: Term<'a>, rights: &mut [Term<'a>], steps: &Steps) {
+        match (self, left) {
+            (Operator::Price, Term::Text(list))
+                if rights.len() > FEW_CODES && steps.parse(list) =>
+            {
+                let prices: BTreeMap<_, _> = fields::prices(list).flatten().collect();
+                for right in rights {
+                    *right = match *right {
+                        Term::Text(code) if steps.take(FINDING_STEPS) && steps.search(code) => {
+                            prices.get(code).copied().map_or(Term::Unknown, Term::Number)
+                        }
+                        _ => Term::Unknown,
+                    };
+                }
             }
-        } else {
-            rights.iter_mut().for_each(|right| *right = self.apply(left, *right));
+            _ => rights.iter_mut().for_each(|right| *right = self.apply(left, *right, steps)),
         }
     }
 
-    fn apply<'a>(self, left: Term<'a>, right: Term<'a>) -> Term<'a> {
+    fn apply<'a>(self, left: Term<'a>, right: Term<'a>, steps: &Steps) -> Term<'a> {
         use {Operator::*, Term::*};
         match (self, left, right) {
+            _ if !steps.take(1) => Unknown,
             (And, Truth(false), _) | (Or, Truth(true), _) => left,
             (Otherwise, Number(_) | Text(_), _) => left,
             (And, _, Truth(false)) | (Or, _, Truth(true)) => right,
             (And | Or, Truth(_), _) | (Otherwise, ..) => right,
             (Compare(holds), Number(left), Number(right)) => Truth(holds(left.cmp(&right))),
-            (Compare(holds), Text(left), Text(right)) => Truth(holds(left.cmp(right))),
+            (Compare(holds), Text(left), Text(right)) if steps.pass(left) => {
+                Truth(holds(left.cmp(right)))
+            }
             (Arithmetic(apply), Number(left), Number(right)) => {
                 apply(left, right).map_or(Unknown, Number)
             }
-            (Price, Text(list), Text(code)) => fields::price(list, code).map_or(Unknown, Number),
+            (Price, Text(list), Text(code)) => {
+                fields::price(list, code, steps).map_or(Unknown, Number)
+            }
             _ => Unknown,
         }
     }

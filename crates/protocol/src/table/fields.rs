@@ -4,6 +4,7 @@ use std::fmt;
 
 use smallvec::SmallVec;
 
+use super::Steps;
 use crate::limits;
 
 /// The first line of a record, in a table that declares fields: `stage=paid amount=1200`.
@@ -39,6 +40,11 @@ impl<'a> Fields<'a> {
 
     pub fn text(self, name: &str) -> Option<&'a str> {
         self.each().find_map(|field| named(field, name))
+    }
+
+    /// The same, in a line that may be made up, and so have any number of fields.
+    pub(crate) fn text_within(self, name: &str, steps: &Steps) -> Option<&'a str> {
+        self.each().take_while(|field| steps.pass(field)).find_map(|field| named(field, name))
     }
 
     fn each(self) -> impl Iterator<Item = &'a str> {
@@ -115,15 +121,17 @@ pub(crate) fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
 }
 
 /// The price of `code` in a list that [`fits`](FieldType::fits).
-pub(crate) fn price(list: &str, code: &str) -> Option<i128> {
+pub(crate) fn price(list: &str, code: &str, steps: &Steps) -> Option<i128> {
     // With a comma in it, a code would match across entries.
-    if !is_word(code) {
+    if !(steps.search(list) && steps.search(code) && is_word(code)) {
         return None;
     }
-    let starts = memchr::memmem::find_iter(list.as_bytes(), code.as_bytes());
-    starts
+    let mut label = SmallVec::<[u8; 32]>::from_slice(code.as_bytes());
+    label.push(b':');
+    memchr::memmem::find_iter(list.as_bytes(), &label)
+        .take_while(|_| steps.take(2))
         .filter(|start| *start == 0 || list.as_bytes()[start - 1] == b',')
-        .find_map(|start| number(list[start + code.len()..].split(',').next()?.strip_prefix(':')?))
+        .find_map(|start| number(list[start + label.len()..].split(',').next()?))
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -212,7 +220,7 @@ mod tests {
     fn a_price_is_found_only_under_its_whole_code() {
         let list = "17:1,7:x:2,71:3,7:4";
         assert_eq!(
-            ["7", "7:x", "17", "1"].map(|code| price(list, code)),
+            ["7", "7:x", "17", "1"].map(|code| price(list, code, &Steps::up_to(100))),
             [Some(4), Some(2), Some(1), None]
         );
     }

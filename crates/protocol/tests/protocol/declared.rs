@@ -5,8 +5,8 @@ use std::sync::{Arc, LazyLock};
 
 use ledgerline_protocol::{
     Charter, Contents, Cover, Draft, Entry, Header, Item, Key, KeyRange, MemberId, Part, Round,
-    ShardId, Shared, Stamp, Submission, TableTerms, Target, Terms, Transfer, Version, Violation,
-    Write,
+    ShardId, Shared, Stamp, Steps, Submission, TableTerms, Target, Terms, Transfer, Version,
+    Violation, Write, limits,
 };
 use ledgerline_samples::{TS, terms};
 
@@ -370,11 +370,18 @@ fn a_debit_joins_a_round_or_begins_one_that_is_no_overdraft() {
 
 #[test]
 fn a_long_list_that_many_records_may_search_is_paid_for() {
-    let work =
-        |it: Submission| it.parts.iter().map(|(_, part)| part.rule_work_bytes(&CHARTER)).max();
-    assert_eq!(work(paying(&[1, 2], 30, 60)), Some(0));
-    let lengthen = |shared: &mut Shared| shared.quotes[0].1 = Some("x".repeat(16_384).into());
-    assert_eq!(work(sharing(paying(&[1, 2], 30, 60), lengthen)), Some(3 * 16_384));
+    let work = |Submission { header, parts }| {
+        let steps = Steps::up_to(limits::PART_STEPS);
+        parts.iter().for_each(|(at, part)| _ = part.check_within(&CHARTER, &header, *at, &steps));
+        steps.taken()
+    };
+    let plain = work(paying(&[1, 2], 30, 60));
+    let lengthen = |shared: &mut Shared| {
+        let quote = shared.quotes[0].1.as_deref().unwrap();
+        shared.quotes[0].1 = Some(format!("{}{quote}", " ".repeat(16_000)).into());
+    };
+    let long = work(sharing(paying(&[1, 2], 30, 60), lengthen));
+    assert!(plain < 1_000 && long > 2 * 16_000, "{plain} and {long} steps");
 }
 
 #[test]

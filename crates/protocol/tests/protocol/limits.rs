@@ -22,6 +22,7 @@ fn the_published_limits_are_the_enforced_ones() {
         ("PART_ITEMS", PART_ITEMS),
         ("PART_SCANS", PART_SCANS),
         ("PART_NETS", PART_NETS),
+        ("PART_STEPS", PART_STEPS),
         ("PART_BYTES", PART_BYTES),
         ("FIELD_BYTES", FIELD_BYTES),
         ("TABLE_FIELDS", TABLE_FIELDS),

@@ -15,6 +15,9 @@ use crate::safety::vote_rules::Verdict;
 /// No quota has been asked yet, so a part with more items is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
 
+/// And so is one whose rules take more steps than it has bytes, which the transport has rationed.
+const STEPS_FOR_A_BYTE: usize = 1;
+
 /// Checks requests for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
     pub(crate) charter: Arc<Charter>,
@@ -56,10 +59,10 @@ impl Screen {
         let is_plain = from.party() == Party::Member(header.author())
             && part.items.len() <= SCREENED_ITEMS
             && part.charter_record().is_none()
-            && part.rule_work_bytes(&self.charter) == 0
             && header.check(&self.charter).is_ok()
             && header.names(shard, part);
-        is_plain.then(|| Verdict::of(&self.charter, shard, header, part))
+        let most = STEPS_FOR_A_BYTE * part.bytes();
+        is_plain.then(|| Verdict::within(most, &self.charter, shard, header, part))?
     }
 }
 

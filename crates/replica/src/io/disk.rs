@@ -1,7 +1,7 @@
 //! What a replica needs from its disk. The server and the simulator each provide both halves.
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use ledgerline_protocol::Epoch;
 
@@ -40,6 +40,17 @@ pub trait Store: 'static {
 
     /// Visits the rows from `from` up to but not including `before`, in order.
     fn scan(&self, at: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
+
+    /// The same for a range that someone else has chosen, where any number of rows may have been deleted.
+    /// It gives up once it has cost `most_bytes`. Rows that were deleted do not cut it short for good:
+    /// the store finds a way past them in the background.
+    fn scan_within(
+        &self,
+        at: Option<Epoch>,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned;
 
     /// Whether reads of the newest state have lately had to wait for the disk.
     fn is_cold(&self) -> bool;
@@ -81,6 +92,19 @@ pub trait Snapshot {
 
     fn scan(&self, from: &[u8], before: &[u8], visit: &mut Visit<'_>);
 }
+
+/// How a [`Store::scan_within`] went.
+#[derive(Clone, Copy, Debug, Default)]
+#[must_use]
+pub struct Scanned {
+    /// In bytes of reading: the values that it loaded, and [`ROW_WORK_BYTES`] for each row that it passed.
+    pub work_bytes: usize,
+    /// Whether it gave up before the range ended, and before its visitor had had enough.
+    pub is_cut_short: bool,
+}
+
+/// What it costs to pass a row, even a deleted one, in bytes of reading.
+pub const ROW_WORK_BYTES: usize = 128;
 
 /// Waits for a [`Store::fetch`] to end, and gives each row that it read with its key's place.
 pub type Fetch = Box<dyn FnOnce() -> Vec<(usize, Option<Vec<u8>>)> + Send>;

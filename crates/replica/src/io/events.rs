@@ -54,6 +54,8 @@ events! {
     Stuck "stuck",
     /// Voted abort on a part that would have met too many locks.
     Swamped "swamped",
+    /// Gave up on a range that has too much in it that is locked, deleted or large.
+    ScanCutShort "scan_cut_short",
     ReadParked "read_parked",
     /// Answered the first in line of those who want to update a record.
     TurnGiven "turn_given",

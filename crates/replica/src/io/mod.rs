@@ -8,7 +8,9 @@ mod rows;
 mod timers;
 mod wal_record;
 
-pub use disk::{BackgroundRead, Change, Fetch, Log, Snapshot, Store, StoreError, Visit};
+pub use disk::{
+    BackgroundRead, Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError, Visit,
+};
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};

@@ -107,9 +107,12 @@ pub(super) const REPLICA_UNKNOWNS: Rate = rate(2_000, 5_000);
 pub(super) const LONG_TICK_BYTES: u64 = 64 << 20;
 pub(super) const BURST_IN_LONG_TICK: Duration = Duration::from_millis(2);
 
-/// A part with more keys than the first may meet no more undecided locks on them than the second.
-/// Otherwise a crowd's readers and writers would cost their product.
+/// A check of so few keys, or a part that meets so few locks, costs no more than any other message.
 pub(super) const FEW_KEYS: usize = 16;
+pub(super) const FEW_LOCKS: usize = 16;
+
+/// The undecided locks that a part may meet, together with all its author's parts that are queued.
+/// Otherwise readers and writers would cost their product.
 pub(super) const LOCKS_MET: usize = 16_384;
 
 /// Checking a part is free up to this much, which costs no more than the rest of a vote.
@@ -117,6 +120,9 @@ pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
 
 /// What it costs to check a change to the charter, in bytes of reading.
 pub(crate) const CHANGE_WORK_BYTES: usize = 4 << 20;
+
+/// The same, for one step of a table's rules. The most that a part may take is about a whole burst.
+pub(crate) const STEP_WORK_BYTES: usize = 8;
 
 /// The same, to pass one transaction on the way to those that a peer has asked for. Anyone can make
 /// up aborted ones.

@@ -22,6 +22,7 @@ mod window;
 
 use std::time::Duration;
 
+use foldhash::HashMap;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
     Check, Decision, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId, Stamp,
@@ -32,12 +33,13 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::Vote;
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FEW_KEYS, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LOCKS_MET,
+    BACKLOG_UNIT_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LOCKS_MET,
     PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS,
     URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
-    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, TRANSACTION_BYTES,
+    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, STEP_WORK_BYTES,
+    TRANSACTION_BYTES,
 };
 pub(crate) use room::weight;
 
@@ -71,6 +73,8 @@ pub(crate) struct Charge {
 pub(crate) struct Tab {
     slots: window::Slots,
     queued_at: Option<Timestamp>,
+    /// The locks that it met when it last joined a queue, for as long as it waits there.
+    locks_met: usize,
     prepared_at: Option<Timestamp>,
     /// Whether anyone has had to wait for it.
     is_in_the_way: bool,
@@ -80,11 +84,6 @@ pub(crate) struct Tab {
 }
 
 impl Tab {
-    /// Notes that it waits for a key.
-    pub fn queue(&mut self, now: Timestamp) {
-        self.queued_at.get_or_insert(now);
-    }
-
     pub fn prepared(&mut self, now: Timestamp) {
         self.prepared_at = Some(now);
     }
@@ -115,6 +114,8 @@ pub(crate) struct Policy {
     /// To 3 peers and their disks, smoothed.
     round_trip: Duration,
     windows: window::Windows,
+    /// What each member's queued parts have met, and will meet again whenever they are judged.
+    locks_met: HashMap<MemberId, usize>,
     lock_time: lock_time::LockTime,
     reservations: reservations::Reservations,
     pauses: pauses::Pauses,
@@ -130,6 +131,7 @@ impl Policy {
             grace: timing.grace(),
             windows: window::Windows::new(home),
             round_trip,
+            locks_met: HashMap::default(),
             lock_time,
             reservations,
             pauses: pauses::Pauses::default(),
@@ -156,9 +158,24 @@ impl Policy {
             .ok_or(Objection::Abort(Reason::Throttled))
     }
 
-    /// Whether a part, which would meet so many `locks`, is to be turned away without looking at them.
-    pub fn is_swamped(&self, part: &Part, locks: impl FnOnce() -> usize) -> bool {
-        part.items.len() > FEW_KEYS && locks() > LOCKS_MET
+    /// Whether a part, which meets so many `locks`, is to be turned away.
+    pub fn is_swamped(&self, author: MemberId, tab: &Tab, locks: usize) -> bool {
+        let by_others = || self.locks_met.get(&author).map_or(0, |all| all - tab.locks_met);
+        locks > FEW_LOCKS && by_others() + locks > LOCKS_MET
+    }
+
+    /// A part waits for a key, and has met so many `locks`.
+    pub fn queue(&mut self, author: MemberId, tab: &mut Tab, locks: usize, now: Timestamp) {
+        self.leave_queue(author, tab);
+        tab.queued_at.get_or_insert(now);
+        tab.locks_met = locks;
+        *self.locks_met.entry(author).or_default() += locks;
+    }
+
+    fn leave_queue(&mut self, author: MemberId, tab: &mut Tab) {
+        if tab.locks_met > 0 {
+            *self.locks_met.entry(author).or_default() -= std::mem::take(&mut tab.locks_met);
+        }
     }
 
     /// A part may hold no key, nor queue for one, until it has a slot in its author's windows.
@@ -213,6 +230,7 @@ impl Policy {
     /// We have voted. Only a commit vote keeps the slots. A part that was throttled stays in the backlog
     /// until it is decided or sealed, so that the rest of a flood is refused, which costs us less.
     pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Vote) {
+        self.leave_queue(header.author(), tab);
         match vote {
             Vote::Commit | Vote::Slow => self.windows.leave_backlog(header, &mut tab.slots),
             Vote::Abort(Reason::Throttled) => {
@@ -329,6 +347,7 @@ impl Policy {
 
     /// Gives back all that is on a tab.
     pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
+        self.leave_queue(header.author(), tab);
         self.windows.leave_backlog(header, &mut tab.slots);
         self.windows.give_back(header, &mut tab.slots, |_| true);
     }

@@ -5,14 +5,17 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Check, Finding, Key, MemberId, Pause, Phase, Query, Refusal, Reply, Scan, Stamp,
-    Subject, Tag, Target, Timestamp, Version, limits, scan_version,
+    Subject, Tag, Target, Timestamp, Version, limits,
 };
 
-use super::serve::{ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, is_past_fence};
+use super::serve::{
+    ANSWER_WORK_BYTES, Disclosure, Disclosures, check_right, is_past_fence, refuse_scan,
+};
 use crate::context::Context;
 use crate::io::Event;
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
+use crate::state::{CutShort, Reach};
 use crate::txn::Transactions;
 
 pub(crate) struct CheckRequest {
@@ -78,14 +81,19 @@ impl Checks {
         let CheckRequest { from, tag, round, ref check } = request;
         let pause = Pause::next(cx.charter.timing(), check.at);
         self.take(cx, (pause, from, tag));
-        let member = match admit(cx, from, check) {
-            Ok(member) => member,
+        let inspected = admit(cx, from, check).and_then(|member| match Inspection::of(cx, check) {
+            Ok(Inspection { finding, newest, awaited, .. }) => {
+                Ok((member, finding, newest, awaited))
+            }
+            Err(CutShort) => Err(refuse_scan(cx, from)),
+        });
+        let (member, mut finding, newest, mut awaited) = match inspected {
+            Ok(inspected) => inspected,
             Err(refusal) => {
                 let subject = Subject::Tag(tag);
                 return cx.effects.reply(from, Reply::Refused { subject, refusal });
             }
         };
-        let Inspection { mut finding, newest, mut awaited, .. } = Inspection::of(cx, check);
         if finding == Finding::Clear && !check.is_sealed && is_reserved(cx, member, check) {
             finding = Finding::Pending;
         } else if finding == Finding::Clear && cx.policy.would_pass_an_add(check, cx.clock) {
@@ -182,7 +190,10 @@ struct Inspection<'a> {
 }
 
 impl Inspection<'_> {
-    fn of<'a>(cx: &'a Context, check: &Check) -> Inspection<'a> {
+    fn of<'a>(cx: &'a Context, check: &Check) -> Result<Inspection<'a>, CutShort> {
+        if cx.ledger.locks().crowd(&check.scans, Reach::USUAL) {
+            return Err(CutShort);
+        }
         let settled = cx.closed().max(cx.sealed()).max(cx.ledger.metadata().frontier);
         let (at, unsealed_from) = (check.at, cx.charter.end_of(settled));
         let (finding, newest) = match at {
@@ -196,9 +207,9 @@ impl Inspection<'_> {
         let mut inspection =
             Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
         check.reads.iter().for_each(|(key, version)| inspection.key(key, *version));
-        check.scans.iter().for_each(|scan| inspection.range(scan));
+        check.scans.iter().try_for_each(|scan| inspection.range(scan))?;
         check.counters.iter().for_each(|key| inspection.weigh_writes(key, Sight::Open));
-        inspection
+        Ok(inspection)
     }
 
     fn note(&mut self, finding: Finding) {
@@ -231,14 +242,13 @@ impl Inspection<'_> {
         }
     }
 
-    fn range(&mut self, Scan { range, version }: &Scan) {
+    fn range(&mut self, scan: &Scan) -> Result<(), CutShort> {
         let ledger = &self.cx.ledger;
-        ledger.locks().keys_in(range).for_each(|key| self.weigh_writes(key, Sight::Everything));
-        if self.finding == Finding::Clear {
-            let (rows, more) = ledger.scan(None, range, limits::SCAN_ROWS);
-            if more || scan_version(&rows) != *version {
-                self.note(Finding::Stale);
-            }
+        let written = ledger.locks().written_in(&scan.range);
+        written.for_each(|key| self.weigh_writes(key, Sight::Everything));
+        if self.finding == Finding::Clear && !ledger.still_holds(scan, Reach::USUAL)? {
+            self.note(Finding::Stale);
         }
+        Ok(())
     }
 }

@@ -14,6 +14,7 @@ use super::line::{Calls, Line};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
+use crate::state::{CutShort, Reach};
 use crate::txn::Transactions;
 
 const PARKED_READS: usize = 16_384;
@@ -103,6 +104,14 @@ pub(super) fn check_right(cx: &Context, member: MemberId, target: &Target) -> Re
 /// Whether every vote that we may have forgotten is in an epoch that we have applied.
 pub(super) fn is_past_fence(cx: &Context) -> bool {
     cx.gate.hard_state().fence < cx.charter.end_of(cx.ledger.applied())
+}
+
+/// Charges for a scan that was cut short. The range is clear again once what is locked or deleted there
+/// has been sealed, and the store has found its way past.
+pub(super) fn refuse_scan(cx: &mut Context, from: Address) -> Refusal {
+    cx.events.note(Event::ScanCutShort);
+    cx.spend_work(from.party(), cx.ledger.take_work_bytes() + cx.ledger.locks().take_work_bytes());
+    Refusal::Throttled
 }
 
 /// Whether the answer will also do as the clearance of a check whose time is sealed.
@@ -340,7 +349,8 @@ impl Reads {
                 Answer::Entry(cx.ledger.entry(at, key))
             }
             Target::Range { range, limit } => {
-                let (rows, more) = cx.ledger.scan(at, range, *limit as usize);
+                let scanned = cx.ledger.scan(at, range, *limit as usize, Reach::USUAL);
+                let (rows, more) = scanned.map_err(|CutShort| refuse_scan(cx, read.from))?;
                 Answer::Rows { rows, more }
             }
             Target::Changes(query) => Answer::Changes(Box::new(feed_page(cx, read.from, query)?)),

@@ -10,8 +10,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
-    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Timestamp,
-    TransactionId, Version, Violation, VoteKind,
+    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Steps, Timestamp,
+    TransactionId, Version, Violation, VoteKind, limits,
 };
 
 use super::finality::Decided;
@@ -102,6 +102,8 @@ pub(crate) enum Freshness {
     Ahead(Stamp),
     /// A counter, a range or an absence differs. A transaction that is prepared may yet explain it.
     Different,
+    /// The scan of a range was cut short.
+    Unknown,
     Stale,
 }
 
@@ -120,13 +122,32 @@ pub(crate) fn freshness(read: Version, ours: Version) -> Freshness {
 pub(crate) struct Verdict {
     about: (TransactionId, ShardId, u32),
     answer: Result<(), Violation>,
+    steps: usize,
 }
 
 impl Verdict {
     /// `part` must be the one that `header` names for `shard`.
     pub fn of(charter: &Charter, shard: ShardId, header: &Header, part: &Part) -> Verdict {
+        Verdict::within(limits::PART_STEPS, charter, shard, header, part).expect("it is the limit")
+    }
+
+    /// The same, unless that takes over `most` steps. Only to be over the limit is a violation.
+    pub fn within(
+        most: usize,
+        charter: &Charter,
+        shard: ShardId,
+        header: &Header,
+        part: &Part,
+    ) -> Option<Verdict> {
+        let steps = Steps::up_to(most.min(limits::PART_STEPS));
+        let answer = part.check_within(charter, header, shard, &steps);
         let about = (header.id(), shard, charter.version());
-        Verdict { about, answer: part.check(charter, header, shard) }
+        let is_whole = !steps.have_run_out() || most >= limits::PART_STEPS;
+        is_whole.then_some(Verdict { about, answer, steps: steps.taken() })
+    }
+
+    pub fn steps(&self) -> usize {
+        self.steps
     }
 
     pub fn is_valid(&self) -> bool {
@@ -184,6 +205,7 @@ pub(crate) fn rule(
     let stale = Ruling::Cast(Ballot::abort(Reason::StaleRead));
     match (reads(), earlier) {
         (Freshness::Stale, _) => stale,
+        (Freshness::Unknown, _) => Ruling::Cast(Ballot::abort(Reason::Throttled)),
         (_, Some(earlier)) => Ruling::WaitFor(earlier),
         (Freshness::Current, None) => Ruling::Cast(Ballot(Vote::Commit)),
         (Freshness::Ahead(writer), None) => Ruling::Behind(writer),
@@ -209,7 +231,7 @@ pub(crate) fn admit_late(
     charter: &Charter,
     shard: ShardId,
     hard: &HardState,
-    (header, part): (&Header, &Part),
+    (header, verdict): (&Header, Verdict),
     appeal: &Appealed,
 ) -> Option<AdmittedLate> {
     let remembers = |seat| {
@@ -219,7 +241,8 @@ pub(crate) fn admit_late(
     };
     let is_admitted = charter.epoch_of(header.ts()) > hard.reported
         && appeal.stands(remembers)
-        && part.check(charter, header, shard).is_ok();
+        && verdict.holds_for(charter, shard, header)
+        && verdict.is_valid();
     is_admitted.then_some(AdmittedLate(()))
 }
 
@@ -230,24 +253,31 @@ pub(crate) enum LateRuling {
     WaitFor(Stamp),
     /// It may have read a write that we do not have.
     Behind,
+    /// A scan was cut short, and has to be made again.
+    Unknown,
     Never,
 }
 
 /// Rules 3 to 5 for a late vote. Rule 2 lets a replica give up the locks of commits in closed epochs,
-/// so `is_overtaken` must look among those too.
+/// so `is_overtaken` must look among those too, or say that it could not tell.
 pub(crate) fn rule_late(
     _: AdmittedLate,
     obstacle: Option<Obstacle>,
     reads: impl FnOnce() -> Freshness,
-    is_overtaken: impl FnOnce() -> bool,
+    is_overtaken: impl FnOnce() -> Option<bool>,
 ) -> LateRuling {
     if let Some(Obstacle::Earlier(rival) | Obstacle::Later(rival)) = obstacle {
         return LateRuling::WaitFor(rival);
     }
     match reads() {
-        Freshness::Current if !is_overtaken() => LateRuling::Cast(LateBallot(())),
+        Freshness::Current => match is_overtaken() {
+            Some(false) => LateRuling::Cast(LateBallot(())),
+            Some(true) => LateRuling::Never,
+            None => LateRuling::Unknown,
+        },
         Freshness::Ahead(_) | Freshness::Different => LateRuling::Behind,
-        Freshness::Current | Freshness::Stale => LateRuling::Never,
+        Freshness::Unknown => LateRuling::Unknown,
+        Freshness::Stale => LateRuling::Never,
     }
 }
 
@@ -304,6 +334,7 @@ mod tests {
             (None, Freshness::Ahead(at(1)), Ruling::Behind(at(1))),
             (None, Freshness::Different, stale()),
             (None, Freshness::Stale, stale()),
+            (None, Freshness::Unknown, Ruling::Cast(Ballot::abort(Reason::Throttled))),
             (earlier, Freshness::Current, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Different, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Stale, stale()),
@@ -317,13 +348,15 @@ mod tests {
     fn a_late_vote_waits_for_any_rival_and_takes_current_reads() {
         let (earlier, later) = (Some(Obstacle::Earlier(at(1))), Some(Obstacle::Later(at(3))));
         for (obstacle, reads, is_overtaken, expected) in [
-            (None, Freshness::Current, false, LateRuling::Cast(LateBallot(()))),
-            (None, Freshness::Current, true, LateRuling::Never),
-            (None, Freshness::Stale, false, LateRuling::Never),
-            (None, Freshness::Ahead(at(1)), false, LateRuling::Behind),
-            (None, Freshness::Different, false, LateRuling::Behind),
-            (earlier, Freshness::Current, false, LateRuling::WaitFor(at(1))),
-            (later, Freshness::Current, false, LateRuling::WaitFor(at(3))),
+            (None, Freshness::Current, Some(false), LateRuling::Cast(LateBallot(()))),
+            (None, Freshness::Current, Some(true), LateRuling::Never),
+            (None, Freshness::Current, None, LateRuling::Unknown),
+            (None, Freshness::Unknown, Some(false), LateRuling::Unknown),
+            (None, Freshness::Stale, Some(false), LateRuling::Never),
+            (None, Freshness::Ahead(at(1)), Some(false), LateRuling::Behind),
+            (None, Freshness::Different, Some(false), LateRuling::Behind),
+            (earlier, Freshness::Current, Some(false), LateRuling::WaitFor(at(1))),
+            (later, Freshness::Current, Some(false), LateRuling::WaitFor(at(3))),
         ] {
             assert_eq!(rule_late(AdmittedLate(()), obstacle, || reads, || is_overtaken), expected);
         }
@@ -344,8 +377,9 @@ mod tests {
         ] {
             let handed_over = [(Seat::wrapping(seat), fence)].into_iter().collect();
             let hard = HardState { closed: epoch, reported, handed_over, ..HardState::default() };
-            let verdict = admit_late(charter(), *shard, &hard, (header, part), &appeal);
-            assert_eq!(verdict.is_some(), admitted, "{reported}, seat {seat}");
+            let verdict = Verdict::of(charter(), *shard, header, part);
+            let late = admit_late(charter(), *shard, &hard, (header, verdict), &appeal);
+            assert_eq!(late.is_some(), admitted, "{reported}, seat {seat}");
         }
     }
 

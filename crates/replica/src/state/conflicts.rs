@@ -4,11 +4,13 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Access, Key, KeyRange, Part, Stamp, Write};
+use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Write};
 
 use super::holders::{Handle, Holders, OnKey};
 use super::key_map::KeyMap;
+use super::ranges::Reach;
 use super::unsealed::Unsealed;
+use crate::io::ROW_WORK_BYTES;
 use crate::safety::vote_rules::{Lock, Obstacle, obstacle};
 
 /// What it costs to pass one lock in a range, or on a range, in bytes of reading.
@@ -59,9 +61,20 @@ impl Locks {
         self.on(key).into_iter().flat_map(OnKey::writes)
     }
 
-    /// The keys in a range that anyone has a lock on, in order.
-    pub fn keys_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
-        self.keys.keys_in(&self.holders, range)
+    /// The keys in a range that anyone has locked for a write, in order, and perhaps a few others.
+    pub fn written_in<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
+        self.keys.written_in(&self.holders, range)
+    }
+
+    /// Whether the ranges of one request hold too many locks to go through. It stops at that many.
+    pub fn crowd(&self, scans: &[Scan], reach: Reach) -> bool {
+        let mut keys = scans.iter().flat_map(|scan| self.written_in(&scan.range));
+        let add = |sum: usize, key| {
+            self.work_bytes.update(|work| work + ROW_WORK_BYTES);
+            let locks = self.on(key).map_or(0, |on| on.count(Access::Read)).max(1);
+            Some(sum + locks).filter(|sum| *sum <= reach.locks())
+        };
+        keys.try_fold(0, add).is_none()
     }
 
     /// Visits every undecided lock that conflicts with a part, its own included, and the newest
@@ -73,7 +86,7 @@ impl Locks {
         for scan in &part.scans {
             // Adding its lock, and giving it up, passes all the others with its prefix.
             self.pass(self.ranges.get(&scan.range.prefix).map_or(0, Vec::len));
-            let within = self.keys_in(&scan.range).inspect(|_| self.pass(1));
+            let within = self.written_in(&scan.range).inspect(|_| self.pass(1));
             for on in within.filter_map(|key| self.on(key)) {
                 self.pass(on.count(Access::Read));
                 on.conflicts(Access::Read, &mut visit);
@@ -162,7 +175,7 @@ mod tests {
     use std::hash::BuildHasher;
 
     use foldhash::quality::FixedState;
-    use ledgerline_protocol::{Contents, Item, Scan, Timestamp, Version};
+    use ledgerline_protocol::{Contents, Item, Timestamp, Version};
 
     use super::*;
 
@@ -240,8 +253,11 @@ mod tests {
                 });
                 assert_eq!(locks.last_writer(&key.into()), writers.map(|it| it.0).max());
             }
-            let used = KEYS.into_iter().filter(|key| uses(key).next().is_some());
-            assert!(locks.keys_in(&KeyRange::prefix("a/")).map(Key::as_str).eq(used));
+            let all = KeyRange::prefix("a/");
+            let listed = Vec::from_iter(locks.written_in(&all).map(Key::as_str));
+            assert!(listed.is_sorted() && listed.iter().all(|key| uses(key).next().is_some()));
+            let mut written = KEYS.iter().filter(|key| uses(key).any(|it| it.1.write.is_some()));
+            assert!(written.all(|key| listed.contains(key)), "at step {step}");
 
             let mine =
                 Stamp { ts: Timestamp(step.saturating_sub(draw(3) % 20)), ..Stamp::default() };

@@ -149,6 +149,13 @@ impl Keys for Holders {
             OnKey::Shared(shared) => &shared.key,
         }
     }
+
+    fn is_written(&self, place: Place) -> bool {
+        match self.at(place) {
+            OnKey::Alone(_, item) => item.write.is_some(),
+            on @ OnKey::Shared(_) => on.count(Access::Read) > 0 || on.writes().next().is_some(),
+        }
+    }
 }
 
 fn small(number: usize) -> u32 {

@@ -1,7 +1,8 @@
 //! The keys that transactions in memory are using, and where to find each.
 //!
-//! It holds no key itself, since the part that uses it does. And the keys are kept in order only while
-//! someone is scanning, since a tree costs a dozen reads of memory that has left the cache.
+//! It holds no key itself, since the part that uses it does. No scan conflicts with a read, so only the
+//! keys that are written are kept in order. Even that is done only while someone is scanning, since a
+//! tree costs a dozen reads of memory that has left the cache.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeSet;
@@ -13,18 +14,23 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use ledgerline_protocol::{Key, KeyRange};
 
+/// Over so many keys are always kept in order. To sort them all at once would make a tick long.
+const SORTED_AT_ONCE: usize = 1 << 17;
+
 /// Whatever holds the keys.
 pub(super) trait Keys {
     type Place: Copy + Eq;
 
     fn key_at(&self, place: Self::Place) -> &Key;
+
+    fn is_written(&self, place: Self::Place) -> bool;
 }
 
 pub(super) struct KeyMap<K: Keys> {
     /// Each key's hash, and its place.
     index: HashTable<(u32, K::Place)>,
     hasher: RandomState,
-    /// The keys, from the first scan until a [`rest`](Self::rest) finds it unused.
+    /// The keys that are or were written, from the first scan until a [`rest`](Self::rest) finds it unused.
     order: OnceCell<BTreeSet<Key>>,
     scanned: Cell<bool>,
 }
@@ -54,13 +60,18 @@ impl<K: Keys> KeyMap<K> {
 
     /// Gives a new key its `place`. Of one that is already here, returns the place that it has.
     pub fn insert(&mut self, keys: &K, key: &Key, place: K::Place) -> Option<&mut K::Place> {
+        if self.index.len() >= SORTED_AT_ONCE {
+            self.order(keys);
+        }
+        if let Some(order) = self.order.get_mut().filter(|_| keys.is_written(place)) {
+            order.insert(key.clone());
+        }
         let hash = self.hash(key);
         let is_it = |it: &(u32, K::Place)| it.0 == hash && keys.key_at(it.1) == key;
         match self.index.entry(widened(hash), is_it, |it| widened(it.0)) {
             Entry::Occupied(entry) => Some(&mut entry.into_mut().1),
             Entry::Vacant(entry) => {
                 entry.insert((hash, place));
-                self.order.get_mut().map(|order| order.insert(key.clone()));
                 None
             }
         }
@@ -74,18 +85,28 @@ impl<K: Keys> KeyMap<K> {
         }
     }
 
-    /// The keys in a range, in order.
-    pub fn keys_in<'a>(&'a self, keys: &K, range: &'a KeyRange) -> impl Iterator<Item = &'a Key> {
+    fn order(&self, keys: &K) -> &BTreeSet<Key> {
         self.scanned.set(true);
-        let all = || self.index.iter().map(|(_, place)| keys.key_at(*place).clone()).collect();
-        let from = self.order.get_or_init(all).range::<str, _>((range.start(), Bound::Unbounded));
+        self.order.get_or_init(|| {
+            let written = self.index.iter().filter(|(_, place)| keys.is_written(*place));
+            written.map(|(_, place)| keys.key_at(*place).clone()).collect()
+        })
+    }
+
+    /// The keys in a range that are written, in order. One that was may stay while others read it.
+    pub fn written_in<'a>(
+        &'a self,
+        keys: &K,
+        range: &'a KeyRange,
+    ) -> impl Iterator<Item = &'a Key> {
+        let from = self.order(keys).range::<str, _>((range.start(), Bound::Unbounded));
         from.take_while(|key| range.contains(key.as_str()))
     }
 
     /// Stops keeping order unless there was a scan since the last call. Call it once an epoch: then
     /// no pattern of scans costs much more than keeping order all the time would.
     pub fn rest(&mut self) {
-        if !self.scanned.take() {
+        if !self.scanned.take() && self.index.len() < SORTED_AT_ONCE {
             self.order.take();
         }
     }
@@ -100,6 +121,10 @@ mod tests {
 
         fn key_at(&self, place: usize) -> &Key {
             &self[place]
+        }
+
+        fn is_written(&self, _: usize) -> bool {
+            true
         }
     }
 
@@ -122,7 +147,8 @@ mod tests {
     fn a_scan_sees_every_change_whether_or_not_order_was_being_kept() {
         let keys = Vec::from(["c/1", "b/3", "a/1", "b/1", "b/2"].map(Key::from));
         let range = KeyRange::prefix("b/");
-        let scan = |map: &KeyMap<_>| Vec::from_iter(map.keys_in(&keys, &range).map(Key::to_string));
+        let scan =
+            |map: &KeyMap<_>| Vec::from_iter(map.written_in(&keys, &range).map(Key::to_string));
         for rests in 0..3 {
             let mut map = KeyMap::default();
             (0..4).for_each(|place| _ = map.insert(&keys, &keys[place], place));

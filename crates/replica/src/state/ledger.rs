@@ -2,14 +2,14 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use foldhash::HashSet;
 use ledgerline_protocol::{
-    Cover, Entry, Epoch, Item, Key, KeyRange, Part, Row, Seal, Selection, Stamp, Timestamp,
-    Version, Write, decode_stored, limits,
+    Cover, Entry, Epoch, Item, Key, Part, Seal, Selection, Stamp, Timestamp, Version, Write,
+    decode_stored,
 };
 
 use super::bloom::Bloom;
@@ -24,12 +24,12 @@ use crate::io::{Change, Store, StoreError};
 const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
 const SNAPSHOTS: usize = 16_384;
 
-/// Keys that a scan looks ahead at a time.
-const SCAN_STRIDE: usize = 128;
-
 /// What it costs to look at one key, and at one lock or unsealed write, in bytes of reading.
 pub(crate) const KEY_WORK_BYTES: usize = 512;
 const WRITE_WORK_BYTES: usize = 32;
+
+/// The same, to find a key among the rows of spilled transactions.
+pub(super) const SEEK_WORK_BYTES: usize = 2 << 10;
 
 pub(crate) struct Ledger<S: ?Sized> {
     metadata: Metadata,
@@ -252,8 +252,8 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn clear_spill(&mut self) {
         (self.spilled_through, self.spilled_keys) = Default::default();
-        self.store
-            .write(vec![schema::clear(schema::SPILLED), schema::clear(schema::SPILLED_WRITES)]);
+        let spaces = [schema::SPILLED, schema::SPILLED_WRITES, schema::SPILLED_READS];
+        self.store.write(spaces.map(schema::clear).into());
     }
 
     /// Keeps the present state as the snapshot of the applied epoch.
@@ -475,6 +475,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         if self.spilled_keys.may_hold(key) {
             let from = schema::keyed(schema::SPILLED_WRITES, key.as_str());
             let before = schema::after_keyed(schema::SPILLED_WRITES, key.as_str());
+            self.note_work(SEEK_WORK_BYTES);
             self.store.scan(None, &from, &before, &mut |_, row| match self.parse(row) {
                 Some((stamp, write)) => take(stamp, write),
                 None => ControlFlow::Break(()),
@@ -484,75 +485,21 @@ impl<S: Store + ?Sized> Ledger<S> {
         writes
     }
 
-    /// The first records in a range, within the scan limits, and whether there are more.
-    pub fn scan(&self, at: Option<Epoch>, range: &KeyRange, limit: usize) -> (Vec<Row>, bool) {
-        let limit = limit.clamp(1, limits::SCAN_ROWS);
-        let (mut found, mut bytes) = (Vec::new(), 0);
-        let mut rest = range.clone();
-        loop {
-            let keys = self.next_keys(at, &rest);
-            let Some(last) = keys.last() else { return (found, false) };
-            rest.after = Some(last.clone());
-            for key in keys {
-                let Entry::Record { stamp, value } = self.entry(at, &key) else { continue };
-                if found.len() == limit || bytes > limits::SCAN_BYTES {
-                    return (found, true);
-                }
-                bytes += value.len();
-                found.push(Row { key, stamp, value });
-            }
-        }
-    }
-
     /// The unsealed transactions that gave what `part` reads its present versions.
     pub fn writers(&self, part: &Part) -> BTreeSet<Stamp> {
         let read = part.items.iter().filter(|item| item.read.is_some());
         let mut keys = Vec::from_iter(read.map(|item| item.key.clone()));
-        for mut rest in part.scans.iter().map(|scan| scan.range.clone()) {
-            while let next @ [.., last] = &self.next_keys(None, &rest)[..] {
-                rest.after = Some(last.clone());
-                keys.extend_from_slice(next);
-            }
-        }
+        part.scans.iter().for_each(|scan| keys.extend(self.unsealed_keys(&scan.range)));
         let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
-        let bytes = keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES;
-        self.work_bytes.update(|work| work + bytes);
+        self.note_work(keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES);
         writes.into_iter().map(|(stamp, _)| stamp).collect()
     }
 
-    /// The first keys in a range that have been written, whether or not they still exist.
-    fn next_keys(&self, at: Option<Epoch>, range: &KeyRange) -> Vec<Key> {
-        let mut keys = self.stored_keys(at, schema::DATA, range);
-        if at.is_none() {
-            let last = keys.last().filter(|_| keys.len() == SCAN_STRIDE).cloned();
-            let locked = (self.locks.keys_in(range))
-                .take_while(|key| last.as_ref().is_none_or(|last| *key < last))
-                .inspect(|_| self.work_bytes.update(|work| work + WRITE_WORK_BYTES));
-            let written = locked.filter(|key| self.locks.writes(key).next().is_some());
-            keys.extend(written.take(SCAN_STRIDE).cloned());
-            if self.spilled_through.is_some() {
-                keys.append(&mut self.stored_keys(None, schema::SPILLED_WRITES, range));
-            }
-        }
-        keys.into_iter().take(SCAN_STRIDE).collect()
+    pub(super) fn note_work(&self, bytes: usize) {
+        self.work_bytes.update(|work| work + bytes);
     }
 
-    fn stored_keys(&self, at: Option<Epoch>, space: u8, range: &KeyRange) -> BTreeSet<Key> {
-        let from = match range.start() {
-            Bound::Excluded(after) => schema::after_keyed(space, after),
-            _ => schema::keyed(space, range.prefix.as_str()),
-        };
-        // No text holds this byte, so it is past every key with the prefix.
-        let before = [schema::keyed(space, range.prefix.as_str()), vec![0xff]].concat();
-        let mut keys = BTreeSet::new();
-        if from < before {
-            self.store.scan(at, &from, &before, &mut |row, _| {
-                keys.extend(schema::key_of(row).filter(|key| range.contains(key.as_str())));
-                let within = schema::key_of(row).is_some_and(|key| keys.contains(&key));
-                let go_on = within && keys.len() < SCAN_STRIDE;
-                if go_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-            });
-        }
-        keys
+    pub(super) fn work_bytes(&self) -> usize {
+        self.work_bytes.get()
     }
 }

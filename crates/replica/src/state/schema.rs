@@ -5,6 +5,7 @@
 
 use std::borrow::Borrow;
 use std::io::{self, Read};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{
@@ -26,6 +27,8 @@ pub(crate) const CONTRADICTIONS: u8 = b'c';
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's write, by its key and then newest first.
 pub(crate) const SPILLED_WRITES: u8 = b'w';
+/// The same for a key that it only read, and by its prefix for a range: an `Option<KeyRange>`.
+pub(crate) const SPILLED_READS: u8 = b'r';
 
 const STAMP_BYTES: usize = 40;
 
@@ -96,11 +99,22 @@ pub(crate) fn spilled(committed: bool, stamp: Stamp) -> Vec<u8> {
     [SPILLED, committed.into()].into_iter().chain(sortable(stamp)).collect()
 }
 
-pub(crate) fn spilled_write(key: &Key, stamp: Stamp) -> Vec<u8> {
-    let mut row = keyed(SPILLED_WRITES, key.as_str());
+/// A row of [`SPILLED_WRITES`] or [`SPILLED_READS`].
+pub(crate) fn stamped(space: u8, name: &str, stamp: Stamp) -> Vec<u8> {
+    let mut row = keyed(space, name);
     row.reserve(1 + STAMP_BYTES);
     row.extend([0].into_iter().chain(sortable(stamp).map(|byte| !byte)));
     row
+}
+
+/// All such rows for `name` that are newer than `stamp`.
+pub(crate) fn stamped_after(space: u8, name: &str, stamp: Stamp) -> Range<Vec<u8>> {
+    keyed(space, name)..stamped(space, name, stamp)
+}
+
+/// A transaction can scan several ranges under one prefix.
+pub(crate) fn spilled_range(prefix: &Key, stamp: Stamp, number: u8) -> Vec<u8> {
+    [stamped(SPILLED_READS, prefix.as_str(), stamp), vec![number]].concat()
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

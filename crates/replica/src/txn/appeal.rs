@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::lists::WRITERS;
 use ledgerline_protocol::{
-    Access, Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Stamp,
+    Access, Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Scan, Stamp,
     Timestamp,
 };
 
@@ -22,11 +22,14 @@ use crate::io::{BySeat, Event, Timer};
 use crate::policy::Work;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle, Vote};
-use crate::state::{Handle, Locks};
+use crate::state::{Handle, Locks, Reach};
 
 /// How long they are given to arrive, and how often they are asked for.
 const WRITERS_AWAITED_FOR: Duration = Duration::from_millis(20);
 const WRITERS_ASKED_EVERY: Duration = Duration::from_millis(200);
+
+/// How soon a scan that was cut short is made again, with twice the reach.
+const SCANNED_EVERY: Duration = Duration::from_millis(200);
 
 /// The appeals of undecided transactions. None is durable, since whoever needs one repeats it.
 #[derive(Default)]
@@ -44,6 +47,9 @@ struct Case {
     /// The peers that we have asked for the writers of what it read, and from where on.
     asked_before: BySeat<Option<Stamp>>,
     ask_at: Timestamp,
+    /// How far our next scans for it may go, and when.
+    reach: Reach,
+    scan_at: Timestamp,
     /// A commit has overtaken it, so it will never get our late vote.
     is_hopeless: bool,
 }
@@ -71,6 +77,11 @@ impl Appeals {
 
     pub fn count_locks(&self, part: &Part) -> usize {
         self.keys.count(part)
+    }
+
+    /// See [`Locks::crowd`].
+    pub fn crowd(&self, scans: &[Scan]) -> bool {
+        !self.open.is_empty() && self.keys.crowd(scans, Reach::USUAL)
     }
 
     pub fn end(&mut self, stamp: Stamp) {
@@ -107,8 +118,9 @@ impl Transactions {
         self.load_or_add(cx, header);
         let case = self.appeals.open.entry(stamp).or_insert_with(|| {
             cx.events.note(Event::Appealed);
-            let (askers, entry, asked_before, ask_at, is_hopeless) = Default::default();
-            Case { voters: voters.clone(), askers, entry, asked_before, ask_at, is_hopeless }
+            let (askers, entry, asked_before, ask_at, scan_at, is_hopeless) = Default::default();
+            let (voters, reach) = (voters.clone(), Reach::USUAL);
+            Case { voters, askers, entry, asked_before, ask_at, reach, scan_at, is_hopeless }
         });
         case.voters.join(&voters);
         add_asker(&mut case.askers, from);
@@ -198,17 +210,23 @@ impl Transactions {
     }
 
     fn vote_late(&mut self, cx: &mut Context, header: &Header, part: &Arc<Part>) {
-        let (stamp, hard) = (header.stamp(), cx.gate.hard_state());
-        let voters = &self.appeals.open[&stamp].voters;
+        let (stamp, verdict) = (header.stamp(), self.verdict(cx, header, part));
+        let (hard, case) = (cx.gate.hard_state(), &self.appeals.open[&stamp]);
         let admitted =
-            vote_rules::admit_late(&cx.charter, cx.me.shard, hard, (header, part), voters);
+            vote_rules::admit_late(&cx.charter, cx.me.shard, hard, (header, verdict), &case.voters);
         let Some(admitted) = admitted else { return };
-        let ruling = vote_rules::rule_late(
-            admitted,
-            cx.ledger.locks().obstacle(stamp, part),
-            || freshness(cx, part),
-            || self.is_overtaken_by_spilled(cx, stamp, part),
-        );
+        if cx.now < case.scan_at {
+            return cx.timers.set(stamp, Timer::Vote, case.scan_at);
+        }
+        let ruling = match cx.ledger.locks().crowd(&part.scans, case.reach) {
+            true => LateRuling::Unknown,
+            false => vote_rules::rule_late(
+                admitted,
+                cx.ledger.locks().obstacle(stamp, part),
+                || freshness(cx, part, case.reach),
+                || cx.ledger.is_overtaken_by_spilled(stamp, part, case.reach).ok(),
+            ),
+        };
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
         cx.policy.spend(Party::Member(header.author()), Work::Checking, work_bytes, cx.now);
         let case = self.appeals.open.get_mut(&stamp).expect("just read");
@@ -234,25 +252,13 @@ impl Transactions {
                 case.ask_at = cx.now + WRITERS_ASKED_EVERY;
                 cx.me.peers().for_each(|peer| self.ask_for_writers(cx, peer, stamp, stamp));
             }
-            LateRuling::Never => case.is_hopeless = true,
-        }
-    }
-
-    /// Rule 4, for the commits whose locks went when they were spilled. It reads all that came later,
-    /// but only while seals are held up, and once for each late vote.
-    fn is_overtaken_by_spilled(&self, cx: &Context, stamp: Stamp, part: &Arc<Part>) -> bool {
-        let mut later = stamp.next()..Stamp { ts: Timestamp::NEVER, ..stamp };
-        let mut own = Locks::default();
-        own.change(stamp, part, &mut Handle::default(), Lock::None, Lock::Prepared);
-        loop {
-            let commits = self.spilled_commits(cx, later.clone());
-            let Some(last) = commits.last() else { return false };
-            later.start = last.header.stamp().next();
-            let mut parts =
-                commits.iter().filter_map(|it| Some((it.header.stamp(), it.part.as_ref()?)));
-            if parts.any(|(other, theirs)| own.obstacle(other, theirs).is_some()) {
-                return true;
+            // A seal may be waiting for this vote, so it cannot be given up.
+            LateRuling::Unknown => {
+                cx.events.note(Event::ScanCutShort);
+                (case.reach, case.scan_at) = (case.reach.doubled(), cx.now + SCANNED_EVERY);
+                cx.timers.set(stamp, Timer::Vote, case.scan_at);
             }
+            LateRuling::Never => case.is_hopeless = true,
         }
     }
 }

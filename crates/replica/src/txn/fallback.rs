@@ -44,7 +44,7 @@ pub(super) struct Fallback {
 }
 
 impl Fallback {
-    fn is_quiet(&self) -> bool {
+    pub fn is_quiet(&self) -> bool {
         !self.talks && self.talkers.is_empty()
     }
 

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::FAULTS;
-use ledgerline_protocol::{
-    Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp, limits, scan_version,
-};
+use ledgerline_protocol::{Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp};
 
 use super::Transactions;
 use super::entry::add_asker;
@@ -14,17 +12,19 @@ use super::waiting::{Rivals, keep_place};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{
-    CHANGE_WORK_BYTES, Objection, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, weight,
+    CHANGE_WORK_BYTES, Objection, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, Work,
+    weight,
 };
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, Ballot, Freshness, Lock, Obstacle, Ruling, Verdict, Vote};
+use crate::state::{CutShort, Reach};
 
 /// How long a replica that is behind waits for its peers to supply a version.
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
-pub(super) fn freshness(cx: &Context, part: &Part) -> Freshness {
+pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
     let keys = part.items.iter().filter_map(|item| {
         let (read, (ours, is_misquoted)) = (item.read?, cx.ledger.version_for(item));
         Some(if read == ours && is_misquoted {
@@ -33,12 +33,15 @@ pub(super) fn freshness(cx: &Context, part: &Part) -> Freshness {
             vote_rules::freshness(read, ours)
         })
     });
-    let ranges = part.scans.iter().map(|scan| {
-        let (rows, more) = cx.ledger.scan(None, &scan.range, limits::SCAN_ROWS);
-        let is_same = !more && scan_version(&rows) == scan.version;
-        if is_same { Freshness::Current } else { Freshness::Different }
-    });
-    keys.chain(ranges).max().unwrap_or(Freshness::Current)
+    let mut worst = keys.max().unwrap_or(Freshness::Current);
+    for scan in &part.scans {
+        match cx.ledger.still_holds(scan, reach) {
+            Ok(true) => {}
+            Ok(false) => worst = worst.max(Freshness::Different),
+            Err(CutShort) => return worst.max(Freshness::Unknown),
+        }
+    }
+    worst
 }
 
 /// Whether to ask for a version that we lack, having last `awaited` another writer's. An abort vote
@@ -271,7 +274,10 @@ impl Transactions {
     ) -> Result<Ruling, Objection> {
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         let abort = |reason| Ok(Ruling::Cast(Ballot::abort(reason)));
-        let verdict = self.verdict(cx, header, part)?;
+        if self.table[&stamp].pending.verdict.is_none() {
+            cx.policy.check(author, part, cx.now)?;
+        }
+        let verdict = self.verdict(cx, header, part);
         let admitted =
             match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, verdict) {
                 Ok(admitted) => admitted,
@@ -286,12 +292,7 @@ impl Transactions {
         if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
         }
-        let locks = || cx.ledger.locks().count(part) + self.appeals.count_locks(part);
-        if cx.policy.is_swamped(part, locks) {
-            cx.events.note(Event::Swamped);
-            keep_place(cx, header, part);
-            return abort(Reason::Overtaken);
-        }
+        self.require_few_locks(cx, header, part)?;
         // It might be prepared where the appealed one needs a late vote, and wait here for that one.
         let appealed = self.appeals.rival_of(stamp, part);
         if let Some(appealed) = appealed
@@ -310,7 +311,7 @@ impl Transactions {
         let awaited = pending.awaited_writer;
         let mut rivals = Rivals::of(cx, stamp, part);
         rivals.obstacle = rivals.obstacle.max(appealed.map(Obstacle::Earlier));
-        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part)) {
+        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part, Reach::USUAL)) {
             Ruling::Behind(writer) if !may_await(cx, header, writer, awaited) => {
                 abort(Reason::StaleRead)
             }
@@ -327,26 +328,16 @@ impl Transactions {
     }
 
     /// What rule 1 says of a part. It is applied once, however often the part is judged.
-    fn verdict(
-        &mut self,
-        cx: &mut Context,
-        header: &Header,
-        part: &Part,
-    ) -> Result<Verdict, Objection> {
+    pub(super) fn verdict(&mut self, cx: &mut Context, header: &Header, part: &Part) -> Verdict {
         let kept = &mut self.load_or_add(cx, header).pending.verdict;
         if let Some(verdict) = kept.filter(|it| it.holds_for(&cx.charter, cx.me.shard, header)) {
-            return Ok(verdict);
+            return verdict;
         }
-        let author = Party::Member(header.author());
-        // Rule 1 is cheap, unless it checks a charter or goes through long lists many times.
-        let work_bytes = part
-            .charter_record()
-            .map_or_else(|| part.rule_work_bytes(&cx.charter), |_| CHANGE_WORK_BYTES);
-        if work_bytes > 0 {
-            cx.policy.check(author, part, cx.now)?;
-            cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
-        }
-        Ok(*kept.insert(Verdict::of(&cx.charter, cx.me.shard, header, part)))
+        let verdict = Verdict::of(&cx.charter, cx.me.shard, header, part);
+        let work_bytes =
+            part.charter_record().map_or(verdict.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES);
+        cx.policy.spend(Party::Member(header.author()), Work::Checking, work_bytes, cx.now);
+        *kept.insert(verdict)
     }
 
     /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a

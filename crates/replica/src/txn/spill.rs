@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 
-use ledgerline_protocol::{Epoch, Message, Peer, Request, Stamp};
+use ledgerline_protocol::{Epoch, KeyRange, Message, Part, Peer, Request, Scan, Stamp, Write};
 
 use super::{Transaction, Transactions};
 use crate::context::Context;
@@ -78,12 +78,35 @@ fn subject(message: &Message) -> Option<Stamp> {
 fn write_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
     let stamp = transaction.header.stamp();
     let writes = transaction.committed_part().into_iter().flat_map(|part| part.writes());
-    writes.map(move |(key, write)| schema::put(schema::spilled_write(key, stamp), &(stamp, write)))
+    writes.map(move |(key, write)| {
+        schema::put(schema::stamped(schema::SPILLED_WRITES, key.as_str(), stamp), &(stamp, write))
+    })
+}
+
+/// The rows that stand for the locks on what a spilled commit has read, where late votes find them.
+fn read_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Change> {
+    // A record that it has written conflicts by that row. An add may have read its counter too.
+    let keys = part
+        .items
+        .iter()
+        .filter(|item| item.read.is_some() && matches!(item.write, None | Some(Write::Add(_))));
+    let keys = keys.map(move |item| {
+        let row = schema::stamped(schema::SPILLED_READS, item.key.as_str(), stamp);
+        schema::put(row, &None::<KeyRange>)
+    });
+    let ranges = part.scans.iter().zip(0..).map(move |(Scan { range, .. }, number)| {
+        schema::put(schema::spilled_range(&range.prefix, stamp, number), &Some(range))
+    });
+    keys.chain(ranges)
 }
 
 fn all_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
-    let row = schema::spilled(transaction.is_committed(), transaction.header.stamp());
-    write_rows(transaction).chain([schema::put(row, transaction)])
+    let stamp = transaction.header.stamp();
+    let row = schema::spilled(transaction.is_committed(), stamp);
+    let reads = transaction.committed_part().map(|part| read_rows(stamp, part));
+    write_rows(transaction)
+        .chain(reads.into_iter().flatten())
+        .chain([schema::put(row, transaction)])
 }
 
 fn undo(change: Change) -> Change {
@@ -169,9 +192,11 @@ impl Transactions {
     /// said of it. Whoever is still owed a vote on a commit asks again.
     fn may_spill(&self, cx: &Context, transaction: &Transaction) -> bool {
         let stamp = transaction.header.stamp();
-        let is_disputed = self.fallbacks.contains_key(&stamp)
-            && transaction.state.view().is_some()
-            && transaction.state.outcome().is_none();
+        // One that we have confirmed without any talk has no timer, so nothing would ever end it.
+        let is_disputed = transaction.state.outcome().is_none()
+            && self.fallbacks.get(&stamp).zip(transaction.state.view()).is_some_and(
+                |(fallback, ours)| !fallback.is_quiet() || ours.confirmation(stamp).is_none(),
+            );
         let is_wanted = match transaction.is_committed() {
             true => cx.epoch_of(stamp) < first_to_spill_whole(cx),
             false => is_disputed || self.appeals.has(stamp) || self.due.contains(&stamp),

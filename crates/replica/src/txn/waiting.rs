@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{Objection, Work};
 use crate::safety::vote_rules::{self, Freshness, Lock, Obstacle, Ruling, Vote};
+use crate::state::Reach;
 
 /// What the locks that conflict with a part come to.
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub(super) struct Rivals {
     /// The worst for the voting rules. The rest is for the policy.
     pub obstacle: Option<Obstacle>,
     exist: bool,
+    undecided: usize,
     /// Whether a later write or add is waiting its turn.
     has_waiting_write: bool,
     /// Whether a later reader has overtaken it.
@@ -29,6 +31,7 @@ impl Rivals {
         cx.ledger.locks().conflicts(part, |other, access, lock| {
             rivals.obstacle = rivals.obstacle.max(vote_rules::obstacle(stamp, other, lock));
             rivals.exist |= other != stamp;
+            rivals.undecided += usize::from(other != stamp && lock != Lock::Committed);
             rivals.has_waiting_write |=
                 access != Access::Read && lock == Lock::Queued && other > stamp;
             rivals.has_later_reader |=
@@ -41,7 +44,7 @@ impl Rivals {
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
 pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
     let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
-    if may_check && freshness(cx, part) == Freshness::Current {
+    if may_check && freshness(cx, part, Reach::USUAL) == Freshness::Current {
         cx.policy.reservations(cx.now).reserve(header.author(), part, cx.now);
     }
 }
@@ -49,7 +52,7 @@ pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
 impl Transactions {
     /// Whether a part may have the lock, or the place in the queue, that the voting rules would give it.
     pub(super) fn review(
-        &self,
+        &mut self,
         cx: &mut Context,
         header: &Header,
         part: &Part,
@@ -74,11 +77,51 @@ impl Transactions {
         } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
             keep_place(cx, header, part);
             Err(Objection::Abort(Reason::Overtaken))
+        } else if awaited.is_some() {
+            cx.policy.share_key(header, true, cx.now, cx.clock)?;
+            self.require_unswamped(cx, header, part, rivals.undecided)?;
+            let tab = &mut self.load_or_add(cx, header).pending.tab;
+            cx.policy.queue(header.author(), tab, rivals.undecided, cx.now);
+            Ok(())
         } else if rivals.exist {
-            cx.policy.share_key(header, awaited.is_some(), cx.now, cx.clock)
+            cx.policy.share_key(header, false, cx.now, cx.clock)
         } else {
             Ok(())
         }
+    }
+
+    /// Objects to a part whose locks are too many to go through. They are counted, and not visited.
+    pub(super) fn require_few_locks(
+        &self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+    ) -> Result<(), Objection> {
+        if !part.scans.is_empty() {
+            cx.policy.check(Party::Member(header.author()), part, cx.now)?;
+            let (locks, scans) = (cx.ledger.locks(), &part.scans);
+            if locks.crowd(scans, Reach::USUAL) || self.appeals.crowd(scans) {
+                cx.events.note(Event::ScanCutShort);
+                return Err(Objection::Abort(Reason::Throttled));
+            }
+        }
+        let locks = cx.ledger.locks().count(part) + self.appeals.count_locks(part);
+        self.require_unswamped(cx, header, part, locks)
+    }
+
+    fn require_unswamped(
+        &self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+        locks: usize,
+    ) -> Result<(), Objection> {
+        if cx.policy.is_swamped(header.author(), &self.table[&header.stamp()].pending.tab, locks) {
+            cx.events.note(Event::Swamped);
+            keep_place(cx, header, part);
+            return Err(Objection::Abort(Reason::Overtaken));
+        }
+        Ok(())
     }
 
     /// A part must give way to an `appealed` transaction.
@@ -120,7 +163,6 @@ impl Transactions {
         cx.events.note(Event::Waited);
         self.set_lock(cx, stamp, Lock::Queued);
         self.waiters.insert((earlier, stamp));
-        self.load_or_add(cx, header).pending.tab.queue(cx.now);
         cx.timers.set(stamp, Timer::Vote, cx.now + cx.policy.waits_until(header).since(cx.clock));
         self.note_blocked(cx, header, earlier);
         self.hasten_all_before(cx, stamp);

@@ -51,6 +51,11 @@ impl Batch {
         &self.fingerprints
     }
 
+    /// The keys that it gives a value, in order.
+    pub fn puts_from<'a>(&'a self, from: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        self.rows.starting_at(from).filter_map(|(key, value)| value.map(|_| key))
+    }
+
     /// What it leaves under `key`, or `None` if it does not touch that.
     fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         match self.rows.starting_at(key).next() {

@@ -16,4 +16,5 @@ mod script;
 mod sealed_reads;
 mod stopping_others;
 mod turns;
+mod work;
 mod wrong_answers;

@@ -1,0 +1,243 @@
+//! Going through a range of keys.
+//!
+//! The limits on a page bound what a scan returns, but not what it passes on the way: deleted rows,
+//! locked keys, and documents that it has no use for. So each scan has a [`Reach`], and one that gets
+//! to the end of that gives no answer at all.
+
+use std::collections::VecDeque;
+use std::ops::{Bound, ControlFlow, Range};
+
+use ledgerline_protocol::{
+    Access, Entry, Epoch, Item, Key, KeyRange, Part, Row, Scan, Stamp, limits, scan_version,
+};
+
+use super::ledger::{Ledger, SEEK_WORK_BYTES};
+use super::schema;
+use crate::io::{ROW_WORK_BYTES, Store, Visit};
+
+/// What a scan may cost, in bytes of reading. It is over twice what the largest page does.
+const RANGE_WORK_BYTES: usize = 24 << 20;
+
+/// The locks that all the ranges of one request may hold.
+const LOCKS_IN_RANGES: usize = 32_768;
+
+/// A scan looks so many rows ahead at a time, or until it has loaded so much.
+const STRIDE_ROWS: usize = 128;
+const STRIDE_BYTES: usize = 256 << 10;
+
+/// How much a scan may pass, as a multiple of the usual.
+#[derive(Clone, Copy)]
+pub(crate) struct Reach(usize);
+
+impl Reach {
+    pub const USUAL: Reach = Reach(1);
+
+    pub fn doubled(self) -> Reach {
+        Reach(self.0.saturating_mul(2))
+    }
+
+    pub(super) fn locks(self) -> usize {
+        self.0.saturating_mul(LOCKS_IN_RANGES)
+    }
+}
+
+/// A scan has got to the end of its [`Reach`], and says nothing of its range.
+#[derive(Debug)]
+pub(crate) struct CutShort;
+
+/// The rows of one space that lie in a range, and that a scan has yet to come to.
+struct Cursor {
+    space: u8,
+    ahead: VecDeque<Key>,
+    rest: Range<Vec<u8>>,
+}
+
+impl Cursor {
+    fn new(space: u8, range: &KeyRange) -> Cursor {
+        let from = match range.start() {
+            Bound::Excluded(after) => schema::after_keyed(space, after),
+            _ => schema::keyed(space, range.prefix.as_str()),
+        };
+        // No text holds this byte, so it is past every key with the prefix.
+        let end = [schema::keyed(space, range.prefix.as_str()), vec![0xff]].concat();
+        // No key holds a control character, so what follows one in a bound makes no difference.
+        let last =
+            range.through.as_ref().and_then(|last| last.as_str().split(|it| it < ' ').next());
+        let through = last.map(|last| schema::after_keyed(space, last));
+        let before = through.filter(|through| *through < end).unwrap_or(end);
+        Cursor { space, ahead: VecDeque::new(), rest: from..before }
+    }
+}
+
+/// One scan, from its beginning to the end of its reach.
+struct Walk<'a, S: ?Sized> {
+    ledger: &'a Ledger<S>,
+    at: Option<Epoch>,
+    /// It gives up when the ledger's count of work is past this.
+    until_bytes: usize,
+}
+
+impl<'a, S: Store + ?Sized> Walk<'a, S> {
+    fn bytes_left(&self) -> Result<usize, CutShort> {
+        self.until_bytes.checked_sub(self.ledger.work_bytes()).ok_or(CutShort)
+    }
+
+    fn visit(&self, rows: &Range<Vec<u8>>, visit: &mut Visit<'_>) -> Result<(), CutShort> {
+        let (store, rows) = (self.ledger.store(), &rows.start[..]..&rows.end[..]);
+        let scanned = store.scan_within(self.at, rows, self.bytes_left()?, visit);
+        self.ledger.note_work(scanned.work_bytes);
+        if scanned.is_cut_short { Err(CutShort) } else { Ok(()) }
+    }
+
+    /// Sees that the cursor has its next key at hand, if there is one.
+    fn look_ahead(&self, cursor: &mut Cursor, range: &KeyRange) -> Result<(), CutShort> {
+        while cursor.ahead.is_empty() && !cursor.rest.is_empty() {
+            let (mut rows, mut bytes, mut resume) = (0, 0, None);
+            self.visit(&cursor.rest, &mut |row, value| {
+                let Some(key) = schema::key_of(row) else { return ControlFlow::Continue(()) };
+                (rows, bytes) = (rows + 1, bytes + value.len());
+                if rows == STRIDE_ROWS || bytes > STRIDE_BYTES {
+                    resume = Some(schema::after_keyed(cursor.space, key.as_str()));
+                }
+                if range.contains(key.as_str()) && cursor.ahead.back() != Some(&key) {
+                    cursor.ahead.push_back(key);
+                }
+                if resume.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+            cursor.rest.start = resume.unwrap_or_else(|| cursor.rest.end.clone());
+        }
+        Ok(())
+    }
+
+    /// The keys in a range that are locked for a write, or have a row in one of the `spaces`, in order.
+    /// It is of no further use after an error.
+    fn keys<'b>(
+        &'b self,
+        range: &'b KeyRange,
+        spaces: &[u8],
+    ) -> impl Iterator<Item = Result<Key, CutShort>> + use<'a, 'b, S> {
+        let is_used = |space: &&u8| {
+            **space == schema::DATA || self.at.is_none() && self.ledger.spilled_through().is_some()
+        };
+        let mut cursors =
+            Vec::from_iter(spaces.iter().filter(is_used).map(|space| Cursor::new(*space, range)));
+        let locked = self.at.is_none().then(|| self.ledger.locks().written_in(range));
+        let mut locked = locked.into_iter().flatten().peekable();
+        let mut next = move || {
+            self.bytes_left()?;
+            cursors.iter_mut().try_for_each(|cursor| self.look_ahead(cursor, range))?;
+            let firsts = cursors.iter().filter_map(|cursor| cursor.ahead.front());
+            let Some(key) = firsts.chain(locked.peek().copied()).min().cloned() else {
+                return Ok(None);
+            };
+            cursors.iter_mut().for_each(|it| _ = it.ahead.pop_front_if(|first| *first == key));
+            locked.next_if_eq(&&key).inspect(|_| self.ledger.note_work(ROW_WORK_BYTES));
+            Ok(Some(key))
+        };
+        std::iter::from_fn(move || next().transpose())
+    }
+
+    /// Whether a row of `space` for this key, or this prefix, is stamped after `stamp` and `conflicts`.
+    fn has_later(
+        &self,
+        (space, name): (u8, &str),
+        stamp: Stamp,
+        mut conflicts: impl FnMut(&[u8]) -> bool,
+    ) -> Result<bool, CutShort> {
+        let mut has_one = false;
+        self.ledger.note_work(SEEK_WORK_BYTES);
+        self.visit(&schema::stamped_after(space, name, stamp), &mut |_, row| {
+            has_one = conflicts(row);
+            if has_one { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(has_one)
+    }
+
+    /// Whether a spilled commit that is stamped after `stamp` conflicts with one item.
+    fn is_overtaken(&self, stamp: Stamp, item: &Item) -> Result<bool, CutShort> {
+        let (key, access) = (item.key.as_str(), item.access());
+        // A counter is written by adds alone, and those conflict only with its readers.
+        if access != Access::Add
+            && self.has_later((schema::SPILLED_WRITES, key), stamp, |_| true)?
+        {
+            return Ok(true);
+        }
+        let holds_key = |row: &[u8]| {
+            let range = self.ledger.parse::<Option<KeyRange>>(row).flatten();
+            range.is_none_or(|range| range.contains(key))
+        };
+        for name in item.key.prefixes().chain([key]).filter(|_| access != Access::Read) {
+            if self.has_later((schema::SPILLED_READS, name), stamp, holds_key)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl<S: Store + ?Sized> Ledger<S> {
+    fn walk(&self, at: Option<Epoch>, Reach(times): Reach) -> Walk<'_, S> {
+        let until_bytes = times.saturating_mul(RANGE_WORK_BYTES).saturating_add(self.work_bytes());
+        Walk { ledger: self, at, until_bytes }
+    }
+
+    /// The first records in a range, within the limits on a page, and whether there are more.
+    pub fn scan(
+        &self,
+        at: Option<Epoch>,
+        range: &KeyRange,
+        limit: usize,
+        reach: Reach,
+    ) -> Result<(Vec<Row>, bool), CutShort> {
+        let (walk, limit) = (self.walk(at, reach), limit.clamp(1, limits::SCAN_ROWS));
+        let (mut found, mut bytes) = (Vec::new(), 0);
+        for key in walk.keys(range, &[schema::DATA, schema::SPILLED_WRITES]) {
+            let key = key?;
+            let Entry::Record { stamp, value } = self.entry(at, &key) else { continue };
+            if found.len() == limit || bytes > limits::SCAN_BYTES {
+                return Ok((found, true));
+            }
+            bytes += value.len();
+            found.push(Row { key, stamp, value });
+        }
+        Ok((found, false))
+    }
+
+    /// Whether a range holds just what a transaction found there.
+    pub fn still_holds(&self, scan: &Scan, reach: Reach) -> Result<bool, CutShort> {
+        let (rows, more) = self.scan(None, &scan.range, limits::SCAN_ROWS, reach)?;
+        Ok(!more && scan_version(&rows) == scan.version)
+    }
+
+    /// The keys in a range that may have unsealed writes, as far as the usual reach.
+    pub(super) fn unsealed_keys(&self, range: &KeyRange) -> Vec<Key> {
+        let walk = self.walk(None, Reach::USUAL);
+        walk.keys(range, &[schema::SPILLED_WRITES]).map_while(Result::ok).collect()
+    }
+
+    /// Rule 4, for the commits whose locks went when they were spilled.
+    pub fn is_overtaken_by_spilled(
+        &self,
+        stamp: Stamp,
+        part: &Part,
+        reach: Reach,
+    ) -> Result<bool, CutShort> {
+        if self.spilled_through().is_none() {
+            return Ok(false);
+        }
+        let walk = self.walk(None, reach);
+        for item in &part.items {
+            if walk.is_overtaken(stamp, item)? {
+                return Ok(true);
+            }
+        }
+        for scan in &part.scans {
+            for key in walk.keys(&scan.range, &[schema::SPILLED_WRITES]) {
+                if walk.has_later((schema::SPILLED_WRITES, key?.as_str()), stamp, |_| true)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}

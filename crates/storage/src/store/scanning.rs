@@ -1,0 +1,156 @@
+//! Scans that count all that RocksDB passes for them, deleted rows too, and jump the [gaps](super::gaps).
+
+use std::cell::Cell;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use ledgerline_protocol::{Epoch, limits};
+use ledgerline_replica::{ROW_WORK_BYTES, Scanned, Visit};
+use rocksdb::perf::{PerfContext, PerfMetric, PerfStatsLevel, set_perf_stats};
+use rocksdb::{ErrorKind, ReadOptions};
+
+use super::batch::{Batch, scan_through};
+use super::gaps::{JUMP_ROWS, Stretch, Survey, successor};
+use super::{Database, View};
+
+/// A scan that has passed more rows than this, beside those that it found, asks for a survey.
+const SURVEYED_FROM_ROWS: usize = 4_096;
+
+/// A survey goes further than any page does.
+const SURVEY_ROWS: usize = 2 * limits::SCAN_ROWS;
+const SURVEY_BYTES: usize = 4 * limits::SCAN_BYTES;
+
+/// What an iterator comes to, after the deleted and replaced rows that it has passed on the way.
+enum Stop<'a> {
+    Row(&'a [u8], &'a [u8]),
+    End,
+    /// There were too many of those, and it does not say how far it got.
+    GaveUp,
+}
+
+impl Database {
+    /// Calls `visit` with each stretch of `range` that lies between the known gaps.
+    fn between_gaps(
+        &self,
+        at: Option<Epoch>,
+        range: Range<&[u8]>,
+        mut visit: impl FnMut(Range<&[u8]>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        let mut from = range.start.to_vec();
+        while *from < *range.end {
+            let Some(gap) = self.gaps().first_in(at, &from..range.end) else {
+                return visit(&from..range.end);
+            };
+            if from < gap.start {
+                visit(&from..&gap.start)?;
+            }
+            from = gap.end;
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Calls `visit` at each stop, with how many rows it has passed since the last.
+    fn iterate(
+        &self,
+        mut options: ReadOptions,
+        range: Range<&[u8]>,
+        mut visit: impl FnMut(usize, Stop<'_>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
+        set_perf_stats(PerfStatsLevel::EnableCount);
+        let counts = PerfContext::default();
+        let count = || {
+            let skipped =
+                [PerfMetric::InternalKeySkippedCount, PerfMetric::InternalDeleteSkippedCount];
+            skipped.into_iter().map(|metric| counts.metric(metric) as usize).sum::<usize>()
+        };
+        let mut counted = count();
+        let mut passed = || count() - std::mem::replace(&mut counted, count());
+        options.set_iterate_upper_bound(range.end);
+        let ending = self.attempt(|rocks| {
+            let mut rows = rocks.raw_iterator_opt(options);
+            rows.seek(range.start);
+            while let Some((key, value)) = rows.item() {
+                if visit(passed(), Stop::Row(key, value)).is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+                rows.next();
+            }
+            match rows.status() {
+                Err(error) if error.kind() == ErrorKind::Incomplete => {
+                    Ok(visit(passed(), Stop::GaveUp))
+                }
+                status => status.map(|()| visit(passed(), Stop::End)),
+            }
+        });
+        ending.unwrap_or(ControlFlow::Break(()))
+    }
+
+    /// Also says whether a survey is called for.
+    pub(super) fn scan_within(
+        &self,
+        (at, waiting): (Option<Epoch>, &[Arc<Batch>]),
+        options: impl Fn() -> ReadOptions,
+        range: Range<&[u8]>,
+        most_bytes: usize,
+        visit: &mut Visit<'_>,
+    ) -> (Scanned, bool) {
+        let (rows, value_bytes, is_cut_short) = (Cell::new(0), Cell::new(0), Cell::new(false));
+        let work_bytes = || rows.get() * ROW_WORK_BYTES + value_bytes.get();
+        let stretch = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
+            let mut options = options();
+            let bytes_left = most_bytes.saturating_sub(work_bytes());
+            options.set_max_skippable_internal_keys(1 + (bytes_left / ROW_WORK_BYTES) as u64);
+            rows.update(|rows| rows + JUMP_ROWS);
+            self.iterate(options, range, |passed, stop| {
+                rows.update(|rows| rows + passed);
+                if let Stop::Row(_, value) = stop {
+                    value_bytes.update(|bytes| bytes + value.len());
+                }
+                match stop {
+                    Stop::Row(key, value) if work_bytes() <= most_bytes => visit(key, value),
+                    Stop::End if work_bytes() <= most_bytes => ControlFlow::Continue(()),
+                    _ => {
+                        is_cut_short.set(true);
+                        ControlFlow::Break(())
+                    }
+                }
+            })
+        };
+        let base = |range: Range<&[u8]>, visit: &mut Visit<'_>| {
+            self.between_gaps(at, range, |range| stretch(range, visit))
+        };
+        if self.failure.get().is_none() {
+            let _ = scan_through(waiting, &base, range, visit);
+        }
+        let scanned = Scanned { work_bytes: work_bytes(), is_cut_short: is_cut_short.get() };
+        (scanned, scanned.is_cut_short || rows.get() > SURVEYED_FROM_ROWS)
+    }
+}
+
+impl View {
+    /// Finds the gaps in what RocksDB has, from the start of a range to beyond its first page.
+    pub(super) fn survey(&self, Survey { at, range }: &Survey) -> Vec<(Stretch, usize)> {
+        let (database, mut found, mut rows, mut bytes) = (self.frozen.borrow_owner(), vec![], 0, 0);
+        let _ = database.between_gaps(*at, &range.start..&range.end, |stretch| {
+            let mut from = stretch.start.to_vec();
+            database.iterate(self.options(false), stretch.clone(), |passed, stop| match stop {
+                Stop::Row(key, value) => {
+                    let gap = std::mem::replace(&mut from, successor(key))..key.to_vec();
+                    found.extend((passed >= JUMP_ROWS && !gap.is_empty()).then_some((gap, passed)));
+                    (rows, bytes) = (rows + 1, bytes + value.len());
+                    let goes_on = rows < SURVEY_ROWS && bytes < SURVEY_BYTES;
+                    if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+                }
+                Stop::End => {
+                    // However little lies between two gaps, it keeps them from being joined.
+                    let is_worth_it = passed >= JUMP_ROWS || *from == *stretch.start;
+                    let gap = std::mem::take(&mut from)..stretch.end.to_vec();
+                    found.extend((is_worth_it && !gap.is_empty()).then_some((gap, passed)));
+                    ControlFlow::Continue(())
+                }
+                Stop::GaveUp => ControlFlow::Break(()),
+            })
+        });
+        found
+    }
+}

@@ -1,0 +1,240 @@
+//! Requests that are cheap to send, and dear to act on. `crates/cli/tests/hostile_work.rs` times the
+//! same attacks on real replicas.
+
+use std::sync::Arc;
+
+use ledgerline_protocol::{
+    Answer, Check, Draft, Entry, Finding, Key, KeyRange, MemberId, Query, Reason, Refusal, Reply,
+    Request, Scan, Stamp, TableTerms, Target, Value, Version, Violation, Write, limits,
+    scan_version,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
+
+const PREFIX: &str = "rec/r0/g/";
+
+fn key(number: usize) -> Key {
+    format!("{PREFIX}{number:06}").into()
+}
+
+fn reading(keys: impl Iterator<Item = Key>) -> Draft {
+    Draft { reads: keys.map(|key| (key, Version::Absent)).collect(), ..Draft::default() }
+}
+
+fn writing(keys: impl Iterator<Item = Key>, write: &Write) -> Draft {
+    Draft { writes: keys.map(|key| (key, write.clone())).collect(), ..Draft::default() }
+}
+
+/// Sends the first replica all the requests at once, and returns its replies.
+fn flood(world: &mut World, requests: Vec<(MemberId, Request)>) -> Vec<Reply> {
+    let mut senders = Vec::from_iter(requests.iter().map(|(member, _)| *member));
+    senders.dedup();
+    let seen = Vec::from_iter(senders.iter().map(|member| world.inbox(raw(*member)).len()));
+    requests.into_iter().for_each(|(member, it)| world.send(raw(member), seats(0)[0], it));
+    world.run_for(ms(20));
+    let packets = senders.iter().zip(seen).flat_map(|(it, seen)| &world.inbox(raw(*it))[seen..]);
+    packets.filter_map(|packet| packet.reply().cloned()).collect()
+}
+
+fn is_throttled(reply: &Reply) -> bool {
+    matches!(
+        reply,
+        Reply::Refused { refusal: Refusal::Throttled, .. }
+            | Reply::Signed { reason: Some(Reason::Throttled), .. }
+    )
+}
+
+fn earn_a_window(world: &mut World) {
+    for round in 0..8 {
+        let tickets = Vec::from_iter((0..200).map(|number| {
+            let earner = world.put(ATTACKER, &format!("rec/r0/own/{round}-{number}"), "");
+            world.start_commit(&earner)
+        }));
+        tickets.into_iter().for_each(|ticket| _ = world.wait(ticket));
+    }
+}
+
+#[test]
+fn a_members_parts_that_wait_for_each_other_do_not_cost_their_product() {
+    const EACH: usize = 400;
+    for keys in [1, 16] {
+        let (mut world, [victim, ..]) = one_shard();
+        earn_a_window(&mut world);
+        let mut requests = Vec::new();
+        for draft in [reading((0..keys).map(key)), writing((0..keys).map(key), &put(""))] {
+            let ts = world.now() + ms(1 + requests.len().min(1) as u64);
+            let parts = (0..EACH).map(|_| prepare(&world.build_at(ATTACKER, &draft, ts)));
+            requests.extend(parts.map(|request| (ATTACKER, request)));
+        }
+        let voted = world.count(victim, Event::VotedCommit);
+        flood(&mut world, requests);
+        assert_eq!(world.count(victim, Event::VotedCommit) - voted, EACH as u64, "the readers");
+        let locks_met = world.count(victim, Event::Waited) as usize * EACH * keys;
+        assert!((1..20_000).contains(&locks_met), "{locks_met} on {keys} keys");
+        world.run(HONEST, draft([], [(X, put("honest"))]));
+        world.settle();
+    }
+}
+
+const TARIFFS: &str = r#"
+[[tables]]
+pattern = "tariff/{group}"
+kind = "record"
+group = ["group"]
+read = ["anyone"]
+write = ["anyone"]
+fields = { fees = "prices" }
+
+[[tables]]
+pattern = "bill/{group}/{id}"
+kind = "record"
+group = ["group"]
+read = ["anyone"]
+write = ["anyone"]
+fields = { codes = "list of word" }
+consults = { tariff = "tariff/{group}" }
+rules = { "nothing is owed" = "sum(tariff.fees[codes] otherwise 0) = 0" }
+"#;
+
+fn world_with_tariffs() -> World {
+    let tables = TableTerms::from_toml(TARIFFS).unwrap();
+    World::new(Setup { tables, members: 110, ..Setup::default() })
+}
+
+/// Bills with so many lines each, under a tariff that is made up, and holds `entry` all over.
+fn bills(count: usize, lines: usize, entry: &str) -> Draft {
+    let bill = put(&format!("codes={}", vec!["a"; lines].join(",")));
+    let mut draft = writing((0..count).map(|number| format!("bill/g/{number}").into()), &bill);
+    let value = format!("fees={}", entry.repeat(16_000 / entry.len())).into();
+    draft.read("tariff/g".into(), &Entry::Record { stamp: Stamp::default(), value });
+    draft
+}
+
+#[test]
+fn a_part_whose_rules_take_too_many_steps_is_denied() {
+    let mut world = world_with_tariffs();
+    for (lines, entry) in [(8, "a:,"), (8, "a,"), (9, "b:1,"), (8_000, "b")] {
+        let mut check = |count| world.build(ATTACKER, &bills(count, lines, entry));
+        let (few, many) = (check(10), check(500));
+        assert_eq!(few.check(world.charter()), Ok(()), "{lines} lines in `{entry}`");
+        assert_eq!(many.check(world.charter()), Err(Violation::TooLarge), "{lines} in `{entry}`");
+    }
+    let many = world.build(ATTACKER, &bills(500, 8, "a:,"));
+    assert_eq!(world.abort_reason(&many), Reason::Denied(Violation::TooLarge));
+}
+
+#[test]
+fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_slow() {
+    for authors in [vec![ATTACKER; 40], (8..110).map(MemberId).collect()] {
+        let (mut world, slow) = (world_with_tariffs(), bills(30, 8, "a:,"));
+        let parts = authors.iter().map(|it| (*it, prepare(&world.build(*it, &slow)))).collect();
+        let replies = flood(&mut world, parts);
+        let checked = authors.len() - replies.iter().filter(|it| is_throttled(it)).count();
+        assert!((1..5).contains(&checked), "{checked} of {}", authors.len());
+        world.run(HONEST, draft([], [(X, put("honest"))]));
+    }
+}
+
+fn first_row() -> Request {
+    let target = Target::Range { range: KeyRange::prefix(PREFIX).into(), limit: 1 };
+    Request::Read { tag: 0, query: Query { target, at: None }, full: true }
+}
+
+#[test]
+fn a_scan_loads_few_of_the_documents_behind_its_page_and_pays_for_those() {
+    let (mut world, [victim, ..]) = one_shard();
+    world.run(ATTACKER, writing((0..2).map(key), &put("")));
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    (2..20).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
+    world.run_until_sealed(world.now());
+    let before = world.instance(victim).store().scanned_bytes();
+    let replies = flood(&mut world, vec![(ATTACKER, first_row()); 200]);
+    assert!(matches!(replies[0], Reply::Answer { .. }));
+    let loaded = world.instance(victim).store().scanned_bytes() - before;
+    assert!(loaded < 40 << 20, "{} MiB", loaded >> 20);
+}
+
+fn lock_thousands(world: &mut World, thousands: usize, draft: impl Fn(Vec<Key>) -> Draft) {
+    for thousand in 0..thousands {
+        world.run(ATTACKER, draft((1_000 * thousand..).take(1_000).map(key).collect()));
+    }
+}
+
+#[test]
+fn a_scan_pays_for_the_deleted_rows_that_it_passes_in_the_store() {
+    let (mut world, _) = one_shard();
+    for write in [put(""), Write::Delete] {
+        lock_thousands(&mut world, 10, |keys| writing(keys.into_iter(), &write));
+        world.run_until_sealed(world.now());
+    }
+    let replies = flood(&mut world, vec![(ATTACKER, first_row()); 200]);
+    let answered = replies.iter().filter(|it| !is_throttled(it)).count();
+    assert!((1..40).contains(&answered), "{answered}");
+}
+
+/// A read, a check and a part, of which the last two say that they found nothing under the prefix.
+fn scans_of_each_kind(world: &mut World, ranges: usize) -> Vec<Reply> {
+    let scans = vec![Scan { range: KeyRange::prefix(PREFIX), version: scan_version(&[]) }; ranges];
+    let check = Arc::new(Check { at: world.now(), scans: scans.clone(), ..Check::default() });
+    let part = prepare(&world.build(RIVAL, &Draft { scans, ..Draft::default() }));
+    let requests = [first_row(), Request::Check { tag: 1, round: 0, check }, part];
+    let asked = requests.into_iter().zip(2..).map(|(request, by)| match request {
+        Request::Prepare { .. } => (RIVAL, request),
+        _ => (MemberId(by), request),
+    });
+    asked.flat_map(|request| flood(world, vec![request])).collect()
+}
+
+#[test]
+fn keys_that_are_only_read_are_in_the_way_of_no_scan() {
+    let (mut world, _) = one_shard();
+    lock_thousands(&mut world, 40, |keys| reading(keys.into_iter()));
+    for _ in 0..5 {
+        let replies = scans_of_each_kind(&mut world, limits::PART_SCANS);
+        assert!(
+            matches!(
+                replies[..],
+                [
+                    Reply::Answer { .. },
+                    Reply::Checked { finding: Finding::Clear, .. },
+                    Reply::Signed { reason: None, .. }
+                ]
+            ),
+            "{replies:?}"
+        );
+    }
+}
+
+#[test]
+fn a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_nothing() {
+    // Too many locks for a check or a vote, and then too many large records for any scan.
+    let (mut world, _) = one_shard();
+    lock_thousands(&mut world, 3, |keys| writing(keys.into_iter(), &Write::Delete));
+    let replies = scans_of_each_kind(&mut world, limits::PART_SCANS);
+    assert_eq!(Vec::from_iter(replies.iter().map(is_throttled)), [false, true, true]);
+
+    let (mut world, _) = one_shard();
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    (0..30).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
+    world.run(ATTACKER, writing([key(30)].into_iter(), &put("behind them all")));
+    world.run_until_sealed(world.now());
+    world.run(ATTACKER, writing((0..30).map(key), &Write::Delete));
+    let replies = scans_of_each_kind(&mut world, 1);
+    assert_eq!(Vec::from_iter(replies.iter().map(is_throttled)), [true; 3], "{replies:?}");
+
+    world.run_until_sealed(world.now());
+    let replies = scans_of_each_kind(&mut world, 1);
+    assert!(
+        matches!(
+            &replies[..],
+            [
+                Reply::Answer { answer: Some(Answer::Rows { rows, .. }), .. },
+                Reply::Checked { finding: Finding::Stale, .. },
+                Reply::Signed { reason: Some(Reason::StaleRead), .. }
+            ] if rows[0].key == key(30)
+        ),
+        "{replies:?}"
+    );
+}
