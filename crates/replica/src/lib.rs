@@ -10,6 +10,8 @@
 //! Only step 2 needs the replica. A driver can run 3 and 4 on another thread, and there also have a
 //! [`Screen`] check the next batch of parts.
 //!
+//! A driver may lend it a [`Stopwatch`]. A step that has run long then leaves the rest for the next.
+//!
 //! A [`Recovery`] makes a replica from what is on its disk.
 //!
 //! Each folder uses only those below it in this table, which `tests/layers.rs` checks.
@@ -46,5 +48,6 @@ pub use io::{
     Rows, Scanned, Snapshot, Store, StoreError, Visit, stale_record,
 };
 pub use node::{Recovery, Replica};
+pub use policy::Stopwatch;
 pub use read::Disclosure;
 pub use sync::{Checked, Compared, Flaw, Salvage, SealedCopy};

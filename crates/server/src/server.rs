@@ -161,6 +161,8 @@ impl Server {
             tracing::warn!("its fence is waived: take the flag away once the seals have resumed");
             recovery.waive_fence_before(time);
         }
+        let started = Instant::now();
+        recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery)?;
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);

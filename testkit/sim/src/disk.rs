@@ -14,7 +14,7 @@ use ledgerline_replica::{
 
 type Bytes = Rc<[u8]>;
 
-/// How a disk behaves, within what its contract allows.
+/// How a machine and its disk behave, within what their contracts allow.
 #[derive(Clone, Copy, Debug)]
 pub struct Hardware {
     /// The longest that one sync of the log takes.
@@ -28,6 +28,8 @@ pub struct Hardware {
     /// How long the store takes over a background read. Unless that is no time, it also says that it is cold,
     /// and that it is behind with its writes for five times as long in every second.
     pub background_read: Duration,
+    /// What the stopwatch says that each message, vote and check takes. No simulated time passes for it.
+    pub job: Duration,
 }
 
 impl Default for Hardware {
@@ -38,6 +40,7 @@ impl Default for Hardware {
             flush_every: Duration::from_secs(2),
             segment_records: 1,
             background_read: Duration::ZERO,
+            job: Duration::ZERO,
         }
     }
 }

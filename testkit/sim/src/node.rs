@@ -75,6 +75,7 @@ pub struct Node {
     /// They outlive its processes, because each pair's key costs a scalar multiplication.
     pub mac_keys: Arc<MacKeys>,
     signer: Signer,
+    job: Duration,
     /// The events of its earlier processes.
     past_events: BTreeMap<&'static str, u64>,
 }
@@ -96,6 +97,7 @@ impl Node {
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &key),
             mac_keys: Arc::new(MacKeys::new(charter.clone(), id, &key)),
+            job: hardware.job,
             past_events: BTreeMap::new(),
         }
     }
@@ -113,6 +115,8 @@ impl Node {
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, self.store.clone(), seed);
         // No simulation is large enough to spill for want of memory.
         recovery.spill_beyond(0);
+        let (job, mut readings) = (self.job, 0..);
+        recovery.time_with(Box::new(move || job * readings.next().unwrap_or(u32::MAX)));
         recovery.waive_fence_before(self.waived_before);
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {

@@ -15,8 +15,8 @@ use ledgerline_protocol::{
     Timestamp, Verifier,
 };
 
-use crate::io::{Effects, Events, Peers, Store, Timers};
-use crate::policy::{Policy, Work};
+use crate::io::{Effects, Event, Events, Peers, Store, Timers};
+use crate::policy::{Policy, Rota, Stopwatch, Work};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;
@@ -38,6 +38,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     pub now: Timestamp,
     /// The shard's clock, for judging timestamps.
     pub clock: Timestamp,
+    /// Unless the driver has lent one, no work takes any time.
+    pub stopwatch: Stopwatch,
     pub peers: Peers,
     /// What the driver has already checked of the tick's messages.
     pub screened: Screened,
@@ -70,6 +72,7 @@ impl<S: Store> Context<S> {
             mac_keys,
             now: Timestamp::default(),
             clock: Timestamp::default(),
+            stopwatch: Box::new(Duration::default),
             screened: Screened::default(),
             effects: Effects::default(),
             events: Events::default(),
@@ -100,6 +103,14 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn wake_by(&mut self, time: Timestamp) {
         self.wake = self.wake.min(time);
+    }
+
+    /// Has the next tick come at once, if a shift has left work for it.
+    pub fn end_shift<T>(&mut self, rota: &Rota<T>) {
+        if !rota.is_empty() {
+            self.events.note(Event::PutOff);
+            self.wake_by(self.now);
+        }
     }
 
     pub fn wake(&self) -> Timestamp {

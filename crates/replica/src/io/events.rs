@@ -56,6 +56,8 @@ events! {
     Swamped "swamped",
     /// Gave up on a range that has too much in it that is locked, deleted or large.
     ScanCutShort "scan_cut_short",
+    /// Left messages, votes or checks for the next tick, because this one had run long.
+    PutOff "put_off",
     ReadParked "read_parked",
     /// Answered the first in line of those who want to update a record.
     TurnGiven "turn_given",

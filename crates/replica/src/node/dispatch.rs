@@ -7,7 +7,7 @@ use ledgerline_protocol::{
 use super::Replica;
 use crate::context::Context;
 use crate::io::Store;
-use crate::policy::Work;
+use crate::policy::{SHIFTS_WAITED, Work};
 use crate::read::CheckRequest;
 use crate::txn::{Transactions, Votes, equivocation};
 use crate::{epoch, lifecycle};
@@ -15,37 +15,60 @@ use crate::{epoch, lifecycle};
 /// What answering for its health costs a replica, in bytes of reading.
 const HEALTH_WORK_BYTES: usize = 64 << 10;
 
+/// The signatures that one tick verifies in a batch, which no stopwatch can cut short.
+const BATCH_SIGNATURES: usize = 2_048;
+
 impl<S: Store> Replica<S> {
     pub(super) fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
+        let mut room = BATCH_SIGNATURES;
         for (from, message) in &inbox {
             if let Message::Request(request) = message
                 && !self.cx.policy.owes(from.party(), Work::Forgery, self.cx.now)
             {
-                self.expect_signatures(from.party(), request);
+                self.expect_signatures(from.party(), request, &mut room);
             }
         }
         self.cx.verifier.verify_expected();
-        for (from, message) in inbox.drain(..) {
-            // A bad signature is free to make and dear to find out, and no honest party sends one.
-            if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
-                let failures = self.cx.verifier.failures();
-                if self.txns.may_restore_for(&self.cx, &message) {
-                    self.meter_restoring(from, message);
-                } else {
-                    self.on_message(from, message);
-                }
-                let forgeries = self.cx.verifier.failures() - failures;
-                self.cx.policy.spend(from.party(), Work::Forgery, forgeries as usize, self.cx.now);
-            }
+        self.drop_outdated();
+        let mut arrived = inbox.drain(..).map(|(from, message)| (from.party(), (from, message)));
+        while let Some((from, message)) = self.messages.next((self.cx.stopwatch)(), &mut arrived) {
+            self.meter_forgeries(from, message);
         }
+        drop(arrived);
+        self.cx.end_shift(&self.messages);
         self.inbox = inbox;
     }
 
+    /// Of the messages that were put off. Whoever loses its key loses all that it has delivered, and the
+    /// transport cannot reach these.
+    fn drop_outdated(&mut self) {
+        let Replica { cx, lifecycle, messages, admitted_by, .. } = self;
+        let versions = [cx.charter.at(cx.now).version(), lifecycle.seats(cx).version()];
+        let are_admitted = std::mem::replace(admitted_by, versions) == versions;
+        messages.retain(SHIFTS_WAITED, |(from, message)| {
+            are_admitted && !lifecycle.is_vouching_out_of_turn(cx, *from, message)
+        });
+    }
+
+    /// A bad signature is free to make and dear to find out, and no honest party sends one.
+    fn meter_forgeries(&mut self, from: Address, message: Message) {
+        if self.cx.policy.may(from.party(), Work::Forgery, self.cx.now) {
+            let failures = self.cx.verifier.failures();
+            if self.txns.may_restore_for(&self.cx, &message) {
+                self.meter_restoring(from, message);
+            } else {
+                self.on_message(from, message);
+            }
+            let forgeries = self.cx.verifier.failures() - failures;
+            self.cx.policy.spend(from.party(), Work::Forgery, forgeries as usize, self.cx.now);
+        }
+    }
+
     /// Queues the signatures that a request will need checked, so that one batch covers the tick.
-    fn expect_signatures(&mut self, sender: Party, request: &Request) {
+    fn expect_signatures(&mut self, sender: Party, request: &Request, room: &mut usize) {
         let Replica { cx, txns, .. } = self;
         let (header, certificates) = match request {
             Request::Log { header, justification } if txns.wants_justification(cx, header) => {
@@ -58,9 +81,11 @@ impl<S: Store> Replica<S> {
         };
         for (shard, certificate) in certificates {
             for signature in certificate.signatures() {
-                if !cx.verifier.knows(shard, header.ts(), signature)
+                if *room > 0
+                    && !cx.verifier.knows(shard, header.ts(), signature)
                     && cx.policy.spend_one(sender, Work::Batching, cx.now)
                 {
+                    *room -= 1;
                     cx.verifier.expect(sender, shard, header.ts(), signature);
                 }
             }

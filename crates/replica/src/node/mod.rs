@@ -12,6 +12,7 @@ use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
 use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
 use crate::lifecycle::Lifecycle;
+use crate::policy::Rota;
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::safety::sign_gate::Moment;
 use crate::sync::Syncer;
@@ -22,6 +23,9 @@ pub use replay::Recovery;
 pub struct Replica<S> {
     inbox: Vec<(Address, Message)>,
     prefetcher: Prefetcher,
+    messages: Rota<(Address, Message)>,
+    /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
+    admitted_by: [u32; 2],
     next_beat: Timestamp,
     lifecycle: Lifecycle,
     syncer: Syncer,
@@ -36,6 +40,8 @@ impl<S: Store> Replica<S> {
         Replica {
             inbox: Vec::new(),
             prefetcher: Prefetcher::default(),
+            messages: Rota::default(),
+            admitted_by: [0; 2],
             next_beat: Timestamp::default(),
             lifecycle: Lifecycle::new(seed),
             syncer: Syncer::new(seed),

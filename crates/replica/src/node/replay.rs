@@ -7,6 +7,7 @@ use ledgerline_protocol::{MacKeys, Timestamp, Verifier, decode_stored};
 use super::Replica;
 use crate::context::Context;
 use crate::io::{Effects, Store, WalRecord};
+use crate::policy::Stopwatch;
 
 /// A replica that is reading its log.
 pub struct Recovery<S>(Replica<S>);
@@ -19,6 +20,11 @@ impl<S: Store> Recovery<S> {
             replica.epochs.keep_seal(&mut replica.cx, &mut replica.txns, seal);
         }
         Recovery(replica)
+    }
+
+    /// Has it measure what each party's work takes, and end a tick that runs long.
+    pub fn time_with(&mut self, stopwatch: Stopwatch) {
+        self.0.cx.stopwatch = stopwatch;
     }
 
     /// Sets how much its transactions may take in memory before old ones are moved to the store.

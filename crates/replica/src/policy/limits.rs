@@ -77,6 +77,22 @@ pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 /// A part that may never be needed is kept only if it is this small. Others are fetched again.
 pub(crate) const SPARE_PART_BYTES: usize = 16 << 10;
 
+// Time, by the stopwatch.
+
+/// The longest that a tick goes on with messages, with votes, or with checks. For the first part of
+/// that it takes them as they came.
+pub(super) const SHIFT: Duration = Duration::from_millis(50);
+pub(super) const IN_ORDER: Duration = Duration::from_millis(25);
+
+/// A party that has had nothing waiting goes before all others for so long.
+pub(super) const HEAD_START: Duration = Duration::from_millis(5);
+
+/// No one is charged more for one job. The process may have been paused in the middle of it.
+pub(super) const LONGEST_JOB: Duration = Duration::from_millis(250);
+
+/// A request that has been put off in so many ticks is dropped, as the network might have done.
+pub(crate) const SHIFTS_WAITED: u64 = 20;
+
 // Work.
 
 /// What a party may have in a second, and how much of it at once.

@@ -11,6 +11,8 @@
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
+//!
+//! Behind them all stands `rota`, which goes by the time that a party's work has really taken.
 
 mod buckets;
 mod limits;
@@ -18,6 +20,7 @@ mod lock_time;
 mod pauses;
 mod reservations;
 mod room;
+mod rota;
 mod window;
 
 use std::time::Duration;
@@ -38,10 +41,12 @@ use limits::{
     URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
-    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SPARE_PART_BYTES, STEP_WORK_BYTES,
-    TRANSACTION_BYTES,
+    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES,
+    STEP_WORK_BYTES, TRANSACTION_BYTES,
 };
 pub(crate) use room::weight;
+pub(crate) use rota::Rota;
+pub use rota::Stopwatch;
 
 /// All that the policy can do to a vote. There is no way to ask for a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,6 +13,7 @@ use super::serve::{
 };
 use crate::context::Context;
 use crate::io::Event;
+use crate::policy::{Rota, SHIFTS_WAITED};
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
 use crate::state::{CutShort, Reach};
@@ -36,6 +37,7 @@ struct Waiting {
 #[derive(Default)]
 pub(super) struct Checks {
     arrived: Vec<CheckRequest>,
+    rota: Rota<CheckRequest>,
     waiting: BTreeMap<(Pause, Address, Tag), Waiting>,
 }
 
@@ -45,9 +47,13 @@ impl Checks {
     }
 
     pub fn answer(&mut self, cx: &mut Context, txns: &mut Transactions, told: &mut Disclosures) {
-        for request in std::mem::take(&mut self.arrived) {
+        self.rota.retain(SHIFTS_WAITED, |_| true);
+        let mut arrived =
+            std::mem::take(&mut self.arrived).into_iter().map(|it| (it.from.party(), it));
+        while let Some(request) = self.rota.next((cx.stopwatch)(), &mut arrived) {
             self.examine(cx, txns, told, request, true);
         }
+        cx.end_shift(&self.rota);
         let begun = self.waiting.iter().take_while(|((pause, ..), _)| pause.begins <= cx.clock);
         for name in Vec::from_iter(begun.map(|(name, _)| *name)) {
             if name.0.ends <= cx.clock || !self.waiting[&name].is_cleared {

@@ -26,7 +26,7 @@ use ledgerline_protocol::{Charter, Epoch, Header, Part, SealedIds, Stamp, Strand
 
 use crate::context::Context;
 use crate::io::{Event, Name, Timer, WalRecord};
-use crate::policy::Charge;
+use crate::policy::{Charge, Rota};
 use crate::safety::seal_rules;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::Lock;
@@ -39,6 +39,8 @@ pub(crate) struct Transactions {
     unsettled: BTreeSet<Stamp>,
     /// Those to vote on or ack, in this order, as soon as the clock has reached them.
     due: BTreeSet<Stamp>,
+    /// Those that a long tick has left for the next.
+    rota: Rota<Stamp>,
     /// Pairs of a transaction and one that is waiting for it.
     waiters: BTreeSet<(Stamp, Stamp)>,
     /// Those that have got out of the way of reads, until the reads have been told.
@@ -58,6 +60,7 @@ impl Transactions {
             table: table::Table::default(),
             unsettled: BTreeSet::new(),
             due: BTreeSet::new(),
+            rota: Rota::default(),
             waiters: BTreeSet::new(),
             unlocked: Vec::new(),
             committed_ids: None,

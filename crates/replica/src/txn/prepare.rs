@@ -1,5 +1,6 @@
 //! Voting. The rules are in `safety/vote_rules.rs`, and here is all that leads up to a vote.
 
+use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -192,16 +193,26 @@ impl Transactions {
             return;
         }
         self.due.extend(cx.policy.take_turns(cx.now));
-        while let Some(stamp) = self.next_due(cx) {
-            let header = self.table.get(&stamp).map(|known| known.header.clone());
-            if let Some(header) = header.filter(|header| cx.may_speak_on(header)) {
-                self.vote_if_possible(cx, &header);
-                self.pursue_appeal(cx, &header);
-                self.ack_if_justified(cx, &header);
-            }
+        let mut rota = std::mem::take(&mut self.rota);
+        while let Some(stamp) = rota.next((cx.stopwatch)(), iter::from_fn(|| self.next_due(cx))) {
+            self.settle(cx, stamp);
         }
+        cx.end_shift(&rota);
+        self.rota = rota;
         if let Some(stamp) = self.due.first() {
             cx.wake_by(cx.now + stamp.ts.since(cx.clock));
+        }
+    }
+
+    fn settle(&mut self, cx: &mut Context, stamp: Stamp) {
+        let header = self.table.get(&stamp).map(|known| known.header.clone());
+        if stamp.ts > cx.clock {
+            // It was put off, and the shard's clock has gone back since.
+            self.due.insert(stamp);
+        } else if let Some(header) = header.filter(|header| cx.may_speak_on(header)) {
+            self.vote_if_possible(cx, &header);
+            self.pursue_appeal(cx, &header);
+            self.ack_if_justified(cx, &header);
         }
     }
 
@@ -212,13 +223,19 @@ impl Transactions {
         !resumed.is_empty()
     }
 
-    fn next_due(&mut self, cx: &mut Context) -> Option<Stamp> {
+    /// With its author, whose time it takes.
+    fn next_due(&mut self, cx: &mut Context) -> Option<(Party, Stamp)> {
         let is_due = |stamp: &Stamp| stamp.ts <= cx.clock;
-        if !self.due.first().is_some_and(is_due) {
-            // Abort votes have given slots back.
-            self.due.extend(cx.policy.take_turns(cx.now));
+        loop {
+            if !self.due.first().is_some_and(is_due) {
+                // Abort votes have given slots back.
+                self.due.extend(cx.policy.take_turns(cx.now));
+            }
+            let stamp = self.due.first().is_some_and(is_due).then(|| self.due.pop_first())??;
+            if let Some(known) = self.table.get(&stamp) {
+                return Some((Party::Member(known.header.author()), stamp));
+            }
         }
-        self.due.first().is_some_and(is_due).then(|| self.due.pop_first())?
     }
 
     fn vote_if_possible(&mut self, cx: &mut Context, header: &Header) {

@@ -157,6 +157,7 @@ fn timing(dice: &mut Dice, is_long: bool) -> Timing {
 
 fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
     Hardware {
+        job: Duration::ZERO,
         sync: ms(dice.pick(&[0, 1, 8])),
         flush: ms(dice.pick(&[0, 20, 400])),
         flush_every: ms(dice.pick(&[100, 1_000, 10_000])),

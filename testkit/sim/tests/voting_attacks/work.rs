@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Hardware, Setup, TICK, World, ms, raw};
 
 use crate::script::*;
 
@@ -237,4 +237,42 @@ fn a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_noth
         ),
         "{replies:?}"
     );
+}
+
+/// The stopwatch says that each takes a millisecond, where the quotas take them to be free.
+#[test]
+fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
+    let kinds: [fn(&mut World, usize) -> Request; 3] = [
+        |_, number| {
+            let query = Query { target: Target::Key(key(number)), at: None };
+            Request::Read { tag: number as u64, query, full: true }
+        },
+        |world, number| {
+            let check =
+                Check::new(world.now(), reading([key(number)].into_iter()).reads, Vec::new());
+            Request::Check { tag: number as u64, round: 0, check: Arc::new(check) }
+        },
+        |world, number| {
+            let author = if number == 0 { HONEST } else { ATTACKER };
+            let denied = draft([], [(&format!("once/r0/g/{number}"), Write::Delete)]);
+            prepare(&world.build_at(author, &denied, world.now() + ms(10)))
+        },
+    ];
+    for request in kinds {
+        let hardware = Hardware { job: ms(1), ..Hardware::default() };
+        let (mut world, [victim, ..]) =
+            (World::new(Setup { hardware, ..Setup::default() }), seats(0));
+        let flood = Vec::from_iter((1..=400).map(|number| request(&mut world, number)));
+        flood.into_iter().for_each(|request| world.send(raw(ATTACKER), victim, request));
+        world.run_for(TICK / 4);
+        let honest = request(&mut world, 0);
+        world.send(raw(HONEST), victim, honest);
+        world.run_until(|world| !world.inbox(raw(HONEST)).is_empty());
+        let before = world.inbox(raw(ATTACKER)).len();
+        assert!(before <= 100, "{before} were answered first");
+        world.run_for(ms(20));
+        assert_eq!(world.inbox(raw(ATTACKER)).len(), 400);
+        assert!(world.count(victim, Event::PutOff) >= 7);
+        world.settle();
+    }
 }

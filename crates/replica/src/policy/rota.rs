@@ -1,0 +1,214 @@
+//! Sharing a tick's time among those who ask for it, whatever their work was thought to cost.
+//!
+//! Each kind of work has a [`Rota`], and a *shift* in every tick. Nearly always all is done at once, in
+//! the order in which it came. If that takes long, the rest is queued by party, and whoever has had the
+//! least time goes next (start-time fair queueing). What is left when the shift ends waits for the next.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use ledgerline_protocol::Party;
+
+use super::limits::{HEAD_START, IN_ORDER, LONGEST_JOB, SHIFT};
+
+/// Says how much time has really passed, since any moment. It decides only what is put off.
+pub type Stopwatch = Box<dyn FnMut() -> Duration + Send>;
+
+/// The jobs of all members, or of all replicas.
+struct Queue<T> {
+    /// Each with the number of the shift in which it came.
+    jobs: BTreeMap<Party, VecDeque<(u64, T)>>,
+    /// The time that each party has had since the rota was last empty, in microseconds.
+    had: BTreeMap<Party, i64>,
+    /// Those that have jobs, by that.
+    turns: BTreeSet<(i64, Party)>,
+    /// What the party that was served last had had. No one gains by having been idle for long.
+    level: i64,
+    /// The time that it has had of this shift.
+    share: Duration,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        let (jobs, had, turns, level, share) = Default::default();
+        Queue { jobs, had, turns, level, share }
+    }
+}
+
+impl<T> Queue<T> {
+    fn push(&mut self, party: Party, job: (u64, T)) {
+        let jobs = self.jobs.entry(party).or_default();
+        if jobs.is_empty() {
+            let least = self.level - HEAD_START.as_micros() as i64;
+            let had = self.had.entry(party).or_insert(least);
+            *had = least.max(*had);
+            self.turns.insert((*had, party));
+        }
+        jobs.push_back(job);
+    }
+
+    /// The party has no further turn until it has been [charged](Self::charge).
+    fn pop(&mut self) -> Option<(Party, T)> {
+        let (had, party) = self.turns.pop_first()?;
+        self.level = had;
+        Some((party, self.jobs.get_mut(&party)?.pop_front()?.1))
+    }
+
+    fn charge(&mut self, party: Party, took: Duration) {
+        self.share += took;
+        let had = self.had.entry(party).or_default();
+        *had += took.min(LONGEST_JOB).as_micros() as i64;
+        if self.jobs[&party].is_empty() {
+            self.jobs.remove(&party);
+        } else {
+            self.turns.insert((*had, party));
+        }
+    }
+
+    fn retain(&mut self, mut keeps: impl FnMut(&(u64, T)) -> bool) {
+        self.jobs.values_mut().for_each(|jobs| jobs.retain(&mut keeps));
+        self.jobs.retain(|_, jobs| !jobs.is_empty());
+        self.turns.retain(|(_, party)| self.jobs.contains_key(party));
+    }
+}
+
+pub(crate) struct Rota<T> {
+    /// Replicas are sure of half of each shift, so that no crowd of members can cost us our lease.
+    replicas: Queue<T>,
+    members: Queue<T>,
+    shifts: u64,
+    began: Option<Duration>,
+    /// Whose job is being done, and since when.
+    serving: Option<(Party, Duration)>,
+}
+
+impl<T> Default for Rota<T> {
+    fn default() -> Self {
+        let (replicas, members, shifts, began, serving) = Default::default();
+        Rota { replicas, members, shifts, began, serving }
+    }
+}
+
+impl<T> Rota<T> {
+    /// Whether nothing has been put off.
+    pub fn is_empty(&self) -> bool {
+        self.replicas.jobs.is_empty() && self.members.jobs.is_empty()
+    }
+
+    fn queue_of(&mut self, party: Party) -> &mut Queue<T> {
+        match party {
+            Party::Replica(_) => &mut self.replicas,
+            Party::Member(_) => &mut self.members,
+        }
+    }
+
+    /// The next job to do at this `time` by the stopwatch, of those that were put off and those that
+    /// have `arrived`. Call it until there is none, which ends the shift, and leaves none in `arrived`.
+    pub fn next(
+        &mut self,
+        time: Duration,
+        mut arrived: impl Iterator<Item = (Party, T)>,
+    ) -> Option<T> {
+        if let Some((party, since)) = self.serving.take() {
+            self.queue_of(party).charge(party, time.saturating_sub(since));
+        }
+        let run = time.saturating_sub(*self.began.get_or_insert(time));
+        let next = if self.is_empty() && run < IN_ORDER {
+            arrived.next().map(|(_, job)| job)
+        } else {
+            let shift = self.shifts;
+            arrived.for_each(|(party, job)| self.queue_of(party).push(party, (shift, job)));
+            (run < SHIFT).then(|| self.take_turn(time)).flatten()
+        };
+        if next.is_none() {
+            self.end_shift();
+        }
+        next
+    }
+
+    fn take_turn(&mut self, time: Duration) -> Option<T> {
+        let mut queues = [&mut self.replicas, &mut self.members];
+        queues.sort_by_key(|queue| queue.share);
+        let (party, job) = queues.into_iter().find_map(Queue::pop)?;
+        self.serving = Some((party, time));
+        Some(job)
+    }
+
+    fn end_shift(&mut self) {
+        (self.shifts, self.began) = (self.shifts + 1, None);
+        for queue in [&mut self.replicas, &mut self.members] {
+            queue.share = Duration::ZERO;
+            if queue.jobs.is_empty() {
+                queue.had.clear();
+            }
+        }
+    }
+
+    /// Between shifts, drops the jobs that have waited through so many, and those that are not `wanted`.
+    pub fn retain(&mut self, shifts: u64, mut wanted: impl FnMut(&T) -> bool) {
+        for queue in [&mut self.replicas, &mut self.members] {
+            queue.retain(|(came, job)| self.shifts - came < shifts && wanted(job));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_protocol::MemberId;
+    use ledgerline_samples::replica;
+
+    use super::*;
+
+    /// Whose it is, and how many milliseconds it takes.
+    type Job = (Party, u64);
+
+    fn member(number: u16) -> Party {
+        Party::Member(MemberId(number))
+    }
+
+    fn shift(rota: &mut Rota<Job>, arrived: Vec<Job>) -> Vec<Job> {
+        let (mut time, mut done) = (Duration::ZERO, Vec::new());
+        let mut arrived = arrived.into_iter().map(|job| (job.0, job));
+        while let Some(job) = rota.next(time, &mut arrived) {
+            time += Duration::from_millis(job.1);
+            done.push(job);
+        }
+        done
+    }
+
+    #[test]
+    fn work_that_is_quick_is_done_at_once_and_in_order() {
+        let (mut rota, jobs) = (Rota::default(), [3, 1, 3, 2].map(|number| (member(number), 1)));
+        assert_eq!(shift(&mut rota, jobs.into()), jobs);
+        assert!(rota.is_empty());
+    }
+
+    #[test]
+    fn a_crowd_with_slow_jobs_makes_no_shift_long_and_keeps_no_one_else_waiting() {
+        let mut rota = Rota::default();
+        let crowd = || (0..100).flat_map(|number| [(member(number), 20); 5]);
+        shift(&mut rota, crowd().collect());
+        let (honest, peer) = ((member(500), 0), (Party::Replica(replica(0, 1)), 2));
+        for _ in 0..100 {
+            let done = shift(&mut rota, crowd().chain([honest, peer, peer, peer]).collect());
+            assert!(done.iter().map(|job| job.1).sum::<u64>() <= 70, "{done:?}");
+            assert!(done.contains(&honest), "{done:?}");
+            assert_eq!(done.iter().filter(|job| **job == peer).count(), 3);
+            rota.retain(20, |_| true);
+        }
+        let waiting: usize = rota.members.jobs.values().map(VecDeque::len).sum();
+        assert!(waiting <= 20 * crowd().count());
+    }
+
+    #[test]
+    fn parties_that_both_have_too_much_get_equal_time_and_each_keeps_its_order() {
+        let mut rota = Rota::default();
+        let jobs = [(member(0), 10); 100].into_iter().chain((0..999).map(|it| (member(1), it % 3)));
+        let mut done = shift(&mut rota, jobs.clone().collect());
+        (0..19).for_each(|_| done.extend(shift(&mut rota, Vec::new())));
+        let of = |number| done.iter().copied().filter(move |job| job.0 == member(number));
+        let [slow, quick] = [0, 1].map(|number| of(number).map(|job| job.1).sum::<u64>());
+        assert!(slow.abs_diff(quick) <= 50, "{slow} and {quick} ms");
+        assert!(of(1).zip(jobs.skip(100)).all(|(one, other)| one == other));
+    }
+}
