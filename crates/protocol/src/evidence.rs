@@ -6,8 +6,8 @@ use crate::encoding::at_most;
 use crate::limits::SHARDS;
 use crate::quorum::{APPEAL, OVERLAP, REPLICAS, VOUCH};
 use crate::{
-    Charter, Decision, Header, Invalid, Poll, Receipt, Seat, ShardId, Signature, Statement,
-    Strength, Tally, Verifier, View, VoteKind,
+    Charter, Decision, Header, Invalid, Membership, Poll, Receipt, Seat, ShardId, Signature,
+    Statement, Strength, Tally, Verifier, View, VoteKind,
 };
 
 /// Signatures on one statement by distinct replicas of one shard, in the order of their seats.
@@ -245,6 +245,18 @@ pub enum Evidence {
 }
 
 impl Evidence {
+    /// What it shows, if it is genuine.
+    pub fn claim(&self) -> Decision {
+        match self {
+            Evidence::Fast(votes) => votes.decision(),
+            Evidence::Slow { decision, .. } | Evidence::Vouched { decision, .. } => *decision,
+            Evidence::Sealed(receipt) => match receipt.membership {
+                Membership::In(_) => Decision::Commit,
+                Membership::Out { .. } => Decision::Abort,
+            },
+        }
+    }
+
     pub fn verify(&self, header: &Header, verifier: &mut Verifier) -> Result<Final, Invalid> {
         header.check(verifier.charter())?;
         let stamp = header.stamp();

@@ -6,8 +6,8 @@ use foldhash::HashMap;
 use ledgerline_protocol::{Party, Peer, Timestamp};
 
 use super::limits::{
-    BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, LONG_TICK_BYTES, MEMBER_UNKNOWNS,
-    PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
+    BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, HEARSAY, LONG_TICK_BYTES,
+    MEMBER_UNKNOWNS, PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
 };
 
 /// Each party has a bucket for each of these.
@@ -24,6 +24,8 @@ pub(crate) enum Work {
     Batching,
     /// Headers that we have never seen, and whose abort we are to vote, ack or learn.
     Unknown,
+    /// Acks for what is decided already, and questions to all our peers, on one party's word.
+    Hearsay,
     /// A peer's signatures, by what they are about, so that one that is busy with transactions is
     /// still heard on what keeps its lease and the seals going.
     PositionSignature,
@@ -54,6 +56,7 @@ impl Work {
             (Work::Reading | Work::Checking, _) => READING,
             (Work::Forgery, _) => FORGERIES,
             (Work::Batching, _) => BATCHED,
+            (Work::Hearsay, _) => HEARSAY,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
             (Work::PositionSignature | Work::SealSignature | Work::TransactionSignature, _) => {

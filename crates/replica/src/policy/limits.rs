@@ -49,6 +49,14 @@ pub(super) const IDLE_STAGGER: f64 = 0.1;
 /// for as long, which outlasts the readers that are in.
 pub(super) const FINISHER_GRACES: u32 = 5;
 
+/// A member may leave so many reservations to lapse, one after the other, and each is forgiven in this time.
+pub(super) const WASTED_LIVES: u32 = 1;
+pub(super) const WASTE_FORGIVEN_IN: Duration = Duration::from_secs(120);
+
+/// Beyond that it has no reservation for the first so many graces in every so many.
+pub(super) const REST_GRACES: u32 = 6;
+pub(super) const REST_EVERY_GRACES: u32 = 20;
+
 /// The most finishers that run at once. What holds up no one gets half, and what is stuck an eighth more.
 pub(crate) const FINISHERS: usize = 256;
 
@@ -112,6 +120,9 @@ pub(super) const BATCHED: Rate = rate(2_000, 1_000);
 
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
+
+/// An honest peer needs these only for the few transactions that no second replica can vouch for.
+pub(super) const HEARSAY: Rate = rate(100, 2_000);
 
 /// Replicas get more, because they finish transactions for everyone: at once, more than all the
 /// windows at one replica hold.

@@ -228,7 +228,7 @@ impl Policy {
     /// A reservation's age is judged by the present round trip. By that of its own time, one that was
     /// made just after an outage would keep readers out for seconds after its author had gone.
     pub fn reservations(&mut self, now: Timestamp) -> &mut reservations::Reservations {
-        self.reservations.end_through(now - self.finisher_life());
+        self.reservations.advance(now, self.finisher_life(), self.grace);
         &mut self.reservations
     }
 

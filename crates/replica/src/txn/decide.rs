@@ -45,7 +45,6 @@ impl Transactions {
         }
         let stamp = header.stamp();
         let known = self.load(cx, stamp);
-        let is_unknown = known.is_none();
         let outcome = known.as_ref().and_then(|known| known.outcome_statement());
         let view = known.and_then(|known| known.state.view());
         cx.send_statement(from, header, outcome);
@@ -63,37 +62,53 @@ impl Transactions {
             return Ok(());
         }
 
-        let (justified, justification) = match votes {
+        // Whatever would have us drop good signatures comes first, or they could be shown again and again.
+        let found = match votes {
+            _ if self.get(stamp).is_some_and(|known| known.pending.justified.is_some()) => None,
             Votes::Signed(votes) => {
+                self.allow_ack(cx, from, header, votes.decision())?;
                 let justified = votes.verify(header, &mut cx.verifier);
-                (justified.map_err(|_| reject_evidence(cx, from))?, Some(Box::new(votes)))
+                Some((justified.map_err(|_| reject_evidence(cx, from))?, Some(Box::new(votes))))
             }
             Votes::Relayed(votes) => match votes.justifies(header, &cx.mac_keys) {
-                Ok(justified) => (justified, None),
+                Ok(justified) => {
+                    self.allow_ack(cx, from, header, justified.decision())?;
+                    Some((justified, None))
+                }
                 Err(signers) => {
                     complain(cx, from, header, signers);
                     return Ok(());
                 }
             },
         };
-        let from_author = from.party() == Party::Member(header.author());
-        if justified.decision() == Decision::Abort && !from_author && !cx.is_past_grace(header) {
-            cx.events.note(Event::AbortWithinGrace);
-            return Err(Refusal::WithinGrace);
-        }
-        if is_unknown
-            && justified.decision() == Decision::Abort
-            && !cx.policy.spend_one(from.party(), Work::Unknown, cx.now)
-        {
-            return Err(Refusal::Throttled);
-        }
         let pending = &mut self.load_or_add(cx, header).pending;
-        if pending.justified.is_none() {
+        if let Some((justified, justification)) = found {
             (pending.justified, pending.justification) = (Some(justified), justification);
         }
         add_asker(&mut pending.confirmation_askers, from);
         self.due.insert(stamp);
         Ok(())
+    }
+
+    /// Whether `from` may have us ack this decision, which we have yet to do. It pays for that if need be.
+    fn allow_ack(
+        &self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        decision: Decision,
+    ) -> Result<(), Refusal> {
+        let from_author = from.party() == Party::Member(header.author());
+        if decision == Decision::Abort && !from_author && !cx.is_past_grace(header) {
+            cx.events.note(Event::AbortWithinGrace);
+            return Err(Refusal::WithinGrace);
+        }
+        let work = match self.get(header.stamp()) {
+            None if decision == Decision::Abort => Work::Unknown,
+            Some(known) if known.state.outcome().is_some() && !from_author => Work::Hearsay,
+            _ => return Ok(()),
+        };
+        cx.policy.spend_one(from.party(), work, cx.now).then_some(()).ok_or(Refusal::Throttled)
     }
 
     /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
@@ -128,7 +143,7 @@ impl Transactions {
         header: &Header,
         evidence: &Evidence,
     ) {
-        if !self.wants_outcome(cx, header) {
+        if !self.wants_outcome(cx, header) || !self.keeps(cx, from, header, evidence.claim()) {
             return;
         }
         match evidence.verify(header, &mut cx.verifier) {
@@ -153,6 +168,9 @@ impl Transactions {
             Ok(outcome) => outcome,
             Err(signers) => return complain(cx, from, header, signers),
         };
+        if !self.keeps(cx, from, header, outcome.decision()) {
+            return;
+        }
         // Whoever sent it, it is not voted on as a part: the outcome settles our vote.
         if let Some(part) = part
             && outcome.decision() == Decision::Commit
@@ -164,16 +182,27 @@ impl Transactions {
         self.hear_outcome(cx, from, header, outcome);
     }
 
-    fn hear_outcome(&mut self, cx: &mut Context, from: Address, header: &Header, outcome: Final) {
-        // Another shard shows any number of made-up transactions aborted, at no cost here. One that
-        // can no longer be prepared here is not worth remembering, and any other is paid for.
-        if outcome.decision() == Decision::Abort
-            && self.load(cx, header.stamp()).is_none()
-            && (cx.epoch_of(header.stamp()) <= cx.closed()
-                || !cx.policy.spend_one(from.party(), Work::Unknown, cx.now))
-        {
-            return;
+    /// Whether an outcome would be news that we keep. Another shard shows any number of made-up
+    /// transactions aborted, at no cost here. One that can no longer be prepared here is not worth
+    /// remembering, and any other is paid for.
+    fn keeps(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        decision: Decision,
+    ) -> bool {
+        match self.load(cx, header.stamp()) {
+            Some(known) => known.state.outcome().is_none(),
+            None if decision == Decision::Commit => true,
+            None => {
+                cx.epoch_of(header.stamp()) > cx.closed()
+                    && cx.policy.spend_one(from.party(), Work::Unknown, cx.now)
+            }
         }
+    }
+
+    fn hear_outcome(&mut self, cx: &mut Context, from: Address, header: &Header, outcome: Final) {
         let is_member = matches!(from, Address::Member { .. });
         let ending = if is_member { Ending::ByMember } else { Ending::ByReplicas };
         self.learn_from(cx, ending, header, Decided::by_evidence(header.stamp(), outcome));

@@ -48,6 +48,15 @@ impl Fallback {
         !self.talks && self.talkers.is_empty()
     }
 
+    /// Whether to ack a transaction that is decided. A peer that cannot learn the outcome needs that, but
+    /// a liar could ask it of every transaction, so one that is alone in talking pays.
+    fn is_owed_an_ack(&self, cx: &mut Context) -> bool {
+        let shard = cx.me.shard;
+        let mut talkers = self.talkers.iter().map(|(seat, _)| shard.replica(seat));
+        self.talks
+            || talkers.any(|it| cx.policy.spend_one(Party::Replica(it), Work::Hearsay, cx.now))
+    }
+
     /// How long `view` is given. The transaction holds its keys meanwhile, and its author chooses the
     /// leaders, so what is stretched for slow peers is not doubled as well.
     fn timeout(&self, cx: &Context, view: View) -> Duration {
@@ -265,7 +274,8 @@ impl Transactions {
         let Some(fallback) = self.fallbacks.get(&stamp) else { return };
         let state = &self.table[&stamp].state;
         let Some(ours) = state.view() else {
-            let adopted = state.outcome().or_else(|| fallback.heard.vouched().next());
+            let adopted = (state.outcome().filter(|_| fallback.is_owed_an_ack(cx)))
+                .or_else(|| fallback.heard.vouched().next());
             if let Some(decision) = adopted {
                 cx.events.note(Event::DecisionAdopted);
                 self.ack(cx, header, decision);

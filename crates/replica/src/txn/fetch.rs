@@ -11,7 +11,7 @@ use ledgerline_protocol::{
 use super::Transactions;
 use crate::context::Context;
 use crate::io::{Event, Timer};
-use crate::policy::SPARE_PART_BYTES;
+use crate::policy::{SPARE_PART_BYTES, Work};
 use crate::safety::finality::Decided;
 use crate::safety::vote_rules::Lock;
 
@@ -93,7 +93,11 @@ impl Transactions {
             known.known_to[peer.seat] = true;
             return;
         }
-        if self.fallbacks.contains_key(&stamp) {
+        // A liar can make up both, and each fetch is dozens of messages.
+        if self.fallbacks.contains_key(&stamp)
+            && !self.fetches.contains_key(&stamp)
+            && cx.policy.spend_one(Party::Replica(peer), Work::Hearsay, cx.now)
+        {
             self.fetch(cx, stamp);
         }
         if !self.fetches.contains_key(&stamp) || cx.verifier.verify(peer, outcome).is_err() {

@@ -8,6 +8,7 @@ mod beacons;
 mod empty_epochs;
 mod evidence;
 mod fallback;
+mod hearsay;
 mod held_up;
 mod lone_witness;
 mod lost_disks;

@@ -12,6 +12,7 @@ mod overdrawing;
 mod passing_over;
 mod readers;
 mod replaying;
+mod reserving;
 mod script;
 mod sealed_reads;
 mod stopping_others;

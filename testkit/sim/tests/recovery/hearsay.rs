@@ -1,0 +1,148 @@
+//! True or plausible things that one party says again and again, so that a replica works for nothing.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use ledgerline_protocol::{
+    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, Message, Peer,
+    Reply, Request, ShardId, Statement, Submission, Write,
+};
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
+
+/// Has the second shard vote down transactions that the first has never heard of, so many at a time.
+fn aborted_elsewhere(world: &mut World, rounds: usize, at_once: usize) -> Vec<Request> {
+    let writes = ["rec/r0/g/x", "once/r1/g/x"].map(|key| (key.into(), Write::Delete)).into();
+    let (denied, mut announcements) = (Draft { writes, ..Draft::default() }, Vec::new());
+    for _ in 0..rounds {
+        let (seen, mut headers) = (world.inbox(raw(OTHER)).len(), Vec::new());
+        for _ in 0..at_once {
+            let Submission { header, mut parts } = world.build_at(OTHER, &denied, world.now());
+            let request =
+                Request::Prepare { header: header.clone(), part: parts.remove(1).1, slow: false };
+            ShardId(1).replicas().for_each(|to| world.send(raw(OTHER), to, request.clone()));
+            headers.push(header);
+        }
+        while world.inbox(raw(OTHER)).len() < seen + 6 * at_once {
+            world.run_for(ms(1));
+        }
+        for header in headers {
+            let abort = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
+            let replies = world.inbox(raw(OTHER))[seen..].iter().filter_map(|it| it.reply());
+            let votes = Certificate::from_iter(replies.filter_map(|reply| match reply {
+                Reply::Signed { signed, .. } if signed.statement == abort => {
+                    Some(signed.signature.clone())
+                }
+                _ => None,
+            }));
+            let votes = Justification::Abort { shard: ShardId(1), votes: votes.into() };
+            announcements.push(Request::Decide { header, evidence: Evidence::Fast(votes) });
+        }
+    }
+    announcements
+}
+
+/// Once its sender has used up its allowance of unknown headers, an abort is not kept. So it can be
+/// shown again and again, and 400 of them have more roots than the cache holds.
+#[test]
+fn good_evidence_that_is_shown_again_and_again_buys_only_so_many_verifications() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let victim = cast()[0];
+    let dear = aborted_elsewhere(&mut world, 400, 1);
+    let cheap = aborted_elsewhere(&mut world, 5, 210);
+    cheap.into_iter().for_each(|request| world.send(raw(OTHER), victim, request));
+    world.run_for(ms(2));
+
+    let before = world.health(victim).verifications;
+    // About 1 MiB for each tick, which is what the transport gives one member.
+    for _ in 0..10 {
+        let requests = dear.iter().cycle().take(800).cloned();
+        requests.for_each(|request| world.send(raw(OTHER), victim, request));
+        world.run_for(ms(2));
+    }
+    let spent = world.health(victim).verifications - before;
+    assert!(spent < 5_000, "{spent} verifications in 20 ms");
+}
+
+#[test]
+fn good_votes_that_are_shown_again_and_again_buy_only_so_many_verifications() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let victim = cast()[0];
+    let as_log = |request| match request {
+        Request::Decide { header, evidence: Evidence::Fast(justification) } => {
+            (header.log_shard() == SHARD).then_some(Request::Log { header, justification })
+        }
+        _ => unreachable!("all are announcements"),
+    };
+    let dear = Vec::from_iter(aborted_elsewhere(&mut world, 800, 1).into_iter().filter_map(as_log));
+    let cheap = aborted_elsewhere(&mut world, 6, 210);
+    cheap.into_iter().for_each(|request| world.send(raw(OTHER), victim, request));
+    world.run_for(ms(2));
+
+    let before = world.health(victim).verifications;
+    for _ in 0..10 {
+        dear.iter().cycle().take(800).for_each(|it| world.send(raw(OTHER), victim, it.clone()));
+        world.run_for(ms(2));
+    }
+    let spent = world.health(victim).verifications - before;
+    assert!(spent < 5_000, "{spent} verifications in 20 ms");
+}
+
+#[test]
+fn a_liar_cannot_have_its_peers_ack_every_transaction_that_was_decided_without() {
+    let by_talking = |world: &World, header: Header| {
+        let ack = Statement::Ack { stamp: header.stamp(), view: 0, decision: Decision::Commit };
+        Peer::Fallback { header, signed: world.sign(cast()[0], ack) }.into()
+    };
+    let by_asking = |world: &World, header: Header| {
+        Request::Log { justification: justification(world, &header, Decision::Commit), header }
+            .into()
+    };
+    let ways: [fn(&World, Header) -> Message; 2] = [by_talking, by_asking];
+    for message in ways {
+        let mut world = World::new(Setup::default());
+        let [liar, victim, ..] = cast();
+        world.corrupt(liar);
+        let submissions =
+            Vec::from_iter((0..500).map(|it| world.put(AUTHOR, &format!("{KEY}{it}"), "")));
+        let tickets = Vec::from_iter(submissions.iter().map(|it| world.start_commit(it)));
+        tickets.into_iter().for_each(|ticket| assert_saved(&world.wait(ticket)));
+        world.run_for(ms(10));
+        for Submission { header, .. } in &submissions {
+            let message = message(&world, header.clone());
+            world.send(liar, victim, message);
+        }
+        world.run_for(ms(50));
+        let acked = submissions.iter().filter(|it| !acks(&world, victim, &it.header).is_empty());
+        assert!((1..250).contains(&acked.clone().count()), "{} acks", acked.count());
+        world.settle();
+    }
+}
+
+#[test]
+fn a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_makes_up() {
+    let mut world = World::new(Setup::default());
+    let ([liar, victim, ..], fetches) = (cast(), Rc::new(Cell::new(0)));
+    world.corrupt(liar);
+    let counted = fetches.clone();
+    world.drop_if(move |packet| {
+        let is_fetch = packet.is_from(victim) && matches!(packet.peer(), Some(Peer::Fetch { .. }));
+        counted.update(|count| count + usize::from(is_fetch));
+        false
+    });
+    for number in 0..900_u32 {
+        let (ts, parts) = (world.now(), vec![(SHARD, Digest::default())]);
+        let shared = Hasher::new("made up").with(&number).finish();
+        let header = Header::new(world.charter().name_at(ts), OTHER, ts, parts, shared);
+        let (stamp, decision) = (header.stamp(), Decision::Abort);
+        let signed = world.sign(liar, Statement::Ack { stamp, view: 0, decision });
+        world.send(liar, victim, Peer::Ack { header: header.clone(), signed });
+        let outcome = world.sign(liar, Statement::Outcome { stamp, decision });
+        world.send(liar, victim, Peer::Outcome { header, outcome });
+        world.run_for(ms(1));
+    }
+    world.run_for(ms(1_000));
+    assert!((1..10_000).contains(&fetches.get()), "{} questions", fetches.get());
+    world.settle();
+}
