@@ -42,6 +42,7 @@ test: lint build
 # The tests that take minutes, or that time real replicas against a control. They run one at a time, and want an idle machine.
 SLOW_TESTS :=
 SLOW_TESTS += unasked_lists:: long_paths:: padded_health:: long_chain:: a_member_pays_for_a_long_list_that_fails_to_decode
+SLOW_TESTS += a_member_cannot_stop_a_shard_
 slow-tests: build
 	scripts/cargo-tool.sh nextest run $(CARGO_FLAGS) --run-ignored only --test-threads 1 $(SLOW_TESTS)
 

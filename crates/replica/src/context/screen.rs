@@ -12,11 +12,8 @@ use ledgerline_protocol::{
 
 use crate::safety::vote_rules::Verdict;
 
-/// No quota has been asked yet, so a part with more items is left until its author's has.
+/// No quota has been asked yet, so a part with more items, or slow rules, is left until its author's has.
 const SCREENED_ITEMS: usize = 64;
-
-/// And so is one whose rules take more steps than it has bytes, which the transport has rationed.
-const STEPS_FOR_A_BYTE: usize = 1;
 
 /// Checks requests for one replica, on any thread. It comes from [`Replica::screen`](crate::Replica::screen).
 pub struct Screen {
@@ -61,8 +58,7 @@ impl Screen {
             && part.charter_record().is_none()
             && header.check(&self.charter).is_ok()
             && header.names(shard, part);
-        let most = STEPS_FOR_A_BYTE * part.bytes();
-        is_plain.then(|| Verdict::within(most, &self.charter, shard, header, part))?
+        is_plain.then(|| Verdict::if_cheap(&self.charter, shard, header, part))?
     }
 }
 

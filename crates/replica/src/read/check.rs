@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Check, Finding, Key, MemberId, Pause, Phase, Query, Refusal, Reply, Scan, Stamp,
-    Subject, Tag, Target, Timestamp, Version, limits,
+    Subject, Tag, Target, Timestamp, Version,
 };
 
 use super::serve::{

@@ -131,8 +131,18 @@ impl Verdict {
         Verdict::within(limits::PART_STEPS, charter, shard, header, part).expect("it is the limit")
     }
 
-    /// The same, unless that takes over `most` steps. Only to be over the limit is a violation.
-    pub fn within(
+    /// The same, unless that takes more steps than the part has bytes, which the transport has rationed.
+    pub fn if_cheap(
+        charter: &Charter,
+        shard: ShardId,
+        header: &Header,
+        part: &Part,
+    ) -> Option<Verdict> {
+        Verdict::within(part.bytes(), charter, shard, header, part)
+    }
+
+    /// To run out of steps is a violation only at the limit.
+    fn within(
         most: usize,
         charter: &Charter,
         shard: ShardId,

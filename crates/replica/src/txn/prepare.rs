@@ -291,9 +291,7 @@ impl Transactions {
     ) -> Result<Ruling, Objection> {
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         let abort = |reason| Ok(Ruling::Cast(Ballot::abort(reason)));
-        if self.table[&stamp].pending.verdict.is_none() {
-            cx.policy.check(author, part, cx.now)?;
-        }
+        self.afford_verdict(cx, header, part)?;
         let verdict = self.verdict(cx, header, part);
         let admitted =
             match vote_rules::admit(&cx.charter, cx.me.shard, cx.closed(), header, verdict) {
@@ -342,6 +340,24 @@ impl Transactions {
                 ruling => ruling,
             }),
         }
+    }
+
+    /// What rule 1 costs shows only afterwards, so a tick that is long already does only what is cheap.
+    fn afford_verdict(
+        &mut self,
+        cx: &mut Context,
+        header: &Header,
+        part: &Part,
+    ) -> Result<(), Objection> {
+        let kept = &mut self.load_or_add(cx, header).pending.verdict;
+        if kept.is_none() {
+            cx.policy.check(Party::Member(header.author()), part, cx.now)?;
+            if !cx.policy.may_scan(cx.now) && part.charter_record().is_none() {
+                let verdict = Verdict::if_cheap(&cx.charter, cx.me.shard, header, part);
+                *kept = Some(verdict.ok_or(Objection::Abort(Reason::Throttled))?);
+            }
+        }
+        Ok(())
     }
 
     /// What rule 1 says of a part. It is applied once, however often the part is judged.

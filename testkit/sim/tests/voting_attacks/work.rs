@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Setup, TICK, World, ms, raw};
+use ledgerline_sim::{Hardware, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -128,10 +128,12 @@ fn a_part_whose_rules_take_too_many_steps_is_denied() {
 #[test]
 fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_slow() {
     for authors in [vec![ATTACKER; 40], (8..110).map(MemberId).collect()] {
-        let (mut world, slow) = (world_with_tariffs(), bills(30, 8, "a:,"));
+        let (mut world, slow) = (world_with_tariffs(), bills(100, 8, "a:,"));
         let parts = authors.iter().map(|it| (*it, prepare(&world.build(*it, &slow)))).collect();
         let replies = flood(&mut world, parts);
-        let checked = authors.len() - replies.iter().filter(|it| is_throttled(it)).count();
+        let is_denied =
+            |it: &&Reply| matches!(it, Reply::Signed { reason: Some(Reason::Denied(_)), .. });
+        let checked = replies.iter().filter(is_denied).count();
         assert!((1..5).contains(&checked), "{checked} of {}", authors.len());
         world.run(HONEST, draft([], [(X, put("honest"))]));
     }
@@ -264,7 +266,6 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
             (World::new(Setup { hardware, ..Setup::default() }), seats(0));
         let flood = Vec::from_iter((1..=400).map(|number| request(&mut world, number)));
         flood.into_iter().for_each(|request| world.send(raw(ATTACKER), victim, request));
-        world.run_for(TICK / 4);
         let honest = request(&mut world, 0);
         world.send(raw(HONEST), victim, honest);
         world.run_until(|world| !world.inbox(raw(HONEST)).is_empty());

@@ -1,0 +1,15 @@
+# 51. A hospital could stop a shard with parts whose rules are slow to check
+
+**How it showed.** Ten parts of 157 KB, each with 249 corrections under a made-up contract whose fees were `a,a,a,…`, stopped all saving for 11.6 s.
+Each took 0.8 s to check, and was charged as 25 ms.
+
+**Cause.** The charge was an estimate from the lengths of the lines, and the search for a price stopped wherever the list looked like its code.
+
+**Fix.** The rules count their steps as they go: terms, entries, fields passed, and bytes searched or compared. A part that takes over 4,000,000 is denied,
+which every replica finds alike, and its author pays for what it did take. A tick that is already long, and the thread that screens, give a part only as
+many steps as it has bytes. A late vote uses the verdict that is kept, where it checked the part anew on every appeal.
+
+**Test.** `a_part_whose_rules_take_too_many_steps_is_denied` and `a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_slow`
+in `voting_attacks::work`, and on real replicas `a_member_cannot_stop_a_shard_with_parts_whose_rules_are_slow_to_check`.
+
+**Cost.** It changes rule 1: a transaction with hundreds of records that each go through very long lists has to be split.

@@ -1,0 +1,23 @@
+# 52. A member could stop a shard with scans
+
+**How it showed.** In three ways, with 1,500 small requests or ten checks a second. In front of large records nothing was saved for over 30 s, over 100,000 deleted
+rows for 17 s, and over the member's own locks for 22 s. An honest listing of a busy queue would in time have met the second.
+
+**Cause.** The limits on a page bounded what a scan returned, and nothing bounded what it passed. It loaded 128 documents ahead and was charged for none. RocksDB
+skipped deleted rows unseen. And every key that was merely read was passed, in each of a request's 16 scans.
+
+**Fix.** A scan has a reach of 24 MiB, against which the store counts documents and deleted rows too, and the ranges of one request may hold 32,768 locks. One that is cut short
+returns an error, from which no page and no commit vote can be made. A late vote tries again with twice the reach. Only keys that are written are kept in order, and
+over 131,072 keys they always are, since sorting a million at once would itself make a tick long.
+
+Refusing would have ended honest listings for good, so the store surveys in the background a range in which a scan has met many deleted rows, and remembers the gaps.
+Writes split them. Later scans jump them, in the newest state and in every later snapshot.
+
+**Test.** Four in `voting_attacks::work`, among them `a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_nothing`;
+`a_late_vote_is_not_given_up_because_its_scans_were_cut_short`; `deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them` and
+`scans_that_jump_deleted_rows_miss_nothing_in_any_state` in `storage::store`; and three on real replicas, in `hostile_work`.
+
+**Cost.** A range in which tens of thousands of keys, or 24 MiB of records, have just been deleted cannot be scanned until they are sealed, except at a snapshot. Gaps are kept in
+memory, at most 16,384 of them, so after a restart the first listing of a long queue waits for its survey.
+
+**What failed.** RocksDB's iterator does not say how far it had got when it gives up, so a scan cannot leave its progress to the next. To compact such ranges would rewrite the oldest run.
