@@ -7,9 +7,10 @@ nowhere in the log. A gateway that was told to stop did the same to whatever was
 
 **Fix.** A request that may write runs in a task of its own, which holds its permit until the `ended` line is written. A gateway that
 is stopping takes back every permit before it exits. That wait is bounded: a transaction has its timeout, and a FHIR Bundle asks
-before each Claim whether anyone still waits for the answer. A repeat notes the transaction that it repeats. Only a crash, or a log
+before each Claim whether anyone still waits for the answer. A repeat notes the transaction that it repeats, and FHIR
+the one that records a Claim's arrival. Only a crash, or a log
 that cannot be written, now leaves a write without its `ended`.
 
-**Test.** The first three in `crates/cli/tests/http/hostile.rs`, and the one in `crates/gateway/src/guard.rs`.
+**Test.** The first four in `crates/cli/tests/http/hostile.rs`, and the one in `crates/gateway/src/guard.rs`.
 
 **Cost.** A task for each write. In an outage a stop can take one transaction's timeout longer.

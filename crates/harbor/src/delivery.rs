@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
-use ledgerline_client::{Client, Options, Transaction};
+use ledgerline_client::{Client, Commit, Options, Transaction};
 
 use crate::notes::{Name, Note};
 use crate::{ClaimId, Error, Story};
@@ -50,6 +50,16 @@ impl Delivery {
     /// Notes that it has arrived, unless it has before. Saving any of its bills does this too, but
     /// a file of which nothing can be saved must keep its place among the others all the same.
     pub async fn note(&self, client: &Client, options: Options) -> Result<(), Error> {
+        self.note_in_steps(client, options, |_| Ok(())).await
+    }
+
+    /// Like [`note`](Self::note), for a caller that must hear of each transaction, and may stop after it.
+    pub async fn note_in_steps(
+        &self,
+        client: &Client,
+        options: Options,
+        after_each: impl Fn(Option<Commit>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
         if self.arrivals.get().is_some() {
             return Ok(());
         }
@@ -57,7 +67,9 @@ impl Delivery {
         let parts = Vec::from_iter(self.parts.iter().copied().zip(now..));
         for some in parts.chunks(AT_ONCE) {
             let work = |transaction| async move { note_arrivals(&transaction, some).await };
-            arrivals.extend(client.transact_with(options.clone(), work).await?.value);
+            let saved = client.transact_with(options.clone(), work).await?;
+            after_each(saved.commit)?;
+            arrivals.extend(saved.value);
         }
         self.arrivals.get_or_init(|| arrivals);
         Ok(())

@@ -142,6 +142,21 @@ fn a_repeat_is_logged_with_the_transaction_that_it_repeats() {
 }
 
 #[test]
+fn the_note_that_a_claim_has_arrived_is_logged_though_the_claim_is_refused() {
+    let (cluster, issuer, _insurer) = start();
+    let gateway = plain_gateway(&cluster, &issuer, HOSPITAL);
+    let claim = json!({
+        "resourceType": "Claim", "id": "1", "status": "active", "use": "claim", "type": {},
+        "patient": {"reference": "unheard-of"},
+        "provider": {"reference": "h"}, "insurer": {"reference": "i"},
+    })
+    .to_string();
+    let flags = ["--oauth2-bearer", &gateway.token, "--json", &claim];
+    eventually("it is refused", || gateway.call("/fhir/Claim", &flags).0 == 400);
+    assert!(gateway.logged("ended").iter().any(|line| line["transactions"][0].is_string()));
+}
+
+#[test]
 fn only_a_request_that_is_let_in_keeps_its_connection() {
     let (_cluster, issuer, gateway) = start();
     let (modest, last) = (issuer.token(INSURER, "bill", &[]), request("GET /healthz", "", ""));

@@ -21,7 +21,11 @@ fn malformed(detail: impl ToString) -> Problem {
 async fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> {
     let text = resource.to_string();
     let file = fhir::File::new(&text);
-    file.delivery().note(&server.client, Options::default()).await.map_err(problem)?;
+    let noted = file.delivery().note_in_steps(&server.client, Options::default(), |commit| {
+        commit.inspect(|commit| note_transaction(&commit.proof.header));
+        Ok(expect_caller()?)
+    });
+    noted.await.map_err(problem)?;
     file.bills(&server.directory).map_err(|rejected| malformed(rejected.flaw))
 }
 
