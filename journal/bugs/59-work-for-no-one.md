@@ -14,3 +14,20 @@ checks, and once one of those runs long, whoever has had the least time goes nex
 **Test.** The four in `recovery::hearsay`. For the backstop, `work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it` and those of `policy::rota`.
 
 **Cost.** One reading of the clock for each message, vote and check. In a tick that runs long, parts of different members are voted on out of order, which aborts more of those that conflict.
+
+## In decoding
+
+**How it showed.** Eight members left frames of 260,000 empty keys one byte short on 28 connections each, and then sent the last bytes.
+If each frame had one byte too many, one poll took 2.9 s, against 0.06 s. And three members took a replica from 110 MiB to 768
+with parts that had 170,000 shared facts.
+
+**Cause.** A frame's fields were counted only if it decoded. A part's weight left out its shared facts, which can take 5 bytes
+on the wire and 136 in memory, and nothing limited them until the part was checked.
+
+**Fix.** A frame is charged for the fields that were read, whether or not it then fails. Shared facts and scans
+[have their limits as they are decoded](53-unasked-replies.md), and each transfer, quote and copy weighs as much as an item.
+
+**Test.** `frames_that_fail_to_decode_are_paid_for_like_any_others`, the timed `a_member_pays_for_a_long_list_that_fails_to_decode`,
+`a_part_is_sent_exactly_if_its_lists_would_be_decoded` and `shared_facts_weigh_no_less_than_they_take_in_memory`.
+
+**Cost.** A transfer, a quote or a copy takes 400 bytes more of its author's room.
