@@ -4,9 +4,9 @@ The classes here block. Those in `ledgerline.aio` are the same for asyncio.
 """
 
 from ledgerline import aio
-from ledgerline._blocking import Client, Feed, Snapshot, Transaction
+from ledgerline._blocking import Client, Snapshot, Transaction
 from ledgerline._common import Saved
-from ledgerline._native import Change, Charter, Proof, verify
+from ledgerline._native import Change, Charter, Feed, Proof, verify
 from ledgerline._transactional import transactional
 from ledgerline.errors import (
     AlreadyExists,

@@ -3,19 +3,18 @@
 import inspect
 from collections.abc import Callable, Iterable
 from contextlib import closing
-from typing import Self, TypeVar
+from typing import TypeVar
 
 from ledgerline import _native
 from ledgerline._common import (
     Attempts,
     BaseClient,
-    BaseFeed,
     BaseSnapshot,
     BaseTransaction,
     Saved,
     Start,
 )
-from ledgerline._native import Call, Change, Operation, Proof
+from ledgerline._native import Call, Change, Feed, Operation, Proof
 
 T = TypeVar("T")
 
@@ -74,20 +73,6 @@ class Snapshot(BaseSnapshot, _Reader):
     ) -> list[tuple[str, str]]:
         """The first keys in one of a table's indexes, each with its place: the next `after`."""
         return _wait(self._native.by_index(index, list(leading), after, through, limit))
-
-
-class Feed(BaseFeed[T]):
-    """An endless iterator. No exception loses an item: just go on iterating."""
-
-    def next(self, timeout: float | None = None) -> T | None:
-        """The next item, or `None` if there is none within `timeout` seconds."""
-        return _wait(self._native.next(timeout))
-
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> T:
-        return _wait(self._native.next(None))
 
 
 class Client(BaseClient):
@@ -156,7 +141,7 @@ class Client(BaseClient):
 
     def feed(self, prefix: str, start: Start = "now") -> Feed[Change]:
         """Each change that this member may read under a table or a prefix, exactly once."""
-        return Feed(self._native.feed(prefix, start))
+        return self._native.feed(prefix, start)
 
     def outcome(self, header: bytes) -> Proof | None:
         """A transaction's proof, or `None` if it is aborted for good. It may raise `Unknown`."""

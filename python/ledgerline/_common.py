@@ -39,10 +39,15 @@ def _as_bytes(value: bytes | str) -> bytes:
 
 class BaseClient:
     def __init__(self, charter: Charter | Path, key: Path) -> None:
-        """Reads the charter and the member's key. Each replica is dialled when first needed."""
-        self.charter = charter if isinstance(charter, Charter) else Charter(charter)
-        self._native = _native.Client(self.charter, key)
+        """Reads the charter and the member's key. It dials no one until its first call."""
+        given = charter if isinstance(charter, Charter) else Charter(charter)
+        self._native = _native.Client(given, key)
         weakref.finalize(self, self._native.flush)
+
+    @property
+    def charter(self) -> Charter:
+        """The charter that it was given, and from its first call on, the newest."""
+        return self._native.charter()
 
     @property
     def name(self) -> str:
@@ -127,16 +132,3 @@ class BaseSnapshot:
     def as_of(self) -> datetime:
         """It shows exactly the transactions with an earlier time."""
         return self._native.as_of()
-
-
-class BaseFeed(Generic[T]):
-    def __init__(self, native: "_native.Feed[T]") -> None:
-        self._native = native
-
-    @property
-    def cursor(self) -> str:
-        """Just after the last item that was returned. Pass it as `start` to resume from there.
-
-        It also moves on while nothing changes, so keep it now and then, or it will expire.
-        """
-        return self._native.cursor()

@@ -2,14 +2,13 @@
 
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
-from typing import Self, TypeVar
+from typing import Generic, Self, TypeVar
 
 from ledgerline import _native
 from ledgerline._bell import result_of
 from ledgerline._common import (
     Attempts,
     BaseClient,
-    BaseFeed,
     BaseSnapshot,
     BaseTransaction,
     Saved,
@@ -80,18 +79,31 @@ class Snapshot(BaseSnapshot, _Reader):
         return await _wait(self._native.by_index(index, list(leading), after, through, limit))
 
 
-class Feed(BaseFeed[T]):
+class Feed(Generic[T]):
     """An endless asynchronous iterator. No exception loses an item: just go on iterating."""
+
+    def __init__(self, native: "_native.Feed[T]") -> None:
+        self._native = native
+
+    @property
+    def cursor(self) -> str:
+        """Just after the last item that was returned. Pass it as `start` to resume from there.
+
+        It also moves on while nothing changes, so keep it now and then, or it will expire.
+        """
+        return self._native.cursor
 
     async def next(self, timeout: float | None = None) -> T | None:
         """The next item, or `None` if there is none within `timeout` seconds."""
-        return await _wait(self._native.next(timeout))
+        await _wait(self._native._await_item(timeout))
+        return self._native._take_item()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> T:
-        return await _wait(self._native.next(None))
+        await _wait(self._native._await_item(None))
+        return self._native._take_item()  # type: ignore[return-value]
 
 
 class Client(BaseClient):

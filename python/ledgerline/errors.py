@@ -65,7 +65,7 @@ class Expired(Error):
 
 
 class CursorExpired(Expired):
-    """Changes have been missed for good. Start a new feed, and only then read what is there."""
+    """Changes have been missed for good. Read a snapshot, and start a feed at its `as_of`."""
 
 
 class InvalidProof(Error):

@@ -28,6 +28,10 @@ impl Reply {
         Reply(Box::new(|py| value.into_py_any(py)))
     }
 
+    pub fn into_object(self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        (self.0)(py)
+    }
+
     pub fn json(text: String) -> Reply {
         Reply(Box::new(|py| Ok(py.import("json")?.call_method1("loads", (text,))?.unbind())))
     }
@@ -68,7 +72,7 @@ impl Call {
 #[pymethods]
 impl Call {
     /// Blocks until the next result, while other threads and signal handlers run.
-    fn wait(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+    pub fn wait(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
         let (tokio, results) = (self.runtime.tokio()?, self.results());
         loop {
             let next = async { tokio::time::timeout(SIGNALS_EVERY, results.next()).await };
@@ -96,7 +100,7 @@ impl Call {
 }
 
 fn deliver(py: Python<'_>, result: Option<Result<Reply, Failure>>) -> PyResult<Py<PyAny>> {
-    (result.ok_or_else(|| PyRuntimeError::new_err("the call is over"))??.0)(py)
+    result.ok_or_else(|| PyRuntimeError::new_err("the call is over"))??.into_object(py)
 }
 
 /// A descriptor that is readable when some of an event loop's calls should be polled again.

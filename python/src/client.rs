@@ -37,6 +37,10 @@ impl Client {
         self.client.name()
     }
 
+    fn charter(&self) -> Charter {
+        Charter(self.client.charter().clone())
+    }
+
     fn clock_ahead(&self) -> f64 {
         self.client.clock_offset().0 as f64 / 1e6
     }
@@ -79,9 +83,9 @@ impl Client {
 
     fn outcome(&self, header: &[u8], as_receipt: bool) -> PyResult<Call> {
         let header: Header = decode(header).map_err(|_| invalid("it is not a header"))?;
-        header.check(self.client.charter()).map_err(invalid)?;
         let client = self.client.clone();
         Ok(Call::new(self.runtime, async move {
+            header.check(&*client.charter_for(&header).await?).map_err(invalid)?;
             let outcome = if as_receipt {
                 client.receipt(&header).await
             } else {
@@ -94,12 +98,14 @@ impl Client {
         }))
     }
 
-    fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Failure> {
-        Feed::of_changes(self, prefix, start.parse()?)
+    fn feed(&self, py: Python<'_>, prefix: &str, start: Start) -> Result<Feed, Failure> {
+        let start = start.parse()?;
+        py.detach(|| Feed::of_changes(self, prefix, start))
     }
 
-    fn inbox(&self, start: Start) -> Result<Feed, Failure> {
-        Feed::of_claims(self, start.parse()?)
+    fn inbox(&self, py: Python<'_>, start: Start) -> Result<Feed, Failure> {
+        let start = start.parse()?;
+        py.detach(|| Feed::of_claims(self, start))
     }
 
     fn flush(&self, py: Python<'_>) {

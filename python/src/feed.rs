@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::FutureExt;
 use ledgerline_client as rust;
 use ledgerline_harbor::Inbox;
 use pyo3::exceptions::PyRuntimeError;
@@ -60,6 +59,13 @@ enum Source {
 }
 
 impl Source {
+    fn cursor(&self) -> rust::Cursor {
+        match self {
+            Source::Changes(feed) => feed.cursor(),
+            Source::Claims(inbox) => inbox.cursor(),
+        }
+    }
+
     async fn next(&mut self) -> Result<Reply, Failure> {
         Ok(match self {
             Source::Changes(feed) => Reply::of(Change::from(feed.next().await?)),
@@ -68,47 +74,91 @@ impl Source {
     }
 }
 
-#[pyclass(module = "ledgerline._native", frozen, generic)]
-pub struct Feed {
-    runtime: Runtime,
-    source: Arc<Mutex<Source>>,
+struct State {
+    source: Source,
+    /// An item that Python has yet to take, and the cursor from before it. A signal's handler may
+    /// raise an exception between its arrival and its taking.
+    arrived: Option<(Reply, rust::Cursor)>,
 }
 
-/// Opening either kind asks no one, unless the client has yet to check its clock. So it holds up an
-/// event loop for one round trip at most, or in an outage for a second.
+impl State {
+    async fn await_item(&mut self, timeout: Duration) -> Result<(), Failure> {
+        let before = self.source.cursor();
+        if self.arrived.is_none()
+            && let Ok(item) = tokio::time::timeout(timeout, self.source.next()).await
+        {
+            self.arrived = Some((item?, before));
+        }
+        Ok(())
+    }
+}
+
+/// An endless iterator. No exception loses an item: just go on iterating.
+// It has no wrapper in Python, where a signal could raise an exception while it held an item.
+#[pyclass(module = "ledgerline", frozen, generic)]
+pub struct Feed {
+    runtime: Runtime,
+    state: Arc<Mutex<State>>,
+}
+
+/// Opening either kind asks no one, unless the client has yet to learn the charter or check its clock.
+/// So it holds up an event loop for a few round trips at most, or in an outage for five seconds.
 impl Feed {
     pub fn of_changes(client: &Client, prefix: &str, start: rust::Start) -> Result<Feed, Failure> {
         let feed = client.runtime.tokio()?.block_on(client.client.feed(prefix, start))?;
-        Ok(Feed { runtime: client.runtime, source: Arc::new(Source::Changes(feed).into()) })
+        Ok(Feed::new(client, Source::Changes(feed)))
     }
 
     pub fn of_claims(client: &Client, start: rust::Start) -> Result<Feed, Failure> {
         let inbox = client.runtime.tokio()?.block_on(Inbox::open(&client.client, start))?;
-        Ok(Feed { runtime: client.runtime, source: Arc::new(Source::Claims(inbox).into()) })
+        Ok(Feed::new(client, Source::Claims(inbox)))
     }
 
-    fn source(&self) -> PyResult<OwnedMutexGuard<Source>> {
+    fn new(client: &Client, source: Source) -> Feed {
+        Feed { runtime: client.runtime, state: Arc::new(State { source, arrived: None }.into()) }
+    }
+
+    fn state(&self) -> PyResult<OwnedMutexGuard<State>> {
         let busy = |_| PyRuntimeError::new_err("another thread or task is waiting on this feed");
-        self.source.clone().try_lock_owned().map_err(busy)
+        self.state.clone().try_lock_owned().map_err(busy)
     }
 }
 
 #[pymethods]
 impl Feed {
+    /// Just after the last item that was returned. Pass it as `start` to resume from there.
+    ///
+    /// It also moves on while nothing changes, so keep it now and then, or it will expire.
+    #[getter]
     fn cursor(&self) -> PyResult<String> {
-        Ok(match &*self.source()? {
-            Source::Changes(feed) => feed.cursor().to_string(),
-            Source::Claims(inbox) => inbox.cursor().to_string(),
-        })
+        let State { source, arrived } = &*self.state()?;
+        Ok(arrived.as_ref().map_or_else(|| source.cursor(), |(_, it)| it.clone()).to_string())
     }
 
-    fn next(&self, timeout: Option<f64>) -> PyResult<Call> {
+    /// The next item, or `None` if there is none within `timeout` seconds.
+    #[pyo3(signature = (timeout = None))]
+    fn next(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Py<PyAny>> {
+        self._await_item(timeout)?.wait(py)?;
+        self._take_item(py)
+    }
+
+    fn __iter__(this: PyRef<'_, Self>) -> PyRef<'_, Self> {
+        this
+    }
+
+    fn __next__(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        self.next(py, None)
+    }
+
+    /// Ends once there is an item to take, or the time is up.
+    fn _await_item(&self, timeout: Option<f64>) -> PyResult<Call> {
         let timeout = timeout.map_or(Ok(Duration::MAX), Duration::try_from_secs_f64);
-        let (timeout, mut source) = (timeout.map_err(invalid)?, self.source()?);
-        let next = async move {
-            let nothing = |_| Ok(Reply::of(None::<Change>));
-            tokio::time::timeout(timeout, source.next()).await.unwrap_or_else(nothing)
-        };
-        Ok(Call::many(self.runtime, next.into_stream()))
+        let (timeout, mut state) = (timeout.map_err(invalid)?, self.state()?);
+        Ok(Call::new(self.runtime, async move { state.await_item(timeout).await }))
+    }
+
+    fn _take_item(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        py.check_signals()?;
+        self.state()?.arrived.take().map_or(Ok(py.None()), |(item, _)| item.into_object(py))
     }
 }

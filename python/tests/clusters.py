@@ -47,10 +47,12 @@ class Cluster:
 
 
 @contextmanager
-def running(folder: Path, shards: int) -> Iterator[Cluster]:
-    flags = f"--shards {shards} --liars forge --die-with {os.getpid()}".split()
-    command = [str(BINARY), "dev", "--dir", str(folder), *flags]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+def running(
+    folder: Path, shards: int, *more: str, liars: str = "forge", env: dict[str, str] | None = None
+) -> Iterator[Cluster]:
+    flags = f"--shards {shards} --liars {liars} --die-with {os.getpid()}".split()
+    command = [str(BINARY), "dev", "--dir", str(folder), *flags, *more]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=env) as process:
         try:
             assert process.stdout
             assert any("Ctrl-C" in line for line in process.stdout), "the cluster did not start"

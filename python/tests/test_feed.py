@@ -1,7 +1,9 @@
+import signal
+
 import pytest
 from clusters import PATIENCE, Cluster
 
-from ledgerline import Client, Transaction
+from ledgerline import Change, Client, Transaction
 
 
 def test_a_cursor_resumes_with_nothing_missed_or_repeated(
@@ -28,3 +30,22 @@ def test_a_cursor_resumes_with_nothing_missed_or_repeated(
         assert next(client.feed(group, start)).key == records[0][0]
     with pytest.raises(ValueError, match="another member"):
         cluster.client("m51").feed(group, feed.cursor)
+
+
+@pytest.mark.parametrize("resumes", [False, True])
+def test_ctrl_c_loses_no_item(client: Client, name: str, resumes: bool) -> None:
+    key = f"once/r0/{name}/x"
+    client.transact(lambda it: it.create(key, "x"), timeout=PATIENCE)
+    assert client.feed(key, "kept").next(PATIENCE)
+    handler = signal.signal(signal.SIGALRM, signal.default_int_handler)
+    try:
+        for _ in range(10):
+            feed, changes = client.feed(key, "kept"), list[Change]()
+            with pytest.raises(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, 0.0001)
+                # No Python runs between an item's return and its place in the list.
+                changes.extend(feed)
+            feed = client.feed(key, feed.cursor) if resumes else feed
+            assert changes or feed.next(PATIENCE / 4)
+    finally:
+        signal.signal(signal.SIGALRM, handler)

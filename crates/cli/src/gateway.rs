@@ -7,6 +7,7 @@ mod harbor;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use ledgerline_client::{Client, read_charter, read_key};
@@ -18,6 +19,8 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 const TOKEN_FILE: &str = "gateway.token";
+
+const CHARTER_AWAITED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -133,6 +136,10 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
     let directory = directory.map(|path| crate::shell::read_file(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
     let client = Client::connect(Arc::new(read_charter(charter)?), &read_key(key)?).await?;
+    // Harbor's tables may have come with a later charter. In an outage it must start all the same.
+    if !runs_harbor(&client) {
+        _ = client.learn_charter(CHARTER_AWAITED_FOR).await;
+    }
     let (access, it_takes) = tokens.access().await?;
     let access_log = access_log.as_deref().map(AccessLog::open).transpose()?;
     let listener = bind(listen).await?;
@@ -149,14 +156,16 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+fn runs_harbor(client: &Client) -> bool {
+    let tables = &client.charter().terms().tables;
+    let is_there = |pattern: &String| tables.iter().any(|table| table.pattern == *pattern);
+    ledgerline_harbor::tables().iter().all(|ours| is_there(&ours.pattern))
+}
+
 /// With routes for claims, and claims in its console, if the consortium has any.
 pub fn gateway(client: Client, access: Access, directory: Directory) -> Gateway {
-    let tables = &client.charter().terms().tables;
-    let runs_harbor = ledgerline_harbor::tables()
-        .iter()
-        .all(|ours| tables.iter().any(|table| table.pattern == ours.pattern));
     let gateway = Gateway::new(client.clone(), access);
-    if !runs_harbor {
+    if !runs_harbor(&client) {
         return gateway;
     }
     let routes = harbor::routes(client.clone()).merge(fhir::routes(client.clone(), directory));

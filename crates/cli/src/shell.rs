@@ -85,21 +85,30 @@ pub fn run(command: Command) -> ExitCode {
         Command::Put(invocation) => invocation.run(write::put),
         Command::Txn(invocation) => invocation.run(write::transaction),
         Command::Watch(invocation) => invocation.run(watch::run),
-        Command::Import(invocation) => invocation.run(import::run),
+        Command::Import(invocation) => invocation.run_at_once(import::run),
         Command::Export(invocation) => invocation.run(export::run),
         Command::Claim(invocation) => invocation.run(claim::run),
         Command::Fhir(invocation) => invocation.run(fhir::run),
         Command::X12(invocation) => invocation.run(x12::run),
-        Command::Mirror(invocation) => invocation.run(mirror::run),
-        Command::Outcome(invocation) => invocation.run(outcome::outcome),
-        Command::Receipt(invocation) => invocation.run(outcome::receipt),
+        Command::Mirror(invocation) => invocation.run_at_once(mirror::run),
+        Command::Outcome(invocation) => invocation.run_at_once(outcome::outcome),
+        Command::Receipt(invocation) => invocation.run_at_once(outcome::receipt),
         Command::Audit(invocation) => invocation.run(audit::run),
-        Command::Status(invocation) => invocation.run(status::run),
+        Command::Status(invocation) => invocation.run_at_once(status::run),
     }
 }
 
 impl<A: clap::Args> Invocation<A> {
+    /// Commands consult the charter before they ask anything, so it must be the newest by then.
     fn run(self, command: impl AsyncFnOnce(&Member, A) -> anyhow::Result<()>) -> ExitCode {
+        self.run_at_once(async |member, arguments| {
+            member.client.learn_charter(member.timeout).await?;
+            command(member, arguments).await
+        })
+    }
+
+    /// For a command that has its own answer to an outage. Its first call learns the charter.
+    fn run_at_once(self, command: impl AsyncFnOnce(&Member, A) -> anyhow::Result<()>) -> ExitCode {
         let Invocation { arguments, membership } = self;
         let work = async { command(&membership.connect().await?, arguments).await };
         // The client has a thread of its own, so that a slow pipe does not starve its connections.

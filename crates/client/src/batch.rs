@@ -8,6 +8,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Key, Submission, Write, limits};
 use tokio::sync::watch;
 
+use crate::read_cache::table_of;
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::Setback;
 use crate::{Commit, Error, Outage};
@@ -52,7 +53,7 @@ impl Batch {
             && keys <= limits::PART_KEYS
             && self.bytes + bytes <= limits::PART_BYTES
             && self.rw_set.scans.len() + new_scans.len() <= limits::PART_SCANS;
-        if !fits || !self.agrees_with(call) {
+        if !fits || !self.agrees_with(call) || self.is_hidden_from(call) {
             return None;
         }
         (self.keys, self.bytes) = (keys, self.bytes + bytes);
@@ -79,6 +80,17 @@ impl Batch {
             _ => true,
         };
         call.versions().all(|(key, version)| holds(key, version)) && call.writes.iter().all(adds_up)
+    }
+
+    /// Whether `call` has read an index, or any other table that is derived from one that the batch
+    /// writes. Those rows are made only when the batch is built, so `call` has not seen them.
+    fn is_hidden_from(&self, call: &ReadWriteSet) -> bool {
+        let read = call.seen.keys().chain(call.scans.iter().map(|scan| &scan.range.prefix));
+        let is_derived_from = |table: &str, written: &Key| {
+            table.strip_prefix(table_of(written)).is_some_and(|rest| rest.starts_with('.'))
+        };
+        let mut derived = read.map(table_of).filter(|table| table.contains('.'));
+        derived.any(|table| self.rw_set.writes.keys().any(|key| is_derived_from(table, key)))
     }
 }
 

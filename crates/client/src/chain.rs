@@ -1,15 +1,21 @@
 //! The client's chain of charters: sharing it as it grows, asking for more of it, and adding to it.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{FutureExt, select_ok, try_join_all};
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE, VOUCH};
-use ledgerline_protocol::{Amendment, Charter, Header, Proposal, ReplicaId, ShardId, Violation};
+use ledgerline_protocol::{
+    Amendment, Charter, ClockOffset, Header, Proposal, ReplicaId, ShardId, Timestamp, Violation,
+};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use crate::client::TIMEOUT;
-use crate::driver::now;
+use crate::clock::{Sample, wall_clock};
+use crate::driver::{in_time, now};
 use crate::{Client, Error, Outage};
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -17,16 +23,51 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How long after a rival's abort, or a passing outage, a proposal is submitted again.
 const RESUBMIT_AFTER: Duration = Duration::from_millis(100);
 
-/// How long four answers wait for a fifth.
-const FIFTH_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// How long four replicas that have a new link wait for a fifth.
+const FIFTH_HOLDER_AWAITED_FOR: Duration = Duration::from_secs(1);
 
-/// Five of a shard's answers, or four if two replicas are out.
-async fn from_a_quorum<T>(answers: impl Stream<Item = T>) -> Option<Vec<T>> {
+/// How long to wait for what a liar can withhold: a fifth answer, or a link that only it claims.
+const STRAGGLER_AWAITED_FOR: Duration = Duration::from_millis(250);
+
+/// A client that has asked no shard for this long may have lost its connections, and missed a change.
+const TRUSTED_FOR: Duration = Duration::from_secs(300);
+
+/// Five of a shard's answers, or four if the fifth takes longer than `patience`.
+async fn from_a_quorum<T>(answers: impl Stream<Item = T>, patience: Duration) -> Option<Vec<T>> {
     let mut answers = std::pin::pin!(answers.fuse());
     let mut heard: Vec<T> = answers.as_mut().take(OVERLAP).collect().await;
     let rest = answers.take(RESPONSIVE - OVERLAP).collect::<Vec<T>>();
-    heard.extend(tokio::time::timeout(FIFTH_AWAITED_FOR, rest).await.unwrap_or_default());
+    heard.extend(timeout(patience, rest).await.unwrap_or_default());
     (heard.len() >= OVERLAP).then_some(heard)
+}
+
+/// What a quorum of one shard has said of its chains and its clocks.
+pub(crate) struct Survey {
+    /// The version of the longest chain that two replicas claim, and of the longest that any does.
+    vouched: u32,
+    claimed: u32,
+    pub samples: Vec<Sample>,
+}
+
+/// Whether a client may go by the chain that it has. At first it may not: its file can name keys that
+/// have been retired, and lack tables and members that have been added.
+#[derive(Default)]
+pub(crate) struct Currency {
+    /// When a quorum last had no more of it. That is by the wall clock, which counts a suspension.
+    confirmed_at: AtomicU64,
+    /// Held by the one task that is asking.
+    asking: Arc<Mutex<()>>,
+}
+
+impl Currency {
+    fn is_current(&self) -> bool {
+        let confirmed_at = Timestamp(self.confirmed_at.load(Ordering::SeqCst));
+        ClockOffset::between(wall_clock(), confirmed_at).size() < TRUSTED_FOR
+    }
+
+    fn confirm(&self) {
+        self.confirmed_at.store(wall_clock().0, Ordering::SeqCst);
+    }
 }
 
 /// The longest chain that a client or any of its drivers has. The shorter ones stay, so that reading
@@ -59,21 +100,70 @@ impl SharedChain {
 }
 
 impl Client {
+    /// Makes sure that [`charter`](Self::charter) is the newest, and not merely what the file held.
+    ///
+    /// Every call does this before it believes or denies anything, so it is needed only by a caller
+    /// that consults the charter itself. It asks the replicas only the first time, and after the
+    /// client has been idle for minutes.
+    pub async fn learn_charter(&self, timeout: Duration) -> Result<(), Error> {
+        self.learn_charter_by(now() + timeout).await
+    }
+
+    pub(crate) fn has_learnt_charter(&self) -> bool {
+        self.currency().is_current()
+    }
+
+    pub(crate) async fn learn_charter_by(&self, deadline: Timestamp) -> Result<(), Error> {
+        while !self.has_learnt_charter() {
+            in_time(deadline)?;
+            // A task of its own, so that it gets done however impatient each caller is.
+            if let Ok(turn) = self.currency().asking.clone().try_lock_owned() {
+                let client = self.clone();
+                tokio::spawn(async move { drop((client.newest_charter().await, turn)) });
+            }
+            drop(timeout(deadline.since(now()), self.currency().asking.lock()).await);
+            if !self.has_learnt_charter() {
+                self.driver().check_welcome().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The chain of charters, once it is as long as the replicas of some shard say that theirs is.
     /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call,
     /// unless that shard had two replicas out.
     pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
-        let shards = self.charter().shards();
-        let (version, _) =
-            select_ok(shards.map(|shard| self.vouched_version(shard).boxed())).await?;
-        let deadline = now() + TIMEOUT;
-        while self.charter().version() < version {
-            if now() >= deadline {
-                return Err(Outage::TimedOut.into());
+        let versions = || (self.charter().version(), self.charter().at(self.now()).version());
+        loop {
+            let (known, governing) = versions();
+            let surveys = self.charter().shards().map(|shard| self.survey(shard).boxed());
+            let (survey, _) = select_ok(surveys).await?;
+            self.correct_clock(&survey.samples);
+            // A link proves itself, so even one replica's claim is worth a short wait.
+            if survey.vouched > known {
+                timeout(TIMEOUT, self.until_past(known)).await.or(Err(Outage::TimedOut))?;
+            } else if survey.claimed > known {
+                _ = timeout(STRAGGLER_AWAITED_FOR, self.until_past(known)).await;
             }
+            // Otherwise some of those who answered may no longer hold their seats.
+            if versions() == (known, governing) {
+                self.currency().confirm();
+                return Ok(self.charter().clone());
+            }
+        }
+    }
+
+    async fn until_past(&self, version: u32) {
+        while self.charter().version() <= version {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        Ok(self.charter().clone())
+    }
+
+    /// Spares a client that is in use from ever having to wait for the charter again.
+    pub(crate) fn renew_charter(&self, survey: &Survey) {
+        if self.has_learnt_charter() && survey.vouched <= self.charter().version() {
+            self.currency().confirm();
+        }
     }
 
     /// The chain of charters by which to judge `header`, brought up to date if need be.
@@ -89,13 +179,15 @@ impl Client {
         charter.filter(|charter| !header.is_ahead_of(charter)).ok_or_else(unknown)
     }
 
-    async fn vouched_version(&self, shard: ShardId) -> Result<u32, Error> {
-        let healths: FuturesUnordered<_> = shard.replicas().map(|it| self.health(it)).collect();
-        let versions =
-            healths.filter_map(|health| std::future::ready(health.ok().map(|it| it.charter)));
-        let mut versions = from_a_quorum(versions).await.ok_or(Outage::NoQuorum(shard))?;
-        versions.sort_unstable();
-        Ok(versions[versions.len() - VOUCH])
+    pub(crate) async fn survey(&self, shard: ShardId) -> Result<Survey, Error> {
+        let asked: FuturesUnordered<_> = shard.replicas().map(|it| self.timed_health(it)).collect();
+        let answers = asked.filter_map(|answer| std::future::ready(answer.ok()));
+        let answers = from_a_quorum(answers, STRAGGLER_AWAITED_FOR).await;
+        let answers = answers.ok_or(Outage::NoQuorum(shard))?.into_iter();
+        let (mut versions, samples): (Vec<_>, _) =
+            answers.map(|(health, sample)| (health.charter, sample)).unzip();
+        versions.sort_unstable_by(|a, b| b.cmp(a));
+        Ok(Survey { vouched: versions[VOUCH - 1], claimed: versions[0], samples })
     }
 
     /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.
@@ -117,7 +209,7 @@ impl Client {
             }
         };
         let holders: FuturesUnordered<_> = shard.replicas().map(has_it).collect();
-        let enough = tokio::time::timeout(TIMEOUT, from_a_quorum(holders)).await;
+        let enough = timeout(TIMEOUT, from_a_quorum(holders, FIFTH_HOLDER_AWAITED_FOR)).await;
         enough.map(drop).or(Err(Outage::NoQuorum(shard).into()))
     }
 

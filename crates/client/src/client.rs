@@ -12,27 +12,31 @@ use ledgerline_protocol::{
     SecretKey, ShardId, Stamp, Timestamp, Value, Verified,
 };
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
-use crate::chain::SharedChain;
+use crate::chain::{Currency, SharedChain};
 use crate::clock::Clock;
 use crate::concurrency::ConcurrencyLimit;
 use crate::driver::{Handle, now};
 use crate::queues::Queues;
 use crate::read_cache::ReadCache;
-use crate::reading::{record_of, total_of};
 use crate::{Error, Expiry, Outage, Transaction};
 
 /// How long a call may take unless it is told otherwise.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(5);
 
+/// What a search for an outcome keeps of its time, if it may have to ask the seals why it failed.
+const EXPLAINING: Duration = Duration::from_secs(2);
+
 /// One member's client. Clones share its connections and caches, and may be used concurrently.
 ///
-/// It dials each replica when it first needs it, and costs nothing while it is idle.
+/// Its first call dials the replicas, to learn the newest charter. It costs nothing while it is idle.
 #[derive(Clone)]
 pub struct Client(Arc<Shared>);
 
 struct Shared {
     chain: Arc<SharedChain>,
+    currency: Currency,
     clock: Arc<Clock>,
     member: MemberId,
     driver: Handle,
@@ -61,6 +65,7 @@ impl Client {
         let driver = Handle::spawn(&chain, &clock, key)?;
         Ok(Client(Arc::new(Shared {
             chain,
+            currency: Currency::default(),
             clock,
             member,
             driver,
@@ -71,13 +76,18 @@ impl Client {
         })))
     }
 
-    /// The chain of charters as far as this client has it. It follows the replicas' by itself.
+    /// The chain of charters as far as this client has it. Until its first call, or
+    /// [`learn_charter`](Self::learn_charter), that is what it was given. Then it follows the replicas'.
     pub fn charter(&self) -> &Arc<Charter> {
         self.0.chain.newest()
     }
 
     pub(crate) fn chain(&self) -> &SharedChain {
         &self.0.chain
+    }
+
+    pub(crate) fn currency(&self) -> &Currency {
+        &self.0.currency
     }
 
     pub(crate) fn clock(&self) -> &Clock {
@@ -121,6 +131,7 @@ impl Client {
     /// Dials every replica now, and returns once a quorum of every shard has answered.
     pub async fn warm_up(&self) -> Result<(), Error> {
         self.hear_quorums(|_| true).await?;
+        self.learn_charter(TIMEOUT).await?;
         self.check_clock(ShardId(0)).await;
         Ok(())
     }
@@ -154,16 +165,16 @@ impl Client {
 
     /// Reads one record, as a transaction of its own.
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
-        let key = key.into();
-        self.expect_counter(&key, false)?;
-        self.entry(key).await.map(record_of)
+        let key = &key.into();
+        let read = |transaction: Transaction| async move { transaction.get(key).await };
+        self.transact(read).await.map(|saved| saved.value)
     }
 
     /// Reads one counter, as a transaction of its own, however many adds it is taking.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
-        let key = key.into();
-        self.expect_counter(&key, true)?;
-        self.entry(key).await.map(|entry| total_of(&entry))
+        let key = &key.into();
+        let read = |transaction: Transaction| async move { transaction.counter(key).await };
+        self.transact(read).await.map(|saved| saved.value)
     }
 
     /// Reads one key of any kind with its version. It sees whatever was saved before it began.
@@ -182,7 +193,7 @@ impl Client {
     /// seal, and the transaction's place under it. For a new transaction that takes a few seconds.
     pub async fn receipt(&self, header: &Header) -> Result<Outcome, Error> {
         let timing = self.charter().timing();
-        let deadline = now() + timing.epoch() + timing.close_after() + TIMEOUT;
+        let deadline = now() + timing.epoch() + timing.close_after() + TIMEOUT + EXPLAINING;
         self.finish(header, Goal::Receipts, deadline).await
     }
 
@@ -196,8 +207,9 @@ impl Client {
 
     /// The proof of the transaction that wrote the version of `key` with this `stamp`.
     pub async fn provenance(&self, key: &Key, stamp: Stamp) -> Result<Verified<Proof>, Error> {
-        let shard = self.charter().locate(key)?.shard;
         let deadline = now() + TIMEOUT;
+        self.learn_charter_by(deadline).await?;
+        let shard = self.charter().locate(key)?.shard;
         let found = self.driver().ask(move |session| session.find_header(shard, stamp, deadline));
         let Done::Header(header) = found.await? else {
             unreachable!("a search for a header ends with one")
@@ -220,16 +232,21 @@ impl Client {
         goal: Goal,
         deadline: Timestamp,
     ) -> Result<Outcome, Error> {
+        let unknown = || Error::Unknown { header: header.clone(), submission: None };
+        self.learn_charter_by(deadline).await.map_err(|_| unknown())?;
         // If this fails, the shards that the header names may still supply the link.
-        let _ = self.charter_for(header).await;
+        _ = timeout(deadline.since(now()) / 2, self.charter_for(header)).await;
+        let is_explicable = self.may_seals_explain(header, goal);
+        let until = if is_explicable { deadline - EXPLAINING } else { deadline };
         let asked = header.clone();
-        match self.driver().ask(move |session| session.finish(asked, goal, deadline)).await {
+        match self.driver().ask(move |session| session.finish(asked, goal, until)).await {
             Ok(Done::Committed { proof: Some(proof), .. }) => Ok(Outcome::Committed(proof)),
             Ok(Done::Aborted { .. }) => Ok(Outcome::Aborted),
-            _ => {
-                let unknown = Error::Unknown { header: header.clone(), submission: None };
-                Err(self.explain_by_seals(header, goal).await.unwrap_or(unknown))
+            _ if is_explicable => {
+                let why = timeout(deadline.since(now()), self.explain_by_seals(header, goal)).await;
+                Err(why.ok().flatten().unwrap_or_else(unknown))
             }
+            _ => Err(unknown()),
         }
     }
 }

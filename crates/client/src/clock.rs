@@ -2,15 +2,15 @@
 //!
 //! Replicas refuse a timestamp from their future, and abort one from too far in their past. So a
 //! client asks a shard for the time before it first needs it, and again now and then while it is in
-//! use. Deadlines stay on the member's own clock, which a correction never moves.
+//! use. Deadlines stay on [the steady clock](now), which neither a correction nor a step of the
+//! machine's clock moves.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::{BoxFuture, FutureExt, Shared};
-use futures::stream::{FuturesUnordered, StreamExt};
-use ledgerline_protocol::quorum::RESPONSIVE;
+use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE};
 use ledgerline_protocol::{ClockOffset, Health, ReplicaId, ShardId, Timestamp};
 
 use crate::driver::now;
@@ -18,6 +18,9 @@ use crate::{Client, Error};
 
 /// A clock that drifts by 500 parts in a million gains 15 ms in this time.
 const CHECK_EVERY: Duration = Duration::from_secs(30);
+
+/// How soon it asks again if too few answered, or if replicas seem to dislike its timestamps.
+const RECHECK_AFTER: Duration = Duration::from_secs(1);
 
 /// How long replicas have to tell the time. If they do not, the last correction stands.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -27,17 +30,21 @@ const TOLERANCE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Clock {
+    /// How far the steady clock is ahead of the replicas'.
     offset: AtomicI64,
+    /// The same of the machine's clock. It is only for telling people.
+    shown: AtomicI64,
     check: Mutex<Option<Check>>,
 }
 
 /// The latest time that a shard was asked.
 struct Check {
     began: Instant,
-    began_at: Timestamp,
+    /// How far the machine's clock had [stepped] by then.
+    stepped: ClockOffset,
     /// Whether the offset was unknown when it began, so that calls had better wait for it.
     is_urgent: bool,
-    /// Says whether enough replicas answered.
+    /// Says whether five replicas answered.
     done: Shared<BoxFuture<'static, bool>>,
 }
 
@@ -54,16 +61,33 @@ impl Sample {
     }
 }
 
+pub(crate) fn wall_clock() -> Timestamp {
+    SystemTime::now().into()
+}
+
+/// How far the machine's clock has moved away from the steady one, which a suspension stops.
+fn stepped() -> ClockOffset {
+    let (before, wall, after) = (now(), wall_clock(), now());
+    let step = ClockOffset::between(wall, wall.clamp(before, after));
+    if step.size() > TOLERANCE { step } else { ClockOffset::default() }
+}
+
 /// The offset to go by, given samples from distinct replicas of one shard.
 ///
-/// Each bound is a median of five or more, so it lies between two honest ones even if a liar sits
-/// beside a replica whose clock is wrong. A clock that fits the bounds is not corrected at all.
-fn estimate(samples: &[Sample], current: ClockOffset) -> Option<ClockOffset> {
-    let median = |bound: fn(&Sample) -> ClockOffset| {
+/// Each bound is a median. Of five or more, it lies between two honest ones even if a liar sits beside
+/// a replica whose clock is wrong. Of four, one of the middle two does, so those must be within `skew`
+/// of each other, as they are beside one fault. A clock that fits the bounds is not corrected at all.
+fn estimate(samples: &[Sample], current: ClockOffset, skew: Duration) -> Option<ClockOffset> {
+    let middle = |bound: fn(&Sample) -> ClockOffset| {
         let mut bounds: Vec<_> = samples.iter().map(bound).collect();
-        (bounds.len() >= RESPONSIVE).then(|| *bounds.select_nth_unstable(samples.len() / 2).1)
+        bounds.sort_unstable();
+        (bounds.len() >= OVERLAP)
+            .then(|| [bounds[(bounds.len() - 1) / 2], bounds[bounds.len() / 2]])
     };
-    let (least, most) = (median(|it| it.least)?, median(|it| it.most)?);
+    let ([_, least], [lower_most, most]) = (middle(|it| it.least)?, middle(|it| it.most)?);
+    if least > lower_most && Duration::from_micros(least.0.abs_diff(lower_most.0)) > skew {
+        return None;
+    }
     let fits = |offset: &ClockOffset| {
         Duration::from_micros(offset.0.abs_diff(offset.0.min(most.0).max(least.0))) <= TOLERANCE
     };
@@ -80,56 +104,69 @@ impl Clock {
 impl Client {
     /// The time by the replicas' clocks, as well as this client knows it.
     pub fn now(&self) -> Timestamp {
-        self.clock_offset().to_theirs(now())
+        self.clock().offset().to_theirs(now())
     }
 
     /// How far the member's clock was ahead of the replicas' when this client last looked. It
     /// corrects for that by itself.
     pub fn clock_offset(&self) -> ClockOffset {
-        self.clock().offset()
+        ClockOffset(self.clock().shown.load(Ordering::Relaxed))
     }
 
     /// Makes [`now`](Self::now) good, by asking `shard` if that is due. It waits only the first time
     /// and after the member's clock has jumped, and then for a second at most.
     pub async fn check_clock(&self, shard: ShardId) {
-        if let Some(done) = self.urgent_check(shard) {
+        if let Some(done) = self.urgent_check(shard, CHECK_EVERY) {
             done.await;
         }
     }
 
     /// The same, but it leaves most of the time until `deadline` for the work that needs the clock.
     pub(crate) async fn check_clock_before(&self, shard: ShardId, deadline: Timestamp) {
-        if let Some(done) = self.urgent_check(shard) {
+        if let Some(done) = self.urgent_check(shard, CHECK_EVERY) {
             let _ = tokio::time::timeout(deadline.since(now()) / 2, done).await;
         }
     }
 
-    fn urgent_check(&self, shard: ShardId) -> Option<Shared<BoxFuture<'static, bool>>> {
+    /// Asks `shard` in the background, unless it has just been asked: its clocks may have stepped.
+    pub(crate) fn doubt_clock(&self, shard: ShardId) {
+        self.urgent_check(shard, RECHECK_AFTER);
+    }
+
+    /// Starts a check if the last is more than `good_for` old. Returns any that is to be waited for.
+    fn urgent_check(
+        &self,
+        shard: ShardId,
+        good_for: Duration,
+    ) -> Option<Shared<BoxFuture<'static, bool>>> {
         let mut last = self.clock().check.lock().unwrap_or_else(PoisonError::into_inner);
-        let (began, began_at) = (Instant::now(), now());
+        let (began, stepped) = (Instant::now(), stepped());
         let has_jumped = |check: &Check| {
-            let expected = check.began_at + (began - check.began);
-            ClockOffset::between(began_at, expected).size() > self.charter().timing().grace() / 2
+            let jump = Duration::from_micros(stepped.0.abs_diff(check.stepped.0));
+            jump > self.charter().timing().grace() / 2
         };
         let is_urgent = last.as_ref().is_none_or(has_jumped);
-        let is_due =
-            |check: &Check| began - check.began > CHECK_EVERY || check.done.peek() == Some(&false);
+        let is_due = |check: &Check| {
+            let has_failed = check.done.peek() == Some(&false);
+            began - check.began > if has_failed { RECHECK_AFTER } else { good_for }
+        };
         if is_urgent || last.as_ref().is_some_and(is_due) {
             let client = self.clone();
             let asking = tokio::spawn(async move { client.ask_the_time(shard).await });
             let done = asking.map(Result::unwrap_or_default).boxed().shared();
             tokio::spawn(done.clone());
-            *last = Some(Check { began, began_at, is_urgent, done });
+            *last = Some(Check { began, stepped, is_urgent, done });
         }
         let awaited = last.as_ref().filter(|it| it.is_urgent && it.done.peek().is_none());
         awaited.map(|check| check.done.clone())
     }
 
     async fn ask_the_time(&self, shard: ShardId) -> bool {
-        let asked: FuturesUnordered<_> = shard.replicas().map(|it| self.timed_health(it)).collect();
-        let samples = asked.filter_map(|answer| std::future::ready(answer.ok().map(|it| it.1)));
-        let samples = samples.take(RESPONSIVE).take_until(tokio::time::sleep(PATIENCE));
-        self.correct_clock(&samples.collect::<Vec<_>>().await)
+        let Ok(Ok(survey)) = tokio::time::timeout(PATIENCE, self.survey(shard)).await else {
+            return false;
+        };
+        self.renew_charter(&survey);
+        self.correct_clock(&survey.samples) && survey.samples.len() >= RESPONSIVE
     }
 
     pub(crate) async fn timed_health(&self, replica: ReplicaId) -> Result<(Health, Sample), Error> {
@@ -141,12 +178,13 @@ impl Client {
 
     /// Says whether the `samples`, which are of one shard, were enough.
     pub(crate) fn correct_clock(&self, samples: &[Sample]) -> bool {
-        let current = self.clock_offset();
-        let Some(offset) = estimate(samples, current) else { return false };
-        self.clock().offset.store(offset.0, Ordering::Relaxed);
-        let skew = self.charter().timing().skew();
-        if offset.size() > skew && current.size() <= skew {
-            tracing::warn!("this machine's clock is {offset} the replicas'; correcting for that");
+        let (clock, skew) = (self.clock(), self.charter().timing().skew());
+        let Some(offset) = estimate(samples, clock.offset(), skew) else { return false };
+        clock.offset.store(offset.0, Ordering::Relaxed);
+        let shown = ClockOffset(offset.0.saturating_add(stepped().0));
+        let before = ClockOffset(clock.shown.swap(shown.0, Ordering::Relaxed));
+        if shown.size() > skew && before.size() <= skew {
+            tracing::warn!("this machine's clock is {shown} the replicas'; correcting for that");
         }
         true
     }
@@ -162,7 +200,8 @@ mod tests {
             |ms: i64| Timestamp(1_000_000_000_u64.saturating_add_signed(ms.saturating_mul(1_000)));
         let sample = |behind: &i64| Sample::new(at(0), at(5_i64.saturating_sub(*behind)), at(10));
         let samples: Vec<_> = behind_ms.iter().map(sample).collect();
-        estimate(&samples, ClockOffset(current_ms * 1_000)).map(|offset| offset.0 / 1_000)
+        let skew = Duration::from_millis(100);
+        estimate(&samples, ClockOffset(current_ms * 1_000), skew).map(|offset| offset.0 / 1_000)
     }
 
     #[test]
@@ -173,7 +212,9 @@ mod tests {
             assert_eq!(found(&[lie, wrong, 0, 0, 0, 0], 0), Some(0));
             assert_eq!(found(&[lie, wrong, 800, 800, 800], 0), Some(805));
             assert_eq!(found(&[lie, wrong, -5_000, -5_000, -5_000], 0), Some(-4_995));
-            assert_eq!(found(&[lie, wrong, 0, 0], 0), None);
+            assert!(found(&[lie, wrong, 0, 0], 0).is_none_or(|offset| offset.abs() <= 100));
+            assert_eq!(found(&[lie, 800, 800, 800], 0), Some(805));
+            assert_eq!(found(&[0, 0, 0], 0), None);
         }
     }
 

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::driver::now;
 use crate::reading::{Reading, Recall, total_of};
-use crate::{Client, Error};
+use crate::{Client, Error, Outage};
 
 /// One transaction's debit of an account that has a credit limit.
 struct Debit {
@@ -55,7 +55,9 @@ impl Client {
             if joins {
                 draft.read(debit.line.round, &entry);
             } else {
-                self.begin_round(draft, debit, reading.clone()).await?;
+                // It may read the balance in a transaction of its own, which knows no deadline.
+                let begun = self.begin_round(draft, debit, reading.clone());
+                timeout(reading.deadline.since(now()), begun).await.or(Err(Outage::TimedOut))??;
             }
         }
         Ok(turn)

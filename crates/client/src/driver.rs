@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::sync::{Arc, LazyLock, Weak};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, ReadError, Session};
@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::chain::SharedChain;
-use crate::clock::Clock;
+use crate::clock::{Clock, wall_clock};
 use crate::concurrency::Slots;
 use crate::{Error, Outage};
 
@@ -45,8 +45,12 @@ const DELIVERY_PATIENCE: u32 = 10;
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 
+/// The steady clock, on which all deadlines and timers run. It is set by the machine's clock once, and
+/// no later step of that moves it.
 pub(crate) fn now() -> Timestamp {
-    SystemTime::now().into()
+    static SET: LazyLock<(Timestamp, std::time::Instant)> =
+        LazyLock::new(|| (wall_clock(), std::time::Instant::now()));
+    SET.0 + SET.1.elapsed()
 }
 
 /// Comes before each trip to a driver that a transaction makes. On a busy thread such a trip is slow,
@@ -106,6 +110,14 @@ impl Handle {
         let (sender, receiver) = oneshot::channel();
         self.send(Box::new(move |driver, now| drop(sender.send(look(&driver.session, now))))).await;
         receiver.await.map_err(|_| Outage::Stopped.into())
+    }
+
+    /// Fails if replicas are turning this client away, or if it has stopped.
+    pub async fn check_welcome(&self) -> Result<(), Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Box::new(move |driver, _| _ = sender.send(driver.rejection()))).await;
+        let rejection = receiver.await.or(Err(Outage::Stopped))?;
+        rejection.map_or(Ok(()), |why| Err(Outage::Rejected(why).into()))
     }
 
     /// Runs the task that `start` gives the session, and returns its result beside what `start` kept.
@@ -324,15 +336,20 @@ impl Driver {
         }
     }
 
-    /// Puts a silence down to a rejection, if enough replicas of one shard have given the same.
-    fn explain(&self, error: Error) -> Error {
+    /// Why replicas turn us away, if enough of one shard's have given the same reason.
+    fn rejection(&self) -> Option<Rejection> {
         let is_vouched = |(replica, why): &(&ReplicaId, &Rejection)| {
             let agree = |other: &ReplicaId| self.rejections.get(other) == Some(why);
             replica.shard.replicas().filter(agree).count() >= VOUCH
         };
-        match (error, self.rejections.iter().find(is_vouched)) {
-            (Error::Unavailable(Outage::TimedOut | Outage::NoQuorum(_)), Some((_, why))) => {
-                Outage::Rejected(*why).into()
+        self.rejections.iter().find(is_vouched).map(|(_, why)| *why)
+    }
+
+    /// Puts a silence down to a rejection, if there is one.
+    fn explain(&self, error: Error) -> Error {
+        match (error, self.rejection()) {
+            (Error::Unavailable(Outage::TimedOut | Outage::NoQuorum(_)), Some(why)) => {
+                Outage::Rejected(why).into()
             }
             (error, _) => error,
         }

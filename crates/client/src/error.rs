@@ -23,8 +23,7 @@ pub enum Error {
     #[error("denied by a rule of the table {table}: {rule}")]
     BrokenRule { table: String, rule: String },
 
-    /// A key given to [`create`](crate::Transaction::create) is taken. If the member may not read
-    /// the keys that it created, this is only the first of those that may be the taken one.
+    /// A key given to [`create`](crate::Transaction::create) is taken.
     #[error("not saved: a record that it creates already exists")]
     AlreadyExists { key: Key },
 
@@ -54,7 +53,8 @@ pub enum Error {
         submission: Option<Submission>,
     },
 
-    /// Changes have been missed for good. Start a new feed, and only then read what is there now.
+    /// Changes have been missed for good. Take a snapshot, read what is there, and start a new feed
+    /// [since](crate::Start::Since) the snapshot's [time](crate::Snapshot::as_of).
     #[error("the feed's place is past the retention period, so its changes are no longer kept")]
     CursorExpired,
 
@@ -103,6 +103,9 @@ pub enum Outage {
     /// It was shed without being sent. Try again later, and more slowly.
     #[error("more is being asked than can be served")]
     Overloaded,
+    /// Its own work, reads included, took all of the time in which it could have been sent.
+    #[error("its function left too little of the timeout, of which 40% is kept for saving")]
+    Late,
     #[error("this client has stopped, with its runtime or its network")]
     Stopped,
 }

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 };
 
 use crate::client::TIMEOUT;
+use crate::driver::now;
 use crate::reading::Reading;
 use crate::{Client, Cursor, Error, Outage, Snapshot};
 
@@ -29,7 +30,8 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 /// Where a feed begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Start {
-    /// With every transaction that begins from now on, and perhaps the second or so before.
+    /// With every transaction that begins from now on, and perhaps the three seconds or so before.
+    /// To add a feed to what a snapshot shows, start it [since](Self::Since) [`Snapshot::as_of`].
     Now,
     /// With the first change ever. Once any have expired, that ends in [`Error::CursorExpired`].
     Oldest,
@@ -56,6 +58,8 @@ pub struct Feed {
     asking: FuturesUnordered<BoxFuture<'static, (ShardId, Fetched)>>,
     draining: Option<Draining>,
     warn_at: Instant,
+    /// Every shard is known to have sealed this, whatever a later search for its seal finds.
+    sealed: Epoch,
 }
 
 type Fetched = Result<News, Error>;
@@ -76,6 +80,8 @@ impl Client {
     /// Follows a table (`claim`), the keys that begin with some whole segments (`claim/r0/`), or
     /// one key. It yields only what this member may read, however much else is there.
     pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
+        let called_at = now();
+        self.learn_charter(TIMEOUT).await?;
         let charter = self.charter();
         let scope = charter.scope(prefix)?;
         let feed = (charter.consortium(), self.name(), scope.prefix);
@@ -89,7 +95,11 @@ impl Client {
             self.check_clock(*shard).await;
         }
         let cursor = match start {
-            Start::Now => from(charter.epoch_of(self.now() - charter.timing().skew())),
+            Start::Now => {
+                // A transaction may be stamped with any time whose epoch has not closed.
+                let open_for = charter.timing().close_after() + charter.timing().skew();
+                from(charter.epoch_of(self.clock().offset().to_theirs(called_at) - open_for))
+            }
             Start::Oldest => from(Epoch(1)),
             Start::Kept => {
                 from(charter.epoch_of(self.now()) - (retention - retention / RETENTION_MARGIN))
@@ -106,12 +116,13 @@ impl Client {
             asking: FuturesUnordered::new(),
             draining: None,
             warn_at: Instant::now() + FIRST_WARNING_AFTER,
+            sealed: Epoch(0),
         })
     }
 
     /// The next page from a place, if there is a seal for it.
-    async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place) -> Fetched {
-        let (first, through) = (from.epoch, self.newest_epoch(shard).await?);
+    async fn feed_page(&self, shard: ShardId, prefix: Key, from: Place, sealed: Epoch) -> Fetched {
+        let (first, through) = (from.epoch, self.newest_epoch(shard).await?.max(sealed));
         if through < first {
             return Ok(News::Nothing(self.stoppage(shard, through, self.now())));
         }
@@ -151,6 +162,7 @@ impl Snapshot {
         limit: usize,
     ) -> Result<Option<Vec<Change>>, Error> {
         let (client, through) = (self.client(), self.epoch());
+        client.learn_charter(TIMEOUT).await?;
         let scope = client.charter().scope(prefix)?;
         let of_shard = |shard| async move {
             let (mut changes, mut from) = (Vec::new(), Place::start_of(epoch + 1));
@@ -172,6 +184,12 @@ impl Feed {
     /// keep it now and then even if the feed is quiet, or it will expire.
     pub fn cursor(&self) -> Cursor {
         self.cursor.clone()
+    }
+
+    /// Says that its shards have sealed `epoch`, so that [`try_next`](Self::try_next) does not stop
+    /// short of it. Which seal is found newest depends on who answers, and can go back.
+    pub fn reach(&mut self, epoch: Epoch) {
+        self.sealed = self.sealed.max(epoch);
     }
 
     /// Waits for the next change. Neither an error nor dropping the future loses any: call again.
@@ -224,12 +242,12 @@ impl Feed {
 
     fn ask(&mut self, shard: ShardId, wait: Duration) {
         let (client, prefix) = (self.client.clone(), self.prefix.clone());
-        let from = self.cursor.places[&shard].clone();
+        let (from, sealed) = (self.cursor.places[&shard].clone(), self.sealed);
         self.asking.push(Box::pin(async move {
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
             }
-            (shard, client.feed_page(shard, prefix, from).await)
+            (shard, client.feed_page(shard, prefix, from, sealed).await)
         }));
     }
 

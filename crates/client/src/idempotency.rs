@@ -33,12 +33,17 @@ impl Idempotency {
     /// Fills in the record, once the closure has run.
     ///
     /// What a closure writes may depend on what it reads, which its own first run may have changed.
-    /// So only if it reads nothing can its writes stand for the request.
+    /// So only if it reads nothing, and runs to its end, can its writes stand for the request.
+    /// Otherwise there is nothing to tell a repeat by: the record is left out, and the call fails
+    /// for its own reason.
     pub fn fill_in(&self, rw_set: &mut ReadWriteSet, succeeded: bool) {
         rw_set.writes.remove(&self.record);
-        let has_read = rw_set.has_read();
-        if succeeded && has_read && self.stated.is_none() {
-            rw_set.failed_write.get_or_insert(Error::RequestUnstated);
+        let is_unstated = rw_set.has_read() && rw_set.failed_write.is_none();
+        if self.stated.is_none() && (!succeeded || is_unstated) {
+            if succeeded {
+                rw_set.failed_write = Some(Error::RequestUnstated);
+            }
+            return rw_set.assumed_absent.retain(|key| *key != self.record);
         }
         let of_writes = || digest(&self.secret, &encode(&rw_set.writes));
         let value = self.stated.clone().unwrap_or_else(of_writes);

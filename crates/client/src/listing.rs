@@ -3,6 +3,7 @@
 use futures::future::try_join_all;
 use ledgerline_protocol::{Key, KeyRange, Value};
 
+use crate::client::TIMEOUT;
 use crate::{Client, Error, Snapshot, Transaction};
 
 /// A range of one index, across all shards.
@@ -62,6 +63,7 @@ impl Listing {
 impl Snapshot {
     /// The first `limit` records of a listing. Pages of one snapshot miss and repeat nothing.
     pub async fn list(&self, listing: &Listing, limit: usize) -> Result<Vec<Listed>, Error> {
+        self.client().learn_charter(TIMEOUT).await?;
         listing.merge(self.client(), limit, |range| self.scan(range, limit)).await
     }
 }

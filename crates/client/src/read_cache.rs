@@ -40,7 +40,7 @@ struct Records {
 #[derive(Default)]
 pub(crate) struct ReadCache(Mutex<Records>);
 
-fn table_of(key: &Key) -> &str {
+pub(crate) fn table_of(key: &Key) -> &str {
     key.as_str().split('/').next().unwrap_or_default()
 }
 

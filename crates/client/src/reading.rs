@@ -91,6 +91,7 @@ impl Client {
 
     pub(crate) async fn read(&self, target: Target, reading: Reading) -> Result<Answer, Error> {
         let Reading { breadth, at, deadline, slots, .. } = reading;
+        self.learn_charter_by(deadline).await?;
         in_time(deadline)?;
         let query = Query { target, at };
         let start =

@@ -40,7 +40,9 @@ impl Client {
     }
 
     pub(crate) async fn newest_report(&self, shard: ShardId) -> Result<Option<Report>, Error> {
-        match self.driver().ask(move |session| session.newest_seal(shard, now() + TIMEOUT)).await? {
+        let deadline = now() + TIMEOUT;
+        self.learn_charter_by(deadline).await?;
+        match self.driver().ask(move |session| session.newest_seal(shard, deadline)).await? {
             Done::Seal(seal) => Ok(seal?.map(|seal| seal.report)),
             _ => unreachable!("a search for a seal ends with one"),
         }
@@ -74,13 +76,16 @@ impl Client {
         epoch + self.charter().timing().retention_epochs.into() <= newest
     }
 
+    /// Whether a transaction's `goal` may be out of reach for want of a seal, or because of its age.
+    pub(crate) fn may_seals_explain(&self, header: &Header, goal: Goal) -> bool {
+        let epoch_of = |time| self.charter().epoch_of(time);
+        goal == Goal::Receipts || self.has_expired(epoch_of(header.ts()), epoch_of(self.now()))
+    }
+
     /// Why a transaction was not taken to its `goal`, if the seals of its shards show that.
     pub(crate) async fn explain_by_seals(&self, header: &Header, goal: Goal) -> Option<Error> {
         let epoch = self.charter().epoch_of(header.ts());
         let present = self.charter().epoch_of(self.now());
-        if goal != Goal::Receipts && !self.has_expired(epoch, present) {
-            return None;
-        }
         let explain = |shard| async move {
             let newest = self.newest_epoch(shard).await.ok()?;
             if self.has_expired(epoch, newest) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, Reason, ShardId, Submission, Timestamp, Version};
+use ledgerline_protocol::{Draft, Reason, Refusal, ShardId, Submission, Timestamp, Version};
 
 use crate::concurrency::{Scope, Slots};
 use crate::driver::in_time;
@@ -46,6 +46,8 @@ impl Client {
         let start = move |session: &mut Session, now| {
             in_time(send_by).map_err(|_| Outage::Overloaded)?;
             let submission = build(session, now)?;
+            // A clock that is before the founding makes a header that no one could be asked about.
+            submission.header.check_form(session.charter()).or(Err(Refusal::Invalid))?;
             let lost = submission.header.shards().find(|shard| !session.reachable(*shard, now));
             match lost {
                 Some(shard) => Err(Outage::NoQuorum(shard).into()),
@@ -55,11 +57,19 @@ impl Client {
         let sent_at = Instant::now();
         let (done, (submission, _slots)) = self.driver().run(held, start).await?;
         self.adjust_limits(&submission, &done, sent_at.elapsed());
+        if !matches!(
+            done,
+            Ok(Done::Committed { .. } | Done::Aborted { reason: Some(Reason::StaleRead), .. })
+        ) {
+            self.doubt_clock(submission.header.log_shard());
+        }
         match done {
             Ok(Done::Committed { proof: Some(proof), fast, .. }) => {
                 Ok(Commit { proof, submission, calls: 1, fast })
             }
-            Ok(Done::Aborted { reason, refusal }) => Err(Setback::aborted(reason, refusal)),
+            Ok(Done::Aborted { reason, refusal }) => {
+                Err(Setback::aborted(&submission, reason, refusal))
+            }
             _ => Err(Error::unknown(submission).into()),
         }
     }

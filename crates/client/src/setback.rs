@@ -1,6 +1,6 @@
 //! Why one attempt at a transaction was not saved.
 
-use ledgerline_protocol::{Reason, Refusal, Violation};
+use ledgerline_protocol::{Key, Reason, Refusal, ShardId, Submission, Violation};
 
 use crate::{Error, Outage};
 
@@ -37,11 +37,13 @@ impl Setback {
         matches!(self.source, Source::Batch { .. })
     }
 
-    pub fn aborted(reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
+    pub fn aborted(sent: &Submission, reason: Option<Reason>, refusal: Option<Refusal>) -> Setback {
         let error = match (reason, refusal) {
             // The replicas that said so are also telling us of the new charter.
             (Some(Reason::Denied(Violation::Outdated)), _) => Error::Conflict,
             (Some(Reason::Denied(violation)), _) => violation.into(),
+            (Some(Reason::Taken { shard, item, .. }), _) => key_of(sent, shard, item)
+                .map_or(Error::Conflict, |key| Error::AlreadyExists { key }),
             (Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered), _) | (None, None) => {
                 Error::Conflict
             }
@@ -51,6 +53,11 @@ impl Setback {
         };
         Setback { error, reason, source: Source::Votes }
     }
+}
+
+fn key_of(sent: &Submission, shard: ShardId, item: u32) -> Option<Key> {
+    let (_, part) = sent.parts.iter().find(|(its_shard, _)| *its_shard == shard)?;
+    part.items.get(item as usize).map(|item| item.key.clone())
 }
 
 impl From<Error> for Setback {

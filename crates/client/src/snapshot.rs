@@ -36,9 +36,7 @@ impl Snapshot {
     }
 
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Value>, Error> {
-        let key = key.into();
-        self.client.expect_counter(&key, false)?;
-        self.entry(key).await.map(record_of)
+        self.entry_of_kind(key.into(), false).await.map(record_of)
     }
 
     pub async fn get_many(
@@ -50,13 +48,18 @@ impl Snapshot {
     }
 
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
-        let key = key.into();
-        self.client.expect_counter(&key, true)?;
-        self.entry(key).await.map(|entry| total_of(&entry))
+        self.entry_of_kind(key.into(), true).await.map(|entry| total_of(&entry))
     }
 
     pub async fn entry(&self, key: impl Into<Key>) -> Result<Entry, Error> {
         self.client.read_entry(key.into(), self.reading()).await
+    }
+
+    async fn entry_of_kind(&self, key: Key, counter: bool) -> Result<Entry, Error> {
+        let reading = self.reading();
+        self.client.learn_charter_by(reading.deadline).await?;
+        self.client.expect_counter(&key, counter)?;
+        self.client.read_entry(key, reading).await
     }
 
     /// The first `limit` records in `range`, in the order of their keys.

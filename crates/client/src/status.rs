@@ -78,7 +78,16 @@ impl ReplicaStatus {
 
 impl Client {
     /// Asks every replica at once, and counts as down any that takes longer than `patience`.
+    ///
+    /// It needs no quorum. Without one, it goes by as much of the chain of charters as it can get.
     pub async fn status(&self, patience: Duration) -> ClusterStatus {
+        let known = self.charter().version();
+        let (_, status) = tokio::join!(self.learn_charter(patience), self.ask_all(patience));
+        // Seats may have changed hands.
+        if self.charter().version() > known { self.ask_all(patience).await } else { status }
+    }
+
+    async fn ask_all(&self, patience: Duration) -> ClusterStatus {
         let ask = |replica| async move {
             let health = tokio::time::timeout(patience, self.timed_health(replica)).await;
             Some((replica, health.ok()?.ok()?))
@@ -93,7 +102,7 @@ impl Client {
         }
         // The first shard that has answered well enough sets the clock.
         samples.values().any(|samples| self.correct_clock(samples));
-        let asked = self.clock_offset().to_theirs(asked);
+        let asked = self.clock().offset().to_theirs(asked);
         let mut verifier = Verifier::new(self.charter().clone(), rand::random());
         let mut evidence = convict(healths.values(), asked, &mut verifier);
 
@@ -108,7 +117,8 @@ impl Client {
             let seal_lag = sealed.map(|epoch| asked.since(self.charter().end_of(epoch)));
             let stoppage = sealed.and_then(|epoch| self.stoppage(shard, epoch, asked));
             let stoppage = closed_ahead(self.charter(), shard, &replicas).or(stoppage);
-            let stranded = vouched_stranded(&replicas);
+            let mut stranded = vouched_stranded(&replicas);
+            stranded.retain(|it| it.header.check(self.charter()).is_ok());
             ShardStatus { shard, replicas, sealed, seal_lag, stoppage, stranded }
         };
         ClusterStatus { shards: self.charter().shards().map(summarize).collect() }

@@ -154,6 +154,7 @@ impl Client {
         E: From<Error>,
     {
         let mut run = Run::new(self, &options);
+        run.learn_charter().await?;
         loop {
             let transaction = run.begin()?;
             let result = work(transaction.clone()).await;
@@ -166,11 +167,12 @@ impl Client {
             let setback = match (result, rw_set.failed_write.clone()) {
                 (Ok(value), None) => match run.save(&rw_set).await {
                     Ok(effect) => return Ok(Saved::new(value, run.attempts(), effect)),
-                    Err(denial @ Setback { error: Error::Denied(_), .. })
-                        if !denial.is_shared() =>
-                    {
-                        run.confirm(&rw_set).await.err().unwrap_or(denial)
-                    }
+                    Err(
+                        denial @ Setback {
+                            error: Error::Denied(_) | Error::AlreadyExists { .. },
+                            ..
+                        },
+                    ) if !denial.is_shared() => run.confirm(&rw_set).await.err().unwrap_or(denial),
                     Err(setback) => setback,
                 },
                 (result, failed_write) => match run.fail(&rw_set).await {
@@ -197,6 +199,7 @@ impl Client {
     {
         let (reading, slots) =
             (Reading::within(TIMEOUT, Breadth::Narrow), self.concurrency().slots(Rank::New));
+        self.learn_charter_by(reading.deadline).await?;
         let transaction = Transaction::new(self.clone(), reading.clone(), Arc::downgrade(&slots));
         let value = work(transaction.clone()).await?;
         let mut rw_set = transaction.end();
@@ -217,6 +220,7 @@ impl Client {
     pub async fn submit(&self, submission: Submission) -> Result<Commit, Error> {
         submission.check_sendable()?;
         let (deadline, sent_by) = (now() + TIMEOUT, now() + QUORUM_AWAITED_FOR);
+        self.learn_charter_by(sent_by + QUORUM_AWAITED_FOR).await?;
         loop {
             let submission = submission.clone();
             let shards = submission.header.shards().filter(|it| self.charter().has_shard(*it));

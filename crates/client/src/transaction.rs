@@ -8,10 +8,10 @@ use futures::future::try_join_all;
 use ledgerline_protocol::{Entry, Key, KeyRange, Scan, Target, Value, Write, scan_version};
 
 use crate::concurrency::Slots;
-use crate::driver::now;
+use crate::driver::{in_time, now};
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall, record_of, total_of};
-use crate::{Client, Error, RangeRead};
+use crate::{Client, Error, Outage, RangeRead};
 
 /// A cheap handle on one attempt at a transaction.
 ///
@@ -201,7 +201,7 @@ impl Transaction {
     async fn fetch(&self, key: &Key, reading: Reading) -> Result<Entry, Error> {
         let (client, takes_turn) = (&self.0.client, self.rw_set().turns.contains(key));
         if takes_turn && client.expect_counter(key, false).is_ok() {
-            let since = client.clock_offset().to_theirs(reading.since);
+            let since = client.clock().offset().to_theirs(reading.since);
             client.read_key(Target::Turn { key: key.clone(), since }, reading).await
         } else {
             client.read_entry(key.clone(), reading).await
@@ -215,6 +215,7 @@ impl Transaction {
         read: impl FnOnce(Reading) -> Read,
     ) -> Result<T, Error> {
         let Shared { client, reading, .. } = &*self.0;
+        self.note(in_time(reading.deadline).or(Err(Outage::Late.into())))?;
         // A target that has no shard is denied by the read itself.
         let (Some(slots), Ok(shard)) = (reading.slots.upgrade(), target.shard(client.charter()))
         else {

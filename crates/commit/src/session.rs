@@ -368,8 +368,8 @@ impl Session {
         }
     }
 
-    /// A replica in full service is also "not ready" for a snapshot or a feed that it has yet to
-    /// reach. Once a task is over, there is no telling whether it was one of those.
+    /// A replica in full service is also "not ready" for a snapshot, a feed or an audit that it has yet
+    /// to reach. Once a task is over, there is no telling whether it was one of those.
     fn may_only_lag(&self, reply: &Reply) -> bool {
         let Reply::Refused { subject: Subject::Tag(tag), refusal: Refusal::NotReady } = reply
         else {
@@ -377,7 +377,8 @@ impl Session {
         };
         self.tasks.get(tag).is_none_or(|task| match &task.machine {
             Machine::Read(read) => read.is_of_a_seal(),
-            Machine::Coordinator(_) | Machine::Check(_) | Machine::Lookup(_) => false,
+            Machine::Lookup(_) => true,
+            Machine::Coordinator(_) | Machine::Check(_) => false,
         })
     }
 

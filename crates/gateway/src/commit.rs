@@ -144,9 +144,10 @@ pub async fn commit(
     let options = idempotency_key(&headers)?.map_or_else(Options::default, |key| {
         Options::idempotent(key).with_request(shared.client.request_to(|it| commit.write(it)))
     });
-    let (charter, options) = (shared.client.charter(), Options { prove: commit.prove, ..options });
+    let options = Options { prove: commit.prove, ..options };
     let saving = shared.client.transact_with(options, |transaction| commit.run(transaction));
-    match shared.meter.time(saving).await {
+    let (result, charter) = (shared.meter.time(saving).await, shared.client.charter());
+    match result {
         Ok(saved) => {
             let (proof, parts) =
                 saved.commit.as_ref().map(|it| (&it.proof, &it.submission)).unzip();

@@ -179,12 +179,16 @@ enum Written {
 
 /// Check a proof or a receipt
 ///
-/// It uses only the gateway's copy of the charter, and asks no replica.
+/// It asks no replica, unless the proof is under a later charter than the gateway has.
 #[utoipa::path(post, path = "/v1/verify", tag = "Proofs", request_body = Exhibit,
     responses((status = OK, description = "Whether it is valid", body = Verdict)))]
-pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Json<Verdict> {
-    let mut verifier = Verifier::new(shared.client.charter().clone(), rand::random());
-    Json(exhibit.judge(&mut verifier).unwrap_or_else(Verdict::invalid))
+pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Result<Json<Verdict>, Problem> {
+    let client = &shared.client;
+    if decode::<Proof>(&exhibit.proof.0).is_ok_and(|it| it.header.is_ahead_of(client.charter())) {
+        client.newest_charter().await?;
+    }
+    let mut verifier = Verifier::new(client.charter().clone(), rand::random());
+    Ok(Json(exhibit.judge(&mut verifier).unwrap_or_else(Verdict::invalid)))
 }
 
 impl Exhibit {

@@ -10,7 +10,7 @@ use crate::lists::{ALL_REPLICAS, EVENTS};
 use crate::{
     Amendment, Answer, Appeal, AuditAnswer, AuditQuery, Check, Contradiction, Digest, Entry, Epoch,
     Evidence, Finding, Garbled, Header, Justification, Mac, Part, Peer, Query, Receipt, Relayed,
-    ReplicaId, Seal, Signed, Stamp, Timestamp, TransactionId, Violation,
+    ReplicaId, Seal, ShardId, Signed, Stamp, Timestamp, TransactionId, Violation,
 };
 
 /// Chosen by whoever asks, to recognize the reply.
@@ -268,6 +268,10 @@ pub enum Reason {
     Throttled,
     #[error("it might take an account past its credit limit")]
     Uncovered,
+    /// The key is that of this `item` in the `shard`'s part. It is said only to an author that may not
+    /// look for itself.
+    #[error("a record that it creates already exists")]
+    Taken { shard: ShardId, item: u32, is_write_once: bool },
 }
 
 /// Why a replica did not take a request.
@@ -289,6 +293,9 @@ pub enum Refusal {
     Throttled,
     #[error("the replica does not have that, or no longer has")]
     NotKept,
+    /// Unlike [`NotReady`](Self::NotReady), it does not say that the replica is out of service.
+    #[error("the replica has yet to apply that epoch")]
+    NotApplied,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -69,4 +69,4 @@ def inbox(client: aio.Client, start: Start = "now") -> aio.Feed[Arrival]: ...
 def inbox(client: Client | aio.Client, start: Start = "now") -> Feed[Arrival] | aio.Feed[Arrival]:
     """Each claim addressed to the client's member, once, a few seconds after it was submitted."""
     native = client._native.inbox(start)
-    return Feed(native) if isinstance(client, Client) else aio.Feed(native)
+    return native if isinstance(client, Client) else aio.Feed(native)

@@ -119,9 +119,11 @@ async fn save<O: Operation, T: ToSchema>(
 ) -> Answer<T> {
     let (idempotency_key, batch_on) = (idempotency_key(headers)?, operation.batch_on());
     let options = Options { idempotency_key, batch_on, ..Options::default() };
-    let (charter, operation) = (client.charter(), &operation);
+    let operation = &operation;
     let work = |transaction: Transaction| async move { operation.run(&transaction).await };
-    match client.transact_with(options.with_request(operation.request()), work).await {
+    let saved = client.transact_with(options.with_request(operation.request()), work).await;
+    let charter = client.charter();
+    match saved {
         Ok(done) => {
             let commit = done.expect_commit();
             note_transaction(&commit.proof.header);
@@ -445,9 +447,10 @@ async fn claims(
     let stage = Stage::from_word(&wanted.stage);
     let stage =
         stage.ok_or_else(|| Problem::new(ProblemType::Malformed, "there is no such stage"))?;
+    let snapshot = client.snapshot().await?;
     let listing =
         Listing { after: wanted.after, through: wanted.before, ..claims_at(&client, stage) };
-    let page = client.snapshot().await?.list(&listing, PAGE).await?;
+    let page = snapshot.list(&listing, PAGE).await?;
     let staged = |Listed { place, key }: &Listed| Staged {
         claim: key.as_str().replacen("status", "claim", 1),
         since: place.split('/').next().unwrap_or_default().into(),

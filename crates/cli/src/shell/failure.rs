@@ -115,7 +115,7 @@ impl Failure {
             }
             Error::CursorExpired => advised(
                 Exit::NotFound,
-                "Delete any cursor, watch `--from kept` or from now, and then read what is there.",
+                "Delete any cursor, read what is there, and then watch `--from kept`.",
             ),
             Error::BadCursor => advised(Exit::Other, "Keep one cursor for each member and prefix."),
             Error::Setup(_) => advised(Exit::Other, ""),

@@ -30,7 +30,8 @@ pub struct Arguments {
 }
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
-    let (charter, status) = (member.charter(), member.client.status(arguments.patience).await);
+    let status = member.client.status(arguments.patience).await;
+    let charter = member.charter();
     let mut accusations = Vec::new();
     for ReplicaStatus { replica, evidence, .. } in status.replicas() {
         let Some(evidence) = evidence else { continue };

@@ -89,7 +89,7 @@ struct Watcher<'a> {
 impl Watcher<'_> {
     async fn catch_up(&mut self, prefix: String) -> anyhow::Result<()> {
         let member = self.member;
-        member.sealed(&member.shards_under(&[prefix])?).await?;
+        self.feed.reach(member.sealed(&member.shards_under(&[prefix])?).await?);
         while !reader_has_gone()
             && let Some(change) = member.patiently(async || self.feed.try_next().await).await?
         {

@@ -4,12 +4,10 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use ledgerline_client::{
-    Charter, Kind, MemberId, Outage, Outcome, SecretKey, ShardId, TableTerms, Violation,
-};
+use ledgerline_client::{Charter, Kind, MemberId, Outage, Outcome, SecretKey, ShardId, Violation};
 
 use super::*;
-use crate::common::{BINARY, replica};
+use crate::common::{BINARY, patiently, replica};
 
 #[tokio::test]
 async fn a_broken_rule_is_denied_by_the_client_and_without_it_by_the_replicas() {
@@ -72,6 +70,61 @@ async fn a_key_is_found_taken_even_by_a_member_that_may_not_read_it() {
     write(&client, patient(), cast).await.unwrap();
     let again = write(&client, patient(), cast).await;
     assert_eq!(again.unwrap_err(), Error::AlreadyExists { key: "ballot/1".into() });
+}
+
+const DROP_BOX: &str = r#"
+[[tables]]
+pattern = "remittance/{to}/{id}"
+kind = "write-once"
+group = ["to"]
+read = ["{to}"]
+write = ["anyone"]
+"#;
+
+/// Each payment is large beside what is left, so most begin a new round of the account.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_is_free_is_never_called_taken() {
+    let cluster = TestCluster::start(&with_tables(1, DROP_BOX));
+    let (insurer, payee) = (cluster.client(0).await, cluster.client(3).await);
+    let offices = join_all([2; 8].map(|hospital| cluster.client(hospital))).await;
+    let mut called_taken = Vec::new();
+    for round in 0..10 {
+        let fund = |it: &Transaction| {
+            it.add("account/m0", -800);
+            it.add("account/m2", 800);
+        };
+        write(&insurer, patient(), fund).await.unwrap();
+        let remit = |(office, client): (usize, _)| async move {
+            let key = format!("remittance/m3/{round}-{office}");
+            let pay = |it: &Transaction| {
+                it.create(key.as_str(), "100");
+                it.add("account/m2", -100);
+                it.add("account/m3", 100);
+            };
+            write(client, patient(), pay).await
+        };
+        for result in join_all(offices.iter().enumerate().map(remit)).await {
+            if let Err(Error::AlreadyExists { key }) = result {
+                assert_eq!(patiently(|| payee.get(&key)).await, Ok(None));
+                called_taken.push(key);
+            }
+        }
+    }
+    assert!(called_taken.is_empty(), "of 80 keys that no one had written: {called_taken:?}");
+}
+
+#[tokio::test]
+async fn of_several_keys_that_it_may_not_read_a_member_is_told_which_is_taken() {
+    for tables in [DROP_BOX.to_owned(), DROP_BOX.replace("write-once", "record")] {
+        let cluster = TestCluster::start(&with_tables(2, &tables));
+        let client = cluster.client(0).await;
+        write(&client, patient(), |it| it.create("remittance/m3/2", "")).await.unwrap();
+        let three = |it: &Transaction| {
+            (1..=3).for_each(|number| it.create(format!("remittance/m3/{number}"), ""));
+        };
+        let taken = Error::AlreadyExists { key: "remittance/m3/2".into() };
+        assert_eq!(write(&client, patient(), three).await.unwrap_err(), taken);
+    }
 }
 
 #[tokio::test]
@@ -351,4 +404,40 @@ async fn a_remembered_record_cannot_keep_sending_a_transaction_to_a_shard_that_i
         Ok(())
     };
     run(&client, deliver).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_function_that_uses_up_its_time_does_not_blame_the_replicas() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    client.learn_charter(PATIENCE).await.unwrap();
+    for reads in [false, true] {
+        let slow = |transaction: Transaction| async move {
+            tokio::time::sleep(Duration::from_millis(3_100)).await;
+            if reads {
+                transaction.get("rec/r0/g/x").await?;
+            }
+            transaction.put("rec/r0/g/x", "late");
+            Ok::<_, Error>(())
+        };
+        assert_eq!(client.transact(slow).await.unwrap_err(), Outage::Late.into());
+    }
+}
+
+/// Three replicas can tell the balance, and cannot confirm it.
+#[tokio::test]
+#[ignore = "it times a call"]
+async fn a_debit_that_seems_to_overdraw_keeps_to_its_timeout() {
+    let cluster = start(1);
+    let client = cluster.client(2).await;
+    assert_eq!(client.counter("account/m2").await, Ok(0));
+    (0..3).for_each(|seat| cluster.pause(replica(0, seat)).unwrap());
+    let overdraw = |it: &Transaction| {
+        it.add("account/m2", -100);
+        it.add("account/m3", 100);
+    };
+    let (timeout, began) = (Duration::from_secs(2), Instant::now());
+    let result = write(&client, Options { timeout, ..patient() }, overdraw).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    assert!(began.elapsed() < timeout, "{:?}", began.elapsed());
 }

@@ -123,3 +123,35 @@ async fn a_key_that_comes_with_another_request_is_refused() {
     assert!(matches!(append(asking("two")).await, Some(Error::KeyReused { .. })));
     assert_eq!(client.get("rec/r0/g/1").await, Ok(Some("x".into())));
 }
+
+#[tokio::test]
+async fn a_repeat_whose_function_fails_is_not_called_another_request() {
+    #[derive(Debug)]
+    enum Failure {
+        Ledger(Error),
+        Own,
+    }
+    impl From<Error> for Failure {
+        fn from(error: Error) -> Failure {
+            Failure::Ledger(error)
+        }
+    }
+    let cluster = TestCluster::start(&Plan::default());
+    let client = cluster.client(0).await;
+    let pay = async |is_billing_system_up: bool| {
+        let work = |transaction: Transaction| async move {
+            let amount = is_billing_system_up.then_some(120).ok_or(Failure::Own)?;
+            transaction.add("acct/m0/main", -amount);
+            transaction.add("acct/m7/main", amount);
+            Ok::<_, Failure>(())
+        };
+        let options = Options { timeout: PATIENCE, ..Options::idempotent("invoice 17") };
+        client.transact_with(options, work).await.map(drop)
+    };
+    pay(true).await.unwrap();
+    match pay(false).await {
+        Err(Failure::Own | Failure::Ledger(Error::AlreadySaved { .. })) => {}
+        Err(Failure::Ledger(error)) => panic!("{error}"),
+        Ok(()) => panic!("it was saved twice"),
+    }
+}

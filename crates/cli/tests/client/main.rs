@@ -5,8 +5,11 @@ mod common;
 
 mod batches;
 mod errors;
+mod following;
 mod idempotency;
 mod isolation;
+mod listing;
+mod older_charter;
 mod operations;
 mod overload;
 mod reading;
@@ -14,7 +17,7 @@ mod sealed;
 
 use std::time::{Duration, Instant};
 
-use ledgerline_client::{Client, Error, Options, Saved, Transaction, Value};
+use ledgerline_client::{Client, Error, Options, Saved, TableTerms, Transaction, Value};
 use ledgerline_cluster::Plan;
 
 use crate::common::{PATIENCE, TestCluster};
@@ -22,6 +25,12 @@ use crate::common::{PATIENCE, TestCluster};
 /// Shard 0 holds region `r0`, and shard 1, if there is one, `r1`.
 fn start(shards: u16) -> TestCluster {
     TestCluster::start(&Plan::new(shards, 8))
+}
+
+fn with_tables(shards: u16, tables: &str) -> Plan {
+    let mut plan = Plan::new(shards, 8);
+    plan.tables.extend(TableTerms::from_toml(tables).unwrap());
+    plan
 }
 
 fn patient() -> Options {

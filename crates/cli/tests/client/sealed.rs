@@ -1,7 +1,7 @@
 //! What sealing gives a client: snapshots, receipts, and outcomes that outlive the votes.
 
-use ledgerline_client::{Entry, KeyRange, Outcome, Snapshot, Timestamp};
-use ledgerline_protocol::ShardProof;
+use ledgerline_client::{Entry, Expiry, KeyRange, Outcome, Snapshot, Timestamp};
+use ledgerline_protocol::{ShardProof, Timing};
 
 use super::*;
 
@@ -95,4 +95,18 @@ async fn anyone_can_learn_an_outcome_before_the_seal_and_after_it() {
     let key = "rec/r1/g/y".into();
     let Ok(Entry::Record { stamp, .. }) = other.entry(&key).await else { panic!() };
     assert_eq!(other.provenance(&key, stamp).await.unwrap().header, saved.header);
+}
+
+#[tokio::test]
+#[ignore = "it times a call"]
+async fn an_outcome_that_has_expired_is_called_so_within_the_timeout() {
+    let timing = Timing { epoch_ms: 100, retention_epochs: 16, ..Timing::default() };
+    let cluster = TestCluster::start(&Plan { timing, ..Plan::default() });
+    let client = cluster.client(0).await;
+    let header = put(&client, "rec/r0/g/x", "").await.expect_commit().proof.header.clone();
+    let epoch = cluster.charter().epoch_of(header.ts());
+    cluster.wait_for(&cluster.replicas(), |it| it.applied > epoch + 60).unwrap();
+    let began = Instant::now();
+    assert_eq!(client.outcome(&header).await, Err(Error::Expired(Expiry::Transaction)));
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
 }

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test file is its own crate, and uses only some of this")]
 
+pub mod changes;
 pub mod direct;
 pub mod examples;
 pub mod exchange;

@@ -10,6 +10,7 @@ mod errors;
 mod hostile;
 mod issuer;
 mod monitoring;
+mod older_charter;
 mod transactions;
 
 use std::fs::{self, File};

@@ -103,7 +103,8 @@ fn a_known_claim_identifier_is_refused_with_other_content() {
 
 #[test]
 fn an_unknown_outcome_is_learnt_later_and_an_outage_changes_nothing() {
-    let mut desk = Desk::new(&Plan::default());
+    // The other shard tells each command of the charter.
+    let mut desk = Desk::new(&Plan::new(2, 8));
     let lost = [replica(0, 0), replica(0, 1), replica(0, 2)];
 
     // Frozen replicas still accept connections, so the client cannot tell that it is in vain.

@@ -7,6 +7,7 @@ mod failures;
 mod interruptions;
 mod keeping;
 mod leaps;
+mod older_charter;
 mod reading;
 mod time;
 mod x12;

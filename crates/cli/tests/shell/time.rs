@@ -63,14 +63,34 @@ async fn seals_that_have_stopped_are_reported_with_their_age() {
     eventually("they have resumed", || desk.run("status").status.success());
 }
 
-#[test]
-fn a_member_whose_clock_is_off_is_served_and_told() {
-    let desk = Desk::with_liars();
+/// Makes `skew.so`, which moves the clock of a command that preloads it.
+fn compile_skew(desk: &Desk) {
     desk.write("skew.c", include_str!("skew.c"));
     let mut compile = Command::new("cc");
     compile.args(["-shared", "-fPIC", "-o", "skew.so", "skew.c"]).current_dir(&desk.folder);
     printed_by(&compile.output().unwrap());
+}
 
+#[test]
+fn a_member_whose_clock_is_ahead_is_served_by_four_replicas() {
+    let mut desk = Desk::new(&Plan::default());
+    compile_skew(&desk);
+    let put = |desk: &Desk, skew_ms: &str| {
+        let mut command = desk.command(&format!("put rec/r0/g/1 x{skew_ms} --timeout 10s"));
+        command.env("LD_PRELOAD", desk.file("skew.so")).env("SKEW_MS", skew_ms);
+        command.output().unwrap().status.code()
+    };
+    assert_eq!(put(&desk, "60000"), Some(0));
+    desk.cluster.kill_together(&[replica(0, 0), replica(0, 1)]).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    let codes = ["0", "60000", "-4000", "-3600000"].map(|skew_ms| put(&desk, skew_ms));
+    assert_eq!(codes, [Some(0); 4], "7 is an unknown outcome");
+}
+
+#[test]
+fn a_member_whose_clock_is_off_is_served_and_told() {
+    let desk = Desk::with_liars();
+    compile_skew(&desk);
     for skew_ms in [800, -5_000, 3_600_000, -3_600_000_i64] {
         let run = |words: &str| {
             let mut command = desk.command(words);

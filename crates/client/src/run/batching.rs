@@ -57,7 +57,7 @@ impl Run<'_> {
         if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write {
             self.taken.extend(rw_set.seen.get(key).map(|entry| (key.clone(), entry.clone())));
         }
-        self.look_up_assumptions(rw_set).await.map(drop)
+        self.check_assumptions(rw_set).await
     }
 
     /// Adds an attempt to the batch, and waits for the outcome. `None` if it is to go by itself.
@@ -186,7 +186,7 @@ async fn send(client: Client, mut ticket: Ticket) -> Ticket {
     let outcome = run.save_alone(&batch.rw_set).await;
     let mut ticket = run.tickets.pop().expect("it keeps its turn until it has the outcome");
     let mut blame = |setback: Setback| match (setback.source, &setback.error) {
-        (Source::Votes, Error::Conflict) | (_, Error::Denied(_)) => {
+        (Source::Votes, Error::Conflict) | (_, Error::Denied(_) | Error::AlreadyExists { .. }) => {
             let read = batch.rw_set.seen.get(ticket.key()).map(Entry::version);
             // If another client has changed the key, no call is at fault.
             let was_raced = read.is_some_and(|read| ticket.lost(read));

@@ -68,7 +68,7 @@ fn again() -> Setback {
 impl Run<'_> {
     /// The time at which an attempt wants its place, if it turns out to write nothing.
     fn time(&self) -> Timestamp {
-        self.client.clock_offset().to_theirs(self.began).max(self.checks.not_before)
+        self.client.clock().offset().to_theirs(self.began).max(self.checks.not_before)
     }
 
     /// The time as of which an attempt reads counters, unless it is expected to need a vote.

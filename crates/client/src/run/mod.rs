@@ -86,7 +86,7 @@ impl<'a> Run<'a> {
             stale: 0,
             uncovered: 0,
             taken: BTreeMap::new(),
-            delayed_by: Outage::TimedOut,
+            delayed_by: Outage::Late,
             tickets: Vec::new(),
             slots: None,
             batch_on: options.batch_on.clone(),
@@ -248,7 +248,8 @@ impl<'a> Run<'a> {
             return Err(error.clone().into());
         }
         let mut reads = rw_set.reads();
-        reads.seen.extend(self.idempotency.iter().map(|it| (it.record.clone(), Entry::Absent)));
+        let keyed = self.idempotency.iter().filter(|it| rw_set.writes.contains_key(&it.record));
+        reads.seen.extend(keyed.map(|it| (it.record.clone(), Entry::Absent)));
         Ok(reads)
     }
 

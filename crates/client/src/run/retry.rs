@@ -70,9 +70,24 @@ impl Deadlines {
 }
 
 impl Run<'_> {
+    /// Comes before the first attempt. It waits out an outage for as long as any attempt would.
+    pub async fn learn_charter(&mut self) -> Result<(), Error> {
+        if !self.client.has_learnt_charter() {
+            self.client.learn_charter_by(self.deadlines.sending_after_outage).await?;
+            if now().since(self.called_at) > QUORUM_AWAITED_FOR || now() >= self.deadlines.sending {
+                self.deadlines.sending = self.deadlines.sending_after_outage;
+            }
+        }
+        Ok(())
+    }
+
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
-        let Setback { error, reason, source } = setback;
+        let Setback { mut error, reason, source } = setback;
+        // What used up the time of a later attempt is the attempts before it.
+        if error == Outage::Late.into() && self.attempts > 1 {
+            error = self.delayed_by.into();
+        }
         let has_waited_for_key = self.slots.take().is_some_and(|it| it.has_waited_for_key());
         self.uncovered += u32::from(reason == Some(Reason::Uncovered));
         self.stale = match (source, reason) {
@@ -107,7 +122,7 @@ impl Run<'_> {
                 Duration::ZERO
             }
             // The time ran out in the middle of an attempt, because conflicts or waits for keys had used it up.
-            Error::Unavailable(Outage::TimedOut | Outage::Overloaded)
+            Error::Unavailable(Outage::TimedOut | Outage::Overloaded | Outage::Late)
                 if (self.conflicts > 0 || has_waited_for_key)
                     && !self.met_outage
                     && now() >= self.deadlines.sending =>
@@ -212,26 +227,11 @@ impl Run<'_> {
     ///
     /// That alone does not end the transaction: the key may have been chosen from a stale read, as
     /// the next of a series is. It ends if the next attempt, with its reads confirmed, wants it too.
-    async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
-        let unreadable = self.look_up_assumptions(rw_set).await?;
-        // A member may be allowed to create what it may not read. Then the key is taken if replicas
-        // keep finding a read stale, and nothing else that was read is.
-        match unreadable.filter(|_| self.stale >= 2 && self.taken.is_empty()) {
-            Some(key) if self.confirm(rw_set).await.is_ok() => Err(Error::AlreadyExists { key }),
-            _ => Ok(()),
-        }
-    }
-
-    /// Reads the keys that were assumed absent, and notes those that are taken. Returns the first
-    /// that it may not read, if there is no doubt about any other.
-    pub(super) async fn look_up_assumptions(
-        &mut self,
-        rw_set: &ReadWriteSet,
-    ) -> Result<Option<Key>, Error> {
+    /// A key that it may not read is left for the voters to name.
+    pub(super) async fn check_assumptions(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let keys = &rw_set.assumed_absent;
         let reading = self.reading();
         let reads = keys.iter().map(|key| self.client.read_entry(key.clone(), reading.clone()));
-        let (mut unreadable, mut all_known) = (None, true);
         for (key, entry) in keys.iter().zip(join_all(reads).await) {
             match entry {
                 Ok(Entry::Record { stamp, value })
@@ -247,13 +247,11 @@ impl Run<'_> {
                         false => Error::KeyReused { proof },
                     });
                 }
-                Ok(Entry::Absent) => {}
+                Ok(Entry::Absent) | Err(_) => {}
                 Ok(entry) => drop(self.taken.insert(key.clone(), entry)),
-                Err(Error::Denied(_)) => unreadable = unreadable.or(Some(key)),
-                Err(_) => all_known = false,
             }
         }
-        Ok(unreadable.filter(|_| all_known).cloned())
+        Ok(())
     }
 }
 

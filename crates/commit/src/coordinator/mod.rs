@@ -80,6 +80,18 @@ impl Participant {
     }
 }
 
+/// The reasons to believe, of those that one shard's replicas gave. A record that two hold may have been
+/// deleted, but four include an honest voter for any delete.
+fn believed(said: [Option<Reason>; REPLICAS]) -> impl Iterator<Item = Reason> {
+    let support = move |reason| said.iter().filter(|it| **it == Some(reason)).count();
+    vouched(said).map(move |reason| match reason {
+        Reason::Taken { is_write_once: false, .. } if support(reason) < OVERLAP => {
+            Reason::StaleRead
+        }
+        reason => reason,
+    })
+}
+
 /// What a replica has said without signing it.
 #[derive(Clone, Copy, Default)]
 struct Heard {
@@ -428,8 +440,7 @@ impl Coordinator {
             (None, Some(Refusal::Throttled)) => Some(Reason::Throttled),
             _ => heard.reason,
         };
-        let reasons =
-            self.participants.iter().flat_map(|participant| vouched(participant.seats.map(reason)));
+        let reasons = self.participants.iter().flat_map(|it| believed(it.seats.map(reason)));
         let refusal = |heard: Heard| {
             heard.refusal.filter(|_| {
                 heard.voted_at.is_none()

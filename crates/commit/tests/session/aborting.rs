@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Reason, Refusal, Violation};
+use ledgerline_protocol::{Reason, Refusal, ShardId, Violation};
 use ledgerline_samples::charter;
 
 use crate::script::*;
@@ -31,6 +31,21 @@ fn one_liar_in_each_shard_cannot_make_a_conflict_look_like_a_denial() {
     script.aborts(0, &FOUR, Reason::Overtaken);
     script.step();
     assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::Overtaken), refusal: None }]);
+}
+
+#[test]
+fn a_record_that_can_be_deleted_is_called_taken_only_on_the_word_of_four() {
+    for (is_write_once, sayers, is_believed) in
+        [(true, 2, true), (false, 3, false), (false, 4, true)]
+    {
+        let taken = Reason::Taken { shard: ShardId(0), item: 0, is_write_once };
+        let mut script = Script::author();
+        script.aborts(0, &FIVE[..sayers], taken);
+        script.aborts(0, &FIVE[sayers..], Reason::Overtaken);
+        script.step();
+        let [Done::Aborted { reason, .. }] = script.done[..] else { panic!("{:?}", script.done) };
+        assert_eq!(reason == Some(taken), is_believed, "{sayers}");
+    }
 }
 
 #[test]

@@ -4,6 +4,10 @@ use super::Charter;
 use crate::table::{Location, Origin, Segments, Table};
 use crate::{Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
 
+/// How much longer than a key a bound may be: a listing puts a place from one shard's index behind
+/// every other shard's number.
+const SHARD_DIGITS: usize = u16::MAX.ilog10() as usize;
+
 impl Charter {
     pub fn locate<'a>(&'a self, key: &'a Key) -> Result<Location<'a>, Violation> {
         self.locate_text(key.as_str())
@@ -32,7 +36,7 @@ impl Charter {
         let mut bounds = range.after.iter().chain(&range.through);
         let valid = location.segments.count() < location.table.segments()
             && !location.kind().is_counter()
-            && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES);
+            && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES + SHARD_DIGITS);
         valid.then_some(location).ok_or(Violation::BadRange)
     }
 

@@ -96,7 +96,7 @@ fn read_headers(
     conclude: impl FnOnce(Vec<Header>) -> Finding + Send + 'static,
 ) -> Result<(), Refusal> {
     if epoch > cx.ledger.applied() {
-        return Err(Refusal::NotReady);
+        return Err(Refusal::NotApplied);
     }
     if epoch < cx.ledger.metadata().oldest.max(Epoch(1)) {
         return Err(Refusal::NotKept);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::FAULTS;
-use ledgerline_protocol::{Address, Decision, Header, Part, Party, Phase, Reason, Refusal, Stamp};
+use ledgerline_protocol::{
+    Address, Decision, Header, Item, Kind, Part, Party, Phase, Reason, Refusal, Stamp, Version,
+};
 
 use super::Transactions;
 use super::entry::add_asker;
@@ -43,6 +45,20 @@ pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
         }
     }
     worst
+}
+
+/// Which record that a part creates is there already, of those that its author may not read.
+fn taken(cx: &Context, header: &Header, part: &Part) -> Option<Reason> {
+    let charter = cx.charter.at(header.ts());
+    let author = charter.in_good_standing(header.author())?;
+    let creates = |item: &Item| item.read == Some(Version::Absent) && item.write.is_some();
+    part.items.iter().zip(0..).filter(|(item, _)| creates(item)).find_map(|(item, place)| {
+        let location = charter.locate(&item.key).ok()?;
+        let is_hidden = !location.is_derived() && !location.may_look_up(author);
+        let is_write_once = location.kind() == Kind::WriteOnce;
+        (is_hidden && matches!(cx.ledger.version_for(item).0, Version::Written(_)))
+            .then_some(Reason::Taken { shard: cx.me.shard, item: place, is_write_once })
+    })
 }
 
 /// Whether to ask for a version that we lack, having last `awaited` another writer's. An abort vote
@@ -330,6 +346,14 @@ impl Transactions {
             Ruling::Behind(writer) if !may_await(cx, header, writer, awaited) => {
                 abort(Reason::StaleRead)
             }
+            // With no obstacle, no delete of the record is undecided here.
+            Ruling::Cast(ballot)
+                if ballot.vote() == Vote::Abort(Reason::StaleRead)
+                    && rivals.obstacle.is_none()
+                    && let Some(taken) = taken(cx, header, part) =>
+            {
+                abort(taken)
+            }
             Ruling::Cast(ballot)
                 if !matches!(ballot.vote(), Vote::Abort(_)) && !is_covered(cx, header, part) =>
             {
@@ -400,7 +424,10 @@ impl Transactions {
         }
         cx.policy.voted(header, &mut transaction.pending.tab, vote);
         // One that has only lost a race here often commits all the same.
-        let lost_race = matches!(vote, Vote::Abort(Reason::Overtaken | Reason::StaleRead));
+        let lost_race = matches!(
+            vote,
+            Vote::Abort(Reason::Overtaken | Reason::StaleRead | Reason::Taken { .. })
+        );
         match transaction.lock {
             Lock::Prepared => self.watch(cx, header.stamp()),
             Lock::None if !lost_race || transaction.charge.bytes > SPARE_PART_BYTES => {

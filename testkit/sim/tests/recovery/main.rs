@@ -11,6 +11,7 @@ mod fallback;
 mod hearsay;
 mod held_up;
 mod lone_witness;
+mod lookups;
 mod lost_disks;
 mod pages;
 mod quorums;

@@ -1,0 +1,70 @@
+//! Where a feed begins.
+
+use ledgerline_client::{Entry, KeyRange, Start, Write};
+use ledgerline_protocol::Draft;
+
+use super::*;
+use crate::common::changes::now;
+
+#[tokio::test]
+async fn a_feed_from_now_yields_what_is_saved_after_it_was_opened() {
+    let cluster = TestCluster::start(&Plan::default());
+    let (reader, writer) = (cluster.client(0).await, cluster.client(1).await);
+    writer.warm_up().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let mut feed = reader.feed("once/r0/g", Start::Now).await.unwrap();
+
+    // A hostile member picks its timestamp, and so does one whose clock is behind.
+    let mut draft = Draft::default();
+    draft.read("once/r0/g/backdated".into(), &Entry::Absent);
+    draft.writes.insert("once/r0/g/backdated".into(), Write::Put("".into()));
+    let ts = now() - Duration::from_millis(1_400);
+    let submission = draft.build(cluster.charter(), writer.member(), ts, [7; 32]).unwrap();
+    writer.submit(submission).await.unwrap();
+    write(&writer, patient(), |it| it.create("once/r0/g/last", "")).await.unwrap();
+
+    let first = feed.next().await.unwrap();
+    assert_eq!(first.key.as_str(), "once/r0/g/backdated");
+}
+
+#[tokio::test]
+async fn a_new_feed_and_then_a_snapshot_miss_nothing_between_them() {
+    let cluster = TestCluster::start(&Plan::default());
+    let client = cluster.client(0).await;
+    cluster.wait_until_sealed();
+    write(&client, patient(), |it| it.create("once/r0/g/before", "")).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(1_300)).await;
+
+    let mut feed = client.feed("once/r0/g", Start::Now).await.unwrap();
+    let snapshot = client.snapshot().await.unwrap();
+    let there = snapshot.scan(KeyRange::prefix("once/r0/g/"), 10).await.unwrap();
+    let mut known = Vec::from_iter(there.into_iter().map(|(key, _)| key.to_string()));
+    write(&client, patient(), |it| it.create("once/r0/g/last", "")).await.unwrap();
+    while known.last().is_none_or(|key| key != "once/r0/g/last") {
+        known.push(feed.next().await.unwrap().key.to_string());
+    }
+    assert!(known.contains(&"once/r0/g/before".to_owned()), "{known:?}");
+}
+
+#[tokio::test]
+async fn a_feed_since_a_snapshot_takes_up_exactly_where_that_ends() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let saved = put(&client, "rec/r0/g/1", "").await;
+    let covers_it = async || client.snapshot().await.ok().filter(|it| it.as_of() > saved.at);
+    let snapshot = until("it is sealed", covers_it).await;
+    put(&client, "rec/r0/g/2", "").await;
+    let mut feed = client.feed("rec/r0/g", Start::Since(snapshot.as_of())).await.unwrap();
+    assert_eq!(feed.next().await.unwrap().key.as_str(), "rec/r0/g/2");
+}
+
+/// The replicas have yet to seal it, as those that answer a second search for a seal may have.
+#[tokio::test]
+async fn a_feed_does_not_call_itself_caught_up_before_an_epoch_that_it_is_to_reach() {
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    let mut feed = client.feed("rec/r0/g", Start::Oldest).await.unwrap();
+    feed.reach(cluster.charter().epoch_of(put(&client, "rec/r0/g/1", "").await.at));
+    let change = until("it is answered", async || feed.try_next().await.ok()).await;
+    assert_eq!(change.unwrap().key.as_str(), "rec/r0/g/1");
+}

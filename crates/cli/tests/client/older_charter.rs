@@ -1,0 +1,164 @@
+//! A client that starts from a charter file which a later change has left behind.
+
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+
+use ledgerline_client::{Listing, Outage, Start};
+use ledgerline_protocol::{
+    Answer, Charter, Entry, Finding, MemberId, Message, Reply, Request, SecretKey, Timestamp,
+};
+use ledgerline_transport::{Endpoint, Event};
+
+use super::*;
+use crate::common::changes::{add_findings, amend};
+use crate::common::{eventually, ledgerline, patiently, replica};
+
+/// Whoever holds a replica's key and its address, and says what it likes to clients.
+struct Impostor(Arc<AtomicBool>, Option<JoinHandle<()>>);
+
+impl Impostor {
+    fn start(
+        charter: &Arc<Charter>,
+        key: &SecretKey,
+        address: &str,
+        reply: impl Fn(Request) -> Option<Reply> + Send + 'static,
+    ) -> Impostor {
+        let mut endpoint = Endpoint::new(charter.clone(), key).unwrap();
+        endpoint.listen(address).unwrap();
+        let is_over = Arc::new(AtomicBool::new(false));
+        let stop = is_over.clone();
+        let serve = move || {
+            let mut events = Vec::new();
+            while !stop.load(Ordering::Relaxed) {
+                endpoint.poll(Some(Duration::from_millis(10)), &mut events).unwrap();
+                for event in events.drain(..) {
+                    if let Event::Message(from, Message::Request(request)) = event
+                        && let Some(reply) = reply(request)
+                    {
+                        endpoint.send(from, &Message::Reply(reply));
+                    }
+                }
+                endpoint.flush();
+            }
+        };
+        Impostor(is_over, Some(std::thread::spawn(serve)))
+    }
+}
+
+impl Drop for Impostor {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+        let _ = self.1.take().map(JoinHandle::join);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_the_founding_charter_is_not_denied_what_a_later_one_allows() {
+    let cluster = TestCluster::start(&Plan::default());
+    let chain = amend(&cluster, add_findings).await;
+    let informed = Client::connect(chain, cluster.member_key(MemberId(1))).await.unwrap();
+    write(&informed, patient(), |it| it.put("finding/1", "value")).await.unwrap();
+
+    // As after a restart of an application, or at each command of the shell.
+    let restarted = cluster.client(0).await;
+    let mut answers = Vec::new();
+    for _ in 0..3 {
+        answers.push(patiently(|| restarted.get("finding/1")).await);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let charter = cluster.charter_path().display().to_string();
+    let shell = ledgerline(["get", "finding/1", "--charter", &charter]);
+    let shell =
+        (shell.status.code(), String::from_utf8_lossy(&shell.stderr).lines().take(1).collect());
+    assert_eq!((answers, shell), (vec![Ok(Some("value".into())); 3], (Some(0), String::new())));
+}
+
+/// At no time has the shard more than one faulty replica.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value() {
+    const KEY: &str = "rec/r0/g/amount";
+    let mut cluster = TestCluster::start(&Plan::default());
+    let founding = cluster.charter().clone();
+    let saved = write(&cluster.client(0).await, patient(), |it| it.put(KEY, "true")).await.unwrap();
+    let stamp = saved.expect_commit().proof.header.stamp();
+
+    // The consortium replaces a bad replica, with a new key at a new address.
+    let (replaced, liar, new_key) = (replica(0, 0), replica(0, 1), SecretKey::from_seed([1; 32]));
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let chain = amend(&cluster, |terms| {
+        let seat = &mut terms.shards[0].replicas[0];
+        seat.rekey(&new_key);
+        seat.address = address.clone();
+    })
+    .await;
+    eventually("the retired replica stops", || cluster.pid(replaced).is_none());
+    cluster.reseat(replaced, &new_key).unwrap();
+    cluster.follow(chain);
+    cluster.wait_until_sealed();
+
+    // Later on another one goes bad, and the old operator starts its machine again.
+    cluster.kill(liar).unwrap();
+    let forge = move |request| match request {
+        Request::Read { tag, .. } => {
+            let answer = Answer::Entry(Entry::Record { stamp, value: "forged".into() });
+            Some(Reply::Answer { tag, digest: answer.digest(), answer: Some(answer), quiet: None })
+        }
+        Request::Check { tag, round, .. } => {
+            let (finding, newest) = (Finding::Clear, Timestamp::default());
+            Some(Reply::Checked { tag, round, finding, newest, counters: Vec::new() })
+        }
+        _ => None,
+    };
+    let _impostors = [replaced, liar].map(|it| {
+        Impostor::start(&founding, cluster.replica_key(it), &founding.replica(it).address, forge)
+    });
+
+    // The member's file is the founding charter, as the guide leaves it.
+    let charter = cluster.charter_path().display().to_string();
+    let mut printed = BTreeMap::<String, usize>::new();
+    for _ in 0..150 {
+        let output = ledgerline(["get", KEY, "--charter", &charter]);
+        *printed.entry(String::from_utf8(output.stdout).unwrap().trim().into()).or_default() += 1;
+    }
+    assert!(!printed.contains_key("forged") && printed.contains_key("true"), "{printed:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn whatever_a_client_does_first_it_does_by_the_newest_charter() {
+    let cluster = start(1);
+    amend(&cluster, add_findings).await;
+    put(&cluster.client(0).await, "finding/1", "value").await;
+    cluster.wait_until_sealed();
+    let epoch = cluster.health(replica(0, 0)).unwrap().applied;
+
+    let (cluster, value) = (&cluster, Ok(Some("value".into())));
+    let snapshot = async || cluster.client(0).await.snapshot_at(epoch);
+    assert_eq!(patiently(|| async { snapshot().await.get("finding/1").await }).await, value);
+    let changes = || async { snapshot().await.changes_after("finding", epoch - 10, 9).await };
+    assert_eq!(patiently(changes).await.unwrap().unwrap().len(), 1);
+    let feed = || async { cluster.client(0).await.feed("finding", Start::Oldest).await };
+    assert_eq!(patiently(feed).await.unwrap().next().await.unwrap().key.as_str(), "finding/1");
+    let read = |transaction: Transaction| async move { transaction.get("finding/1").await };
+    let drafted = patiently(|| async { cluster.client(0).await.draft(read).await }).await;
+    assert_eq!(drafted.map(|(value, _)| value), value);
+}
+
+#[tokio::test]
+async fn without_any_quorum_a_client_does_not_fall_back_on_its_file() {
+    let mut cluster = start(1);
+    cluster.kill_together(&[0, 1, 2].map(|seat| replica(0, seat))).unwrap();
+    let (client, listing) = (cluster.client(0).await, Listing::new("finding.by_id", ["1"]));
+    let snapshot = client.snapshot_at(ledgerline_client::Epoch(1));
+    let errors = tokio::join!(
+        async { client.get("rec/r0/g/x").await.err() },
+        async { client.get("finding/1").await.err() },
+        async { client.feed("finding", Start::Now).await.err() },
+        async { snapshot.list(&listing, 1).await.err() },
+    );
+    assert_eq!(<[_; 4]>::from(errors), [(); 4].map(|()| Some(Outage::TimedOut.into())));
+    let status = client.status(Duration::from_secs(5)).await;
+    assert_eq!(status.replicas().filter(|it| it.health.is_some()).count(), 3);
+}

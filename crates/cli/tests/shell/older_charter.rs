@@ -1,0 +1,103 @@
+//! The shell, given a charter file that a later change has left behind.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::sync::Arc;
+
+use ledgerline_client::{Client, Transaction};
+use ledgerline_cluster::Plan;
+use ledgerline_protocol::{
+    Charter, Contradiction, Decision, Kind, MemberId, MemberTerms, SecretKey, ShardId, Signer,
+    Stamp, Statement, TableTerms, Terms,
+};
+
+use crate::common::changes::{self, now};
+use crate::common::direct::Direct;
+use crate::common::{BINARY, TestCluster, eventually, patiently, replica};
+
+/// Returns once it governs, with a file that holds it.
+async fn amend(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> (Arc<Charter>, PathBuf) {
+    let (chain, path) = (changes::amend(cluster, edit).await, cluster.dir().join("newest.toml"));
+    fs::write(&path, chain.to_toml()).unwrap();
+    (chain, path)
+}
+
+fn run(cluster: &TestCluster, charter: &Path, words: &str) -> Output {
+    let mut command = Command::new(BINARY);
+    command.args(words.split(' ')).arg("--charter").arg(charter);
+    command.arg("--key").arg(cluster.member_key_path(MemberId(0))).output().unwrap()
+}
+
+fn said(output: &Output) -> String {
+    String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_names_a_newcomers_stranded_transaction_and_does_not_crash() {
+    let cluster = TestCluster::start(&Plan::new(2, 8));
+    let key = SecretKey::from_seed([1; 32]);
+    let (chain, newest) = amend(&cluster, |terms| {
+        let (name, role) = ("newcomer".into(), "hospital".into());
+        terms.members.push(MemberTerms { name, role, key: key.public() });
+    })
+    .await;
+    let newcomer = Client::connect(chain, &key).await.unwrap();
+    patiently(|| newcomer.warm_up()).await.unwrap();
+    ShardId(1).replicas().for_each(|replica| cluster.pause(replica).unwrap());
+    let both = |transaction: Transaction| async move {
+        transaction.put("rec/r0/g/1", "x");
+        transaction.put("rec/r1/g/1", "x");
+        Ok::<_, ledgerline_client::Error>(())
+    };
+    newcomer.transact(both).await.unwrap_err();
+    eventually("status names it, given the newest file", || {
+        said(&run(&cluster, &newest, "status")).contains("by newcomer")
+    });
+
+    let output = run(&cluster, &cluster.charter_path(), "status");
+    assert_eq!(output.status.code(), Some(6), "{}", said(&output));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_does_not_blame_a_seats_former_operator() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let (seat, key) = (replica(0, 5), SecretKey::from_seed([1; 32]));
+    let (chain, newest) = amend(&cluster, |terms| {
+        terms.shards[0].replicas[5].rekey(&key);
+        terms.shards[0].replicas[5].operator = "m7".into();
+    })
+    .await;
+    eventually("m5's replica stops", || cluster.pid(seat).is_none());
+    cluster.reseat(seat, &key).unwrap();
+    eventually("m7's serves", || said(&run(&cluster, &newest, "status")).contains("6 of 6"));
+
+    let signer = Signer::new(chain.consortium(), seat, &key);
+    let stamp = Stamp { ts: now(), ..Stamp::default() };
+    let vote = |decision| signer.sign_one(Statement::Vote { stamp, decision });
+    let lie = Contradiction::between(seat.shard, &vote(Decision::Commit), &vote(Decision::Abort));
+    let witness = replica(0, 0);
+    Direct::connect_to(&cluster, 1, |it| it == witness).accuse(witness, &lie.unwrap());
+    assert!(said(&run(&cluster, &newest, "status")).contains("run by m7, signed both"));
+
+    let with_older = said(&run(&cluster, &cluster.charter_path(), "status"));
+    assert!(with_older.contains("run by m7, signed both"), "{with_older}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_the_charter_in_force_allows_is_not_denied() {
+    let cluster = TestCluster::start(&Plan::default());
+    let (_, newest) = amend(&cluster, |terms| {
+        let table = TableTerms::new("finding/{id}", Kind::Record, &["id"]);
+        terms.tables.push(table.read_by(&["anyone"]).written_by(&["anyone"]));
+        let (name, role) = ("ginkgo".into(), "hospital".into());
+        terms.members.push(MemberTerms { name, role, key: SecretKey::from_seed([1; 32]).public() });
+    })
+    .await;
+    let commands = ["put finding/1 x", "get finding/1", "claim contract ginkgo 73721=1200"];
+    assert!(commands.iter().all(|words| run(&cluster, &newest, words).status.success()));
+
+    let outputs = commands.map(|words| run(&cluster, &cluster.charter_path(), words));
+    let firsts = outputs.each_ref().map(|it| said(it).lines().next().map(String::from));
+    assert!(outputs.iter().all(|it| it.status.success()), "{firsts:?}");
+}

@@ -1,0 +1,19 @@
+# 04. A client believed a replica that had been replaced
+
+**How it showed.** A replica was replaced, and its old operator answered at the old address. A later liar agreed with it, and
+`ledgerline get` printed a forged value 19 times in 150.
+
+**Cause.** A client went by its file until a replica happened to tell it of a longer chain. Two keys that the file names make
+a value believed, and one of them was retired.
+
+**Fix.** Every call first awaits `Client::learn_charter`, within its own deadline. That asks all shards, takes the first
+quorum to answer, fetches the links that two replicas claim, and asks again if the chain grew. With no quorum anywhere the
+call is unavailable, and `outcome` is unknown. A client that has asked no shard for 5 minutes may have lost its connections,
+so it does this again. See [following the chain](../../docs/protocol/charter.md#following-the-chain).
+
+**Test.** `a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value`, and
+`without_any_quorum_a_client_does_not_fall_back_on_its_file`.
+
+**Cost.** A first call takes one more round trip, and dials every replica where it dialled one shard. It waits 250 ms more if
+the shard has two replicas out, or a liar claims a link. While no shard has a quorum, a new client cannot even read a
+snapshot, and `watch` does not start. Opening a Python feed can then block for 5 s, where it was 1 s.
