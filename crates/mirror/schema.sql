@@ -68,7 +68,10 @@ CREATE TABLE links (
     claim             TEXT NOT NULL,
     insurer           TEXT NOT NULL,
     secondary         TEXT NOT NULL,
-    balance_cents     BIGINT NOT NULL
+    balance_cents     BIGINT NOT NULL,
+    -- The patient in `claim` is as the first insurer knows them. These two are null if its software left them out.
+    plan              TEXT,                  -- the SHA-256, in hex, of the key of the patient's coverage with the secondary
+    first_claim       TEXT                   -- before any correction. Of the links that share it, only the last stands
 );
 
 -- Records that are not in Harbor's format. Harbor's rules let none in, but a consortium can change its rules.

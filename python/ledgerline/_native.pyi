@@ -97,7 +97,7 @@ class Operation(Generic[_T]):
     """Something for `Client.save` or `Transaction.run` to do."""
 
     @property
-    def request(self) -> bytes | None:
+    def request(self) -> bytes:
         """What an idempotency key stands for. `None` if it reads nothing, and so needs none."""
 
     @property

@@ -16,7 +16,7 @@ type Running = BoxFuture<'static, Result<Reply, Failure>>;
 #[pyclass(module = "ledgerline.harbor", frozen, generic)]
 pub struct Operation {
     run: Box<dyn Fn(Transaction) -> Running + Send + Sync>,
-    request: Option<Vec<u8>>,
+    request: Vec<u8>,
     #[pyo3(get)]
     batch_on: Option<String>,
 }
@@ -24,8 +24,8 @@ pub struct Operation {
 #[pymethods]
 impl Operation {
     #[getter]
-    fn request(&self) -> Option<&[u8]> {
-        self.request.as_deref()
+    fn request(&self) -> &[u8] {
+        &self.request
     }
 }
 
@@ -35,20 +35,12 @@ impl Operation {
         O: rust::Operation + Clone + Send + 'static,
     {
         let batch_on = operation.batch_on().map(|key| key.to_string());
-        let request = Some(operation.request());
+        let request = operation.request();
         let run = Box::new(move |transaction| {
             let operation = operation.clone();
             async move { Ok(reply(operation.run(&transaction).await?)) }.boxed()
         });
         Operation { run, request, batch_on }
-    }
-
-    fn writing(write: impl Fn(&Transaction) + Send + Sync + 'static) -> Operation {
-        let run = Box::new(move |transaction| {
-            write(&transaction);
-            async { Ok(Reply::of(None::<bool>)) }.boxed()
-        });
-        Operation { run, request: None, batch_on: None }
     }
 
     pub fn run(&self, transaction: Transaction) -> Running {
@@ -220,11 +212,11 @@ pub fn enrol(
     coinsurance_percent: u8,
     active: bool,
 ) -> Operation {
-    let id = CoverageId { region, patient, payer };
+    let plan = CoverageId { region, patient, payer };
     let coverage = rust::Coverage { active, details: Vec::new() };
-    let terms =
+    let deductible =
         rust::Deductible { remaining: deductible, coinsurance_percent, details: Vec::new() };
-    Operation::writing(move |transaction| rust::enrol(transaction, &id, &coverage, &terms))
+    Operation::new(rust::Enrol { plan, coverage, deductible }, |()| Reply::of(None::<bool>))
 }
 
 #[pyfunction]

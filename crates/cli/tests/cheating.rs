@@ -97,7 +97,7 @@ async fn paid_means_paid() {
         send(cheat, payer, provider, moved);
     };
     denied(insurer, NO_TRANSFER, |cheat| pay_both(cheat, OWED)).await;
-    let link = Link { balance: 2_000, fee: 150, note: Vec::new() }.to_value();
+    let link = Link { balance: 2_000, fee: 150, referral: None, note: Vec::new() }.to_value();
     denied(insurer, NO_TRANSFER, |cheat| cheat.create(claim.link_key("m1"), link.clone())).await;
     assert_eq!(exchange.balances().await, [0, 0, 0]);
 

@@ -10,8 +10,8 @@ use common::{TestCluster, patiently};
 use ledgerline_client::{Client, Error as LedgerError, Saved, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
-    Claim, ClaimId, Coordinate, CoverageId, Error, Line, Link, Operation, Record, Ruling, Stage,
-    Status, Submit, account_key,
+    Claim, ClaimId, Coordinate, CoverageId, Error, Line, Link, Operation, Record, Referral, Ruling,
+    Stage, Status, Submit, account_key,
 };
 use ledgerline_protocol::{Key, KeyRange, Refusal, Target, Value, Version, Violation};
 
@@ -96,7 +96,11 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     assert_eq!(stage(&exchange, &claim).await, Some(Stage::Submitted));
 
     let adjudicated = save(insurer, adjudicate(&claim)).await.unwrap();
-    assert_touches(&adjudicated, "claim deductible offer status", "deductible response status");
+    assert_touches(
+        &adjudicated,
+        "claim coverage deductible offer status",
+        "deductible response status",
+    );
     assert_eq!(
         adjudicated.value,
         Ruling::Approved { insurer_owes: 4_000, patient_owes: 6_000, adjustment: 0 }
@@ -111,12 +115,13 @@ async fn a_claim_is_submitted_adjudicated_paid_and_passed_to_another_region() {
     let payer = other_insurer.name().to_owned();
     let secondary = CoverageId { region: "r1".into(), payer, ..claim.coverage() };
     exchange.cover(&secondary, true, 0).await;
+    let referral = Some(Referral { plan: secondary.digest(), first: claim.id });
     let coordinate = Coordinate { claim: claim.clone(), secondary, note: Vec::new() };
     let coordinated = save(insurer, coordinate.clone()).await.unwrap();
-    assert_touches(&coordinated, "coverage response", "account account link");
+    assert_touches(&coordinated, "claim coverage response", "account account link");
     assert_eq!(coordinated.expect_commit().proof.header.shards().len(), 2);
     let link = read(other_insurer, claim.link_key(other_insurer.name())).await;
-    assert_eq!(link, Some(Link { balance: 6_000, fee: 150, note: Vec::new() }));
+    assert_eq!(link, Some(Link { balance: 6_000, fee: 150, referral, note: Vec::new() }));
     let again = save(insurer, coordinate).await;
     assert!(matches!(again, Err(Error::Ledger(LedgerError::AlreadyExists { .. }))), "{again:?}");
     assert_eq!(exchange.balances().await, [-4_150, 150, 4_000]);

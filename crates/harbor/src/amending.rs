@@ -7,10 +7,12 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
+use crate::enrolment::Plan;
 use crate::operations::{expect, find, require, transfer};
+use crate::story::first_version;
 use crate::{
-    Cents, Claim, ClaimId, Deductible, Error, Operation, Payment, REVISIONS, Record, Refunded,
-    Response, Stage, Status, Submit, Voided,
+    Cents, Claim, ClaimId, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
+    Status, Submit, Voided,
 };
 
 /// The hospital withdraws a claim for good. It gives back what it still holds of any payment, and
@@ -82,7 +84,9 @@ async fn withdraw(
     if status.ok_or(Error::Missing(Claim::NAME))?.stage.is_void() {
         return Err(Error::Voided);
     }
-    let returned = payment.map_or(0, |it| it.amount) - refunded.map_or(0, |it| it.total);
+    // An attempt that is going to be run again may see a refund, and not its payment.
+    let refunded = refunded.map_or(0, |it| it.total);
+    let returned = payment.map_or(0, |it| it.amount).saturating_sub(refunded);
     let (void, stage) = (Voided { returned, replaced_by, note: note.to_vec() }, Stage::Voided);
     transaction.create(id.void_key(), void.to_value());
     transaction.put(id.status_key(), Status { stage, note: Vec::new() }.to_value());
@@ -90,7 +94,8 @@ async fn withdraw(
     Ok(returned)
 }
 
-/// The insurer closes a voided claim. What it took of the deductible is restored, and returned.
+/// The insurer closes a voided claim. What it took of the deductible is returned, and restored to the
+/// enrolment that it was taken from.
 ///
 /// Adjudicating a correction does this for the claims that it replaces.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -108,16 +113,17 @@ impl Operation for Reverse {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Cents, Error> {
-        let (id, key) = (&self.claim, self.claim.coverage().deductible_key());
-        let (status, deductible) = try_join!(
+        let (id, coverage) = (&self.claim, self.claim.coverage());
+        let (status, plan) = try_join!(
             require::<Status>(transaction, id.status_key()),
-            find::<Deductible>(transaction, key.clone()),
+            Plan::read(transaction, &coverage),
         )?;
         expect(&status, Stage::Voided)?;
         let restored = reverse_from(transaction, id.clone()).await?;
-        if let Some(mut deductible) = deductible.filter(|_| restored > 0) {
-            deductible.restore(restored);
-            transaction.put(key, deductible.to_value());
+        if let Some(mut plan) = plan.filter(|_| restored > 0) {
+            let (_, first) = first_version(transaction, id).await?;
+            plan.deductible_at(first.at).restore(restored);
+            plan.save(transaction);
         }
         Ok(restored)
     }

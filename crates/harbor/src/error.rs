@@ -12,6 +12,8 @@ pub enum Error {
     Missing(&'static str),
     #[error("whoever wrote the {0} did not follow its format")]
     Malformed(&'static str),
+    #[error("not priced, since its document did not follow its format: {0}")]
+    Document(String),
     #[error("the patient's coverage has lapsed")]
     NotCovered,
     #[error("the contract has no fee for procedure {0}")]

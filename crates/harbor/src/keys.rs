@@ -2,6 +2,7 @@
 
 use borsh::BorshSerialize;
 use ledgerline_client::Key;
+use sha2::{Digest, Sha256};
 
 use crate::OfferNumber;
 
@@ -20,6 +21,11 @@ impl CoverageId {
 
     pub fn deductible_key(&self) -> Key {
         self.key("deductible")
+    }
+
+    /// The SHA-256 of its coverage's key, in hex. It names the plan outside its region.
+    pub fn digest(&self) -> String {
+        hex::encode(Sha256::digest(self.coverage_key().as_str()))
     }
 
     fn key(&self, table: &str) -> Key {

@@ -1,6 +1,6 @@
 //! The claims exchange, as an application of the public client.
 //!
-//! An insurer [`enrol`]s patients and [`Offer`]s fees, which a hospital may [`Accept`]. A hospital
+//! An insurer [`Enrol`]s patients and [`Offer`]s fees, which a hospital may [`Accept`]. A hospital
 //! [`Submit`]s a claim; the insurer [`Adjudicate`]s it, [`Pay`]s it, and may [`Coordinate`] with the
 //! patient's other plan; the hospital may [`Refund`], [`Correct`] or [`Void`] it, and the insurer then
 //! [`Reverse`]s it. Either can read its [`Story`]. This code is a convenience: what members
@@ -11,6 +11,7 @@ mod bill;
 mod contracts;
 mod delivery;
 mod directory;
+mod document;
 mod enrolment;
 mod error;
 pub mod fhir;
@@ -32,7 +33,7 @@ pub use bill::{Bill, Billed, Effect};
 pub use contracts::{Accept, Offer};
 pub use delivery::Delivery;
 pub use directory::{Directory, Patient};
-pub use enrolment::enrol;
+pub use enrolment::Enrol;
 pub use error::Error;
 pub use inbox::{Arrival, Inbox};
 pub use keys::{ClaimId, ContractId, CoverageId, account_key};
@@ -45,7 +46,7 @@ pub use operations::{Adjudicate, Coordinate, Operation, Pay, Refund, Submit, pri
 pub use pricing::CROSSOVER_FEE;
 pub use records::{
     Cents, Claim, Contract, Coverage, Deductible, FeeSchedule, Link, OfferNumber, Payment,
-    REVISIONS, Record, Refunded, Response, Ruling, Stage, Status, Voided,
+    REVISIONS, Record, Referral, Refunded, Response, Ruling, Stage, Status, Voided,
 };
 pub use story::{Dated, Inquire, Source, Story, StoryForm, Version};
 pub use tables::{HOSPITAL, INSURER, keep_contracts_everywhere, tables};

@@ -16,7 +16,7 @@ pub type Procedure = String;
 pub const LINES: usize = 450;
 
 const CODE_BYTES: usize = 16;
-const MODIFIERS: usize = 4;
+pub(crate) const MODIFIERS: usize = 4;
 
 /// Whether it can be a procedure or a modifier.
 pub fn is_code(text: &str) -> bool {

@@ -2,7 +2,7 @@
 
 use ledgerline_client::{Client, Listing};
 
-use crate::{INSURER, Stage};
+use crate::{ContractId, INSURER, Stage};
 
 /// Asks for the claims at `stage` to which the client's member is a party, in the order in which they
 /// reached it. Those that are paid are its payments.
@@ -24,6 +24,16 @@ pub fn refunds(client: &Client) -> Listing {
 pub fn links(client: &Client) -> Vec<Listing> {
     let indexes = ["link.by_payer", "link.by_secondary"].into_iter().filter(|_| is_insurer(client));
     indexes.map(|index| Listing::new(index, [client.name()])).collect()
+}
+
+/// Each contract that the client's member could be a party to.
+pub(crate) fn contracts(client: &Client) -> Vec<ContractId> {
+    let (charter, me) = (client.charter(), client.name());
+    let with = |other: &str| {
+        let (payer, provider) = if is_insurer(client) { (me, other) } else { (other, me) };
+        ContractId { payer: payer.into(), provider: provider.into() }
+    };
+    charter.terms().members.iter().map(|member| with(&member.name)).collect()
 }
 
 fn is_insurer(client: &Client) -> bool {

@@ -6,13 +6,19 @@ use futures::try_join;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::amending::reverse_from;
+use crate::document;
+use crate::enrolment::Plan;
+use crate::pricing::Unpaid;
+use crate::story::first_version;
 use crate::{
-    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Deductible, Denial,
-    Error, FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record,
+    CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Dated, Denial, Error,
+    FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record, Referral,
     Refunded, Response, Ruling, Stage, Status, Voided, account_key,
 };
 
-/// The standard reason codes for a patient who is not enrolled, and a service that is not covered.
+/// The standard reason codes for a plan that has ended, a patient who is not enrolled, and a service
+/// that is not covered.
+const PLAN_ENDED: &str = "27";
 const NOT_INSURED: &str = "31";
 const NOT_COVERED: &str = "96";
 
@@ -126,6 +132,46 @@ impl Adjudicate {
         let find = |line| self.denials.iter().find(|it| it.line.map(usize::from) == line);
         find(Some(line)).or(find(None)).map(|denial| denial.reason.clone())
     }
+
+    /// The hospital may have skipped its checks, so only the insurer's own records count.
+    fn rule(
+        &self,
+        (claim, first): (&Claim, &Dated<Claim>),
+        schedule: &FeeSchedule,
+        mut plan: Option<&mut Plan>,
+    ) -> Result<Vec<LineRuling>, Error> {
+        // To deny a claim takes no belief in its document.
+        let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
+        let remainder = if is_denied { None } else { document::check(claim)? };
+        let mut unpaid = Unpaid::new(claim, remainder);
+        let denied = |code| LineRuling::denied(Reason::new(Group::Contractual, code));
+        let rule = |(place, line): (usize, &Line)| match (
+            self.denial_of(place + 1),
+            &mut plan,
+            schedule.allowed(line),
+        ) {
+            (Some(reason), ..) => LineRuling::denied(reason),
+            (_, None, _) => denied(NOT_INSURED),
+            (_, Some(plan), _) if is_after_the_end(line, first, plan) => denied(PLAN_ENDED),
+            (_, _, None) => denied(NOT_COVERED),
+            (_, Some(plan), Some(allowed)) => {
+                let owed = unpaid.take(place, allowed);
+                LineRuling {
+                    adjustment: allowed - owed,
+                    ..plan.deductible_at(first.at).share(owed)
+                }
+            }
+        };
+        Ok(claim.lines.iter().enumerate().map(rule).collect())
+    }
+}
+
+/// A claim from before the end of a plan is still owed, and so is its correction, but not for a
+/// later day than the first version had.
+fn is_after_the_end(line: &Line, first: &Dated<Claim>, plan: &Plan) -> bool {
+    let is_later = || first.record.lines.iter().all(|it| it.date < line.date);
+    let is_added = line.date.as_deref().is_some_and(|day| plan.had_ended_on(day)) && is_later();
+    plan.had_ended_at(first.at) || is_added
 }
 
 impl Operation for Adjudicate {
@@ -139,50 +185,28 @@ impl Operation for Adjudicate {
     }
 
     async fn run(&self, transaction: &Transaction) -> Result<Ruling, Error> {
-        let id = &self.claim;
-        let deductible_key = id.coverage().deductible_key();
-        let ((claim, schedule), status, mut deductible) = try_join!(
+        let (id, coverage) = (&self.claim, self.claim.coverage());
+        let ((claim, schedule), status, mut plan) = try_join!(
             price(transaction, id),
             require::<Status>(transaction, id.status_key()),
-            find::<Deductible>(transaction, deductible_key.clone()),
+            Plan::read(transaction, &coverage),
         )?;
         expect(&status, Stage::Submitted)?;
         let mut named = self.denials.iter().filter_map(|denial| denial.line);
         if let Some(line) = named.find(|line| !(1..=claim.lines.len()).contains(&(*line).into())) {
             return Err(Error::NoLine(line));
         }
+        let (_, first) = first_version(transaction, id).await?;
         if let Some(earlier) = claim.replaces {
             let taken = reverse_from(transaction, id.numbered(earlier)).await?;
-            deductible.iter_mut().for_each(|deductible| deductible.restore(taken));
+            plan.iter_mut().for_each(|plan| plan.deductible_at(first.at).restore(taken));
         }
 
-        // With what other plans have paid, the insurer and the patient never owe more than was billed.
-        let billed = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
-        let mut unpaid = billed.saturating_sub(crate::x12::paid_by_others(&claim.document));
-
-        // The hospital may have skipped its checks, so only the insurer's own records count: a
-        // patient who was never enrolled has no deductible.
-        let rule = |(line, number)| match (
-            self.denial_of(number),
-            &mut deductible,
-            schedule.allowed(line),
-        ) {
-            (Some(reason), ..) => LineRuling::denied(reason),
-            (_, None, _) => LineRuling::denied(Reason::new(Group::Contractual, NOT_INSURED)),
-            (_, _, None) => LineRuling::denied(Reason::new(Group::Contractual, NOT_COVERED)),
-            (_, Some(deductible), Some(allowed)) => {
-                let owed = allowed.min(unpaid);
-                unpaid -= owed;
-                LineRuling { adjustment: allowed - owed, ..deductible.share(owed) }
-            }
-        };
-        let lines = claim.lines.iter().zip(1..).map(rule).collect();
+        let lines = self.rule((&claim, &first), &schedule, plan.as_mut())?;
         let response = Response { lines, document: self.document.clone() };
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };
-        if let Some(deductible) = deductible {
-            transaction.put(deductible_key, deductible.to_value());
-        }
+        plan.inspect(|plan| plan.save(transaction));
         transaction.create(id.response_key(), response.to_value());
         transaction.put(id.status_key(), Status { stage, note: self.note.clone() }.to_value());
         Ok(ruling)
@@ -282,10 +306,11 @@ impl Operation for Coordinate {
             return Err(Error::SameInsurer);
         }
         // Not the status, which a payment would change under it.
-        let (response, void, coverage) = try_join!(
+        let (response, void, coverage, (first, _)) = try_join!(
             require::<Response>(transaction, id.response_key()),
             find::<Voided>(transaction, id.void_key()),
             require::<Coverage>(transaction, secondary.coverage_key()),
+            first_version(transaction, id),
         )?;
         if void.is_some() {
             return Err(Error::Voided);
@@ -297,7 +322,8 @@ impl Operation for Coordinate {
             return Err(Error::NotCovered);
         }
 
-        let link = Link { balance, fee: CROSSOVER_FEE, note: note.clone() };
+        let referral = Some(Referral { plan: secondary.digest(), first });
+        let link = Link { balance, fee: CROSSOVER_FEE, referral, note: note.clone() };
         transaction.create(id.link_key(&secondary.payer), link.to_value());
         transfer(transaction, &id.payer, &secondary.payer, link.fee);
         Ok(link)

@@ -1,6 +1,8 @@
 //! Who owes what for a claim.
 
-use crate::{Cents, Deductible, FeeSchedule, Line, LineRuling};
+use ledgerline_x12::Remainder;
+
+use crate::{Cents, Claim, Deductible, FeeSchedule, Line, LineRuling};
 
 /// What the primary insurer pays a secondary one for taking on a patient's balance.
 pub const CROSSOVER_FEE: Cents = 150;
@@ -11,6 +13,31 @@ impl FeeSchedule {
         let fee = u64::from(*self.fees.get(&line.procedure)?);
         let for_units = fee * u64::from(line.units.thousandths()) / 1_000;
         Some(for_units.min(line.billed.into()) as Cents)
+    }
+}
+
+/// What the patient's other plans have left of a bill. The insurer and the patient never owe more.
+pub(crate) struct Unpaid {
+    remainder: Remainder,
+    /// The part of it that is of no one line, and goes to the lines in order.
+    loose: Cents,
+}
+
+impl Unpaid {
+    pub fn new(claim: &Claim, remainder: Option<Remainder>) -> Unpaid {
+        let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
+        let remainder = remainder.unwrap_or(Remainder { cents, lines: Vec::new() });
+        let loose = remainder.lines.iter().copied().fold(remainder.cents, Cents::saturating_sub);
+        Unpaid { remainder, loose }
+    }
+
+    /// How much is still owed of what is allowed for the line at `place`.
+    pub fn take(&mut self, place: usize, allowed: Cents) -> Cents {
+        let own = self.remainder.lines.get(place).copied().unwrap_or(0);
+        let owed = allowed.min(own.saturating_add(self.loose)).min(self.remainder.cents);
+        self.remainder.cents -= owed;
+        self.loose -= owed.saturating_sub(own);
+        owed
     }
 }
 

@@ -43,23 +43,30 @@ pub struct Deductible {
     pub details: Vec<u8>,
 }
 
-macro_rules! borsh_records {
-    ($($record:ty: $name:literal),*) => {$(
-        impl Record for $record {
-            const NAME: &str = $name;
+impl Record for Coverage {
+    const NAME: &str = "coverage";
 
-            fn to_value(&self) -> Value {
-                borsh::to_vec(self).expect("encoding into memory cannot fail").into()
-            }
+    fn to_value(&self) -> Value {
+        borsh::to_vec(self).expect("encoding into memory cannot fail").into()
+    }
 
-            fn from_value(bytes: &[u8]) -> Option<Self> {
-                borsh::from_slice(bytes).ok()
-            }
-        }
-    )*};
+    fn from_value(bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(bytes).ok()
+    }
 }
 
-borsh_records!(Coverage: "coverage", Deductible: "deductible");
+impl Record for Deductible {
+    const NAME: &str = "deductible";
+
+    fn to_value(&self) -> Value {
+        borsh::to_vec(self).expect("encoding into memory cannot fail").into()
+    }
+
+    /// That of the latest enrolment. Those of earlier ones follow it.
+    fn from_value(mut bytes: &[u8]) -> Option<Self> {
+        BorshDeserialize::deserialize(&mut bytes).ok()
+    }
+}
 
 fn value(fields: String, body: &[u8]) -> Value {
     [fields.as_bytes(), b"\n", body].concat().into()
@@ -332,7 +339,45 @@ pub struct Refunded {
 pub struct Link {
     pub balance: Cents,
     pub fee: Cents,
+    /// No rule checks this, so other software may leave it out.
+    pub referral: Option<Referral>,
     pub note: Vec<u8>,
+}
+
+/// Whom and what a link is for. Its key has only the primary insurer's id for the patient, which at the
+/// secondary one may be someone else's. This is the first line of the link's body, as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Referral {
+    /// The [digest](crate::CoverageId::digest) of the patient's plan with the secondary insurer.
+    pub plan: String,
+    /// The id of the claim's first version. Of the links that share it, only the last stands.
+    pub first: u64,
+}
+
+impl Referral {
+    /// It and the note, from the body of a link.
+    pub fn split(body: &[u8]) -> (Option<Referral>, &[u8]) {
+        let mut parts = body.splitn(2, |byte| *byte == b'\n');
+        let first = parts.next().and_then(|line| serde_json::from_slice(line).ok());
+        first.zip(parts.next()).map_or((None, body), |(referral, note)| (Some(referral), note))
+    }
+}
+
+impl Record for Link {
+    const NAME: &str = "link";
+
+    fn to_value(&self) -> Value {
+        let Link { balance, fee, referral, note } = self;
+        let referral = referral.as_ref().map(|it| format!("\n{}", serde_json::json!(it)));
+        value(format!("balance={balance} fee={fee}{}", referral.unwrap_or_default()), note)
+    }
+
+    fn from_value(bytes: &[u8]) -> Option<Self> {
+        let (fields, body) = Fields::split(bytes)?;
+        let (balance, fee) = (fields.number("balance")?, fields.number("fee")?);
+        let (referral, note) = Referral::split(body);
+        Some(Link { balance, fee, referral, note: note.to_vec() })
+    }
 }
 
 /// Records that are some amounts and a note.
@@ -354,7 +399,7 @@ macro_rules! amount_records {
     )*};
 }
 
-amount_records!(Payment { amount }: "payment", Refunded { total }: "refund", Link { balance, fee }: "link");
+amount_records!(Payment { amount }: "payment", Refunded { total }: "refund");
 
 /// A hospital has withdrawn a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -37,20 +37,37 @@ impl Source for Snapshot {
 }
 
 impl Source for Transaction {
-    /// What the transaction has written itself has no timestamp yet, and is dated now.
+    /// What the transaction or its batch has written has no timestamp yet, and is dated now.
     async fn dated(&self, key: Key) -> Result<Option<Dated<ledgerline_client::Value>>, Error> {
         let Some(record) = self.get(key.clone()).await? else { return Ok(None) };
         let at = match self.entry(key).await? {
-            Entry::Record { stamp, value } if value == record => stamp.ts,
+            Entry::Record { stamp, value } if value == record && stamp.ts.0 > 0 => stamp.ts,
             _ => self.client().now(),
         };
         Ok(Some(Dated { at: at.date(), record }))
     }
 }
 
-async fn find<R: Record>(source: &impl Source, key: Key) -> Result<Option<Dated<R>>, Error> {
+pub(crate) async fn find<R: Record>(
+    source: &impl Source,
+    key: Key,
+) -> Result<Option<Dated<R>>, Error> {
     let Some(Dated { at, record }) = source.dated(key).await? else { return Ok(None) };
     Ok(Some(Dated { at, record: R::from_value(&record).ok_or(Error::Malformed(R::NAME))? }))
+}
+
+/// The claim that `id` was before any correction, with its number.
+pub(crate) async fn first_version(
+    source: &impl Source,
+    id: &ClaimId,
+) -> Result<(u64, Dated<Claim>), Error> {
+    let mut number = id.id;
+    loop {
+        let claim = find::<Claim>(source, id.numbered(number).claim_key()).await?;
+        let claim = claim.ok_or(Error::Missing(Claim::NAME))?;
+        let Some(earlier) = claim.record.replaces else { return Ok((number, claim)) };
+        number = earlier;
+    }
 }
 
 /// A claim as it was first submitted, or one correction of it, with all its records.
@@ -81,6 +98,16 @@ impl Version {
 
     pub fn stage(&self) -> Stage {
         self.status.record.stage
+    }
+
+    /// When its refund last grew, if that was after its stage last changed.
+    pub fn refunded_last(&self) -> Option<&Dated<Refunded>> {
+        self.refund.as_ref().filter(|refund| refund.at > self.status.at)
+    }
+
+    /// When any of its records last changed, as `2030-01-31T09:30:00Z`.
+    pub fn changed(&self) -> String {
+        self.refunded_last().map_or_else(|| self.status.time(), Dated::time)
     }
 
     pub fn replaces(&self) -> Option<ClaimId> {

@@ -2,6 +2,7 @@
 //!
 //! Each service becomes a line, and the claim's own segments become its document.
 
+mod decisions;
 mod remitting;
 
 use std::collections::BTreeMap;
@@ -12,7 +13,7 @@ use ledgerline_x12::{Claim, Fault, Found, Frequency, Interchange, Party, Service
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::{Arrival, Entry, Made};
 use crate::notes::Name;
-use crate::{Bill, Cents, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
+use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
 pub use remitting::{Remitted, remittances};
 
@@ -119,10 +120,23 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     Ok(Bill { submit, purpose, entry, name, shares, edition: None, copy_of: None })
 }
 
-/// What the patient's other plans have paid, if a claim's document is an 837's and says so.
-pub(crate) fn paid_by_others(document: &[u8]) -> Cents {
-    let text = str::from_utf8(document).ok().filter(|text| text.contains("~AMT*D*"));
-    text.and_then(Claim::from_text).map_or(0, |claim| claim.paid_by_others)
+/// Whether a claim's document has the segments of an 837's claim, sound or not.
+pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
+    let has = |start: &[u8]| document.windows(start.len()).any(|it| it == start);
+    has(b"CLM*") && has(b"LX*")
+}
+
+/// The 837 claim that is a claim's document, if that asks for what the claim bills. Codes may differ,
+/// by the hospital's directory.
+pub(crate) fn shown_by(claim: &crate::Claim) -> Result<Claim, &'static str> {
+    let sent = str::from_utf8(&claim.document).ok().and_then(Claim::from_text);
+    let sent = sent.filter(|it| {
+        it.frequency != Frequency::Void && it.services.iter().all(Service::is_in_units)
+    });
+    let sent = sent.ok_or("it is an 837 that `x12 submit` does not bill")?;
+    let billed = claim.lines.iter().map(|line| (line.billed, line.units.thousandths()));
+    let is_shown = sent.services.iter().map(|it| (it.cents, it.thousandths)).eq(billed);
+    is_shown.then_some(sent).ok_or("it shows other amounts or units than the claim bills")
 }
 
 fn unlisted(party: &Party, table: &'static str, key: &str) -> Unmapped {

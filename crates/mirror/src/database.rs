@@ -19,6 +19,11 @@ use crate::rows::Table;
 /// longer than a snapshot lasts, and so than any step.
 const PATIENCE: Duration = Duration::from_secs(120);
 
+/// Of PostgreSQL's advisory locks, ours. Any number would do that no other program uses.
+const LOCK: i64 = i64::from_be_bytes(*b"ledgerln");
+
+const SQLITE_BUSY: i32 = 5;
+
 /// Where a mirror is kept: the path of a SQLite file, or a `postgres://` URL. It is shown without its password.
 #[derive(Clone)]
 pub enum Database {
@@ -35,6 +40,23 @@ impl FromStr for Database {
             // That is libpq's other notation. As a file's name it would show the password to all.
             None if !text.contains('=') => Ok(Database::Sqlite(text.into())),
             _ => Err(Error::UnknownDatabase),
+        }
+    }
+}
+
+impl Database {
+    /// Whether an error in opening it says that it is down or busy, and not that it is the wrong one.
+    pub fn is_away(&self, error: &Error) -> bool {
+        let Error::Database(error) = error else { return false };
+        let code = error.as_database_error().and_then(|it| it.code()).unwrap_or_default();
+        match (self, error) {
+            // A certificate that is not trusted is invalid data.
+            (Database::Postgres(_), sqlx::Error::Io(it)) => it.kind() != io::ErrorKind::InvalidData,
+            // The classes of a lost connection, of a lack of resources, and of starting or stopping.
+            (Database::Postgres(_), _) => ["08", "53", "57"].iter().any(|it| code.starts_with(it)),
+            (Database::Sqlite(_), _) => {
+                code.parse().is_ok_and(|code: i32| code & 0xff == SQLITE_BUSY)
+            }
         }
     }
 }
@@ -112,6 +134,16 @@ impl Connection {
     pub async fn run(&mut self, statements: &str) -> Result<(), Error> {
         let statements = sqlx::raw_sql(AssertSqlSafe(statements));
         on_either!(self, |it| in_time(statements.execute(it)).await.map(drop))
+    }
+
+    /// Begins a transaction that waits for any other mirror's, though there is no row to lock yet.
+    pub async fn begin_alone(&mut self) -> Result<(), Error> {
+        match self {
+            Connection::Sqlite(_) => self.run("BEGIN IMMEDIATE").await,
+            Connection::Postgres(_) => {
+                self.run(&format!("BEGIN; SELECT pg_advisory_xact_lock({LOCK})")).await
+            }
+        }
     }
 
     /// What a query gives, if it gives a row.

@@ -11,11 +11,11 @@ mod rows;
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use ledgerline_client::{Client, Epoch, Key, Outage, Refusal, Snapshot, Timestamp};
+use ledgerline_client::{Client, Epoch, Expiry, Key, Outage, Refusal, Snapshot, Timestamp};
 use ledgerline_harbor::{account_key, links};
 
 use database::Connection;
@@ -29,6 +29,9 @@ const FEED_EPOCHS: u64 = 64;
 /// How many claims are read at once, and how many are written by one statement.
 const CONCURRENT_READS: usize = 128;
 const STATEMENT_CLAIMS: usize = 256;
+
+/// After a step that takes less than this, one that is twice as long still fits in a snapshot's life.
+const QUICK_STEP: Duration = Duration::from_secs(10);
 
 /// So that one slow answer does not undo a whole step.
 const READ_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
@@ -81,7 +84,9 @@ impl Progress {
 pub struct Mirror {
     client: Client,
     database: Database,
+    /// It is less than the `largest_batch` while records are too large, or the ledger too slow, for that.
     batch: usize,
+    largest_batch: usize,
     /// A step takes it, and gives it back only with no transaction open.
     connection: Option<Connection>,
 }
@@ -93,7 +98,8 @@ impl Mirror {
         database: Database,
         batch: NonZeroUsize,
     ) -> Result<Mirror, Error> {
-        let mut mirror = Mirror { client, database, batch: batch.get(), connection: None };
+        let batch = batch.get();
+        let mut mirror = Mirror { client, database, batch, largest_batch: batch, connection: None };
         mirror.connection = Some(mirror.connect().await?);
         Ok(mirror)
     }
@@ -107,6 +113,25 @@ impl Mirror {
     /// Moves the tables on to the newest snapshot, or returns `None` if they have had all that it can give.
     /// Neither an error nor dropping the future loses anything: call again.
     pub async fn step(&mut self) -> Result<Option<Progress>, Error> {
+        use ledgerline_client::Error::{Expired, Unavailable};
+        loop {
+            let (began, batch) = (Instant::now(), self.batch);
+            let result = self.try_step().await;
+            // Other members choose how large their records are, so no one size of step always fits.
+            self.batch = match &result {
+                Err(Error::Ledger(Expired(Expiry::Snapshot) | Unavailable(_))) => batch.div_ceil(2),
+                Ok(Some(_)) if began.elapsed() < QUICK_STEP => {
+                    batch.saturating_mul(2).min(self.largest_batch)
+                }
+                _ => batch,
+            };
+            if batch == 1 || !matches!(result, Err(Error::Ledger(Expired(Expiry::Snapshot)))) {
+                return result;
+            }
+        }
+    }
+
+    async fn try_step(&mut self) -> Result<Option<Progress>, Error> {
         let snapshot = self.client.snapshot().await?;
         let mut connection = match self.connection.take() {
             Some(connection) => connection,

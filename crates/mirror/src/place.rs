@@ -10,7 +10,7 @@ use crate::rows::Table;
 use crate::{Error, Progress};
 
 /// Raise it when a table, or the meaning of a column, changes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 const MIRROR: Table = Table { name: "mirror", key: "member" };
 
@@ -41,8 +41,9 @@ impl Place {
 
     /// Creates the tables if there are none, and otherwise checks whose they are.
     pub async fn establish(connection: &mut Connection, client: &Client) -> Result<(), Error> {
+        connection.begin_alone().await?;
         connection.run(CREATE).await?;
-        if Place::begin(connection, client).await?.is_some() {
+        if Place::lock(connection, client).await?.is_some() {
             return connection.run("COMMIT").await;
         }
         connection.create_schema().await?;
@@ -57,6 +58,10 @@ impl Place {
         client: &Client,
     ) -> Result<Option<Place>, Error> {
         connection.run("BEGIN").await?;
+        Place::lock(connection, client).await
+    }
+
+    async fn lock(connection: &mut Connection, client: &Client) -> Result<Option<Place>, Error> {
         let locked = connection.text("UPDATE mirror SET member = member RETURNING place").await?;
         let Some(text) = locked else { return Ok(None) };
         let (place, ours) = (serde_json::from_str::<Place>(&text).ok(), Place::beginning(client));

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use ledgerline_client::{Fields, Key, Snapshot};
 use ledgerline_harbor::{
-    ClaimId, Dated, Error, Line, LineRuling, Link, Record, Ruling, Source, Version, is_date,
+    ClaimId, Dated, Error, Line, LineRuling, Link, Record, Referral, Ruling, Source, Version,
+    is_date,
 };
 use serde_json::{Value, json};
 
@@ -138,7 +139,8 @@ impl Rows {
         secondary: &str,
         link: &Dated<ledgerline_client::Value>,
     ) -> Option<()> {
-        let (record, fields) = (id.link_key(secondary), Fields::of(&link.record)?);
+        let (record, (fields, body)) = (id.link_key(secondary), Fields::split(&link.record)?);
+        let (referral, _) = Referral::split(body);
         let (balance, cents): (i64, _) = (fields.number("balance")?, fields.number("fee")?);
         let row = json!({
             "record": record.as_str(),
@@ -146,6 +148,8 @@ impl Rows {
             "insurer": id.payer,
             "secondary": secondary,
             "balance_cents": balance,
+            "plan": referral.as_ref().map(|it| tame(&it.plan)),
+            "first_claim": referral.map(|it| id.numbered(it.first).claim_key().to_string()),
         });
         self.add(LINKS, row);
         let fee =

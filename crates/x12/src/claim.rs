@@ -9,9 +9,10 @@
 //! ```
 
 use crate::fault::{Code, Wrong};
+use crate::other_plans::remainder;
 use crate::segment::TERMINATOR;
 use crate::values::{date, dollars, scaled};
-use crate::{Fault, Segment};
+use crate::{Fault, Remainder, Segment};
 
 /// The most in a patient control number.
 pub const ACCOUNT_CHARACTERS: usize = 38;
@@ -88,8 +89,8 @@ pub struct Claim {
     /// `P` if this payer is the primary one, `S` if the secondary, and so on.
     pub responsibility: String,
     pub filing_indicator: String,
-    /// The cents that the patient's other plans have paid.
-    pub paid_by_others: u32,
+    /// What the patient's other plans have left, if they have ruled on it.
+    pub remainder: Option<Remainder>,
     pub currency: Option<String>,
     pub provider: Party,
     pub payer: Party,
@@ -165,12 +166,12 @@ pub(crate) fn find_all(kind: Kind, body: &[Segment]) -> Vec<Found> {
     found
 }
 
-fn find<'a>(segments: &'a [Segment], id: &str, qualifier: &str) -> Option<&'a Segment> {
+pub(crate) fn find<'a>(segments: &'a [Segment], id: &str, qualifier: &str) -> Option<&'a Segment> {
     segments.iter().find(|segment| segment.is(id, qualifier))
 }
 
 /// Those before the first that has one of the `ids`, not counting the first of all.
-fn until<'a>(segments: &'a [Segment], ids: &[&str]) -> &'a [Segment] {
+pub(crate) fn until<'a>(segments: &'a [Segment], ids: &[&str]) -> &'a [Segment] {
     segments.chunk_by(|_, next| !ids.contains(&next.id())).next().unwrap_or_default()
 }
 
@@ -181,7 +182,7 @@ fn required(segment: &Segment, element: usize, what: &str) -> Result<String, Fau
     }
 }
 
-fn cents(segment: &Segment, element: usize) -> Result<u32, Fault> {
+pub(crate) fn cents(segment: &Segment, element: usize) -> Result<u32, Fault> {
     let wrong = || {
         segment.wrong(element, Wrong::Character, "an amount is whole cents, from 0 to 42949672.95")
     };
@@ -243,14 +244,14 @@ impl Claim {
             insured.iter().find(|it| it.id() == "SBR").map_or("", |it| it.element(element))
         };
         let dependant = (!patient.is_empty()).then(|| Party::read(patient, "QC", "patient", clm));
-        Ok(Claim {
+        let mut claim = Claim {
             account,
             frequency,
             original: find(own, "REF", "F8").map(|it| required(it, 2, "the number")).transpose()?,
             facility,
             responsibility: policy(1).into(),
             filing_indicator: policy(9).into(),
-            paid_by_others: paid_by_others(run)?,
+            remainder: None,
             currency: find(billing, "CUR", "85").map(|it| it.element(2).into()),
             provider: Party::read(billing, "85", "billing provider", clm)?,
             subscriber: Party::read(insured, "IL", "subscriber", clm)?,
@@ -258,7 +259,12 @@ impl Claim {
             dependant: dependant.transpose()?,
             services: services(kind, run, statement)?,
             text,
-        })
+        };
+        if frequency != Frequency::Void {
+            check_payee(clm, billing)?;
+            claim.remainder = remainder(&claim, run)?;
+        }
+        Ok(claim)
     }
 
     /// Reads what [`Claim::text`] holds.
@@ -292,9 +298,15 @@ fn text_of(Above(levels): Above, run: &[Segment]) -> Result<String, Fault> {
     Ok(text)
 }
 
-fn paid_by_others(run: &[Segment]) -> Result<u32, Fault> {
-    let mut amounts = run.iter().filter(|segment| segment.is("AMT", "D"));
-    amounts.try_fold(0, |sum, amount| Ok(cents(amount, 2)?.saturating_add(sum)))
+/// Only the billing provider has an account to be paid into.
+fn check_payee(clm: &Segment, billing: &[Segment]) -> Result<(), Fault> {
+    if let Some(plan) = find(billing, "NM1", "PE") {
+        return Err(plan.wrong(1, Wrong::Value, "only the billing provider can be paid"));
+    }
+    match clm.element(8) {
+        "N" => Err(clm.wrong(8, Wrong::Value, "the benefits must be assigned to the provider")),
+        _ => Ok(()),
+    }
 }
 
 fn frequency(clm: &Segment) -> Result<(Frequency, (String, String)), Fault> {

@@ -16,6 +16,9 @@ const FILING_INDICATORS: [&str; 19] = [
     "VA", "WC", "ZZ",
 ];
 
+/// The code lists that an 835 allows for a procedure.
+const QUALIFIERS: [&str; 10] = ["AD", "ER", "HC", "HP", "IV", "N4", "N6", "NU", "UI", "WK"];
+
 /// All that one insurer has to tell one hospital.
 #[derive(Clone, Debug)]
 pub struct Remittance {
@@ -47,6 +50,8 @@ pub struct Advice {
     pub filing_indicator: String,
     pub subscriber: Party,
     pub dependant: Option<Party>,
+    /// The id under which the insurer has enrolled the patient.
+    pub member: String,
     pub received: SystemTime,
     pub services: Vec<Paid>,
 }
@@ -54,6 +59,8 @@ pub struct Advice {
 #[derive(Clone, Debug)]
 pub struct Paid {
     pub service: Service,
+    /// As the hospital gave it, if that was with another code.
+    pub submitted: Option<Service>,
     /// What is left of the charge after these is paid.
     pub adjustments: Vec<Adjustment>,
 }
@@ -117,6 +124,7 @@ impl Remittance {
         ]);
         body.add(&["DTM", "405", &day]);
         self.name_parties(&mut body);
+        refer("PQ", &to.id, &mut body);
         body.add(&["LX", "1"]);
         self.advices.iter().for_each(|advice| advise(advice, &mut body));
 
@@ -184,8 +192,17 @@ fn advise(advice: &Advice, body: &mut Body) {
             name_person("IL", &advice.subscriber, body);
         }
     }
+    refer("1W", &advice.member, body);
     body.add(&["DTM", "050", &day_and_time(advice.received).0]);
     advice.services.iter().for_each(|paid| explain(advice, paid, body));
+}
+
+/// An id that had to be cut might be another's, so it is left out.
+fn refer(qualifier: &str, id: &str, body: &mut Body) {
+    let id = clean(id, 51);
+    if (1..=50).contains(&id.len()) {
+        body.add(&["REF", qualifier, &id]);
+    }
 }
 
 fn name_person(role: &str, person: &Party, body: &mut Body) {
@@ -205,19 +222,24 @@ fn name_person(role: &str, person: &Party, body: &mut Body) {
     ]);
 }
 
+fn procedure(service: &Service) -> String {
+    let qualifier = QUALIFIERS.into_iter().find(|code| *code == service.qualifier);
+    let code = [qualifier.unwrap_or("HC").into(), fitted(&service.procedure, 1, 48, "UNKNOWN")];
+    let modifiers = service.modifiers.iter().map(|it| clean(it, 3)).filter(|it| it.len() == 2);
+    Vec::from_iter(code.into_iter().chain(modifiers.take(4))).join(":")
+}
+
 fn explain(advice: &Advice, paid: &Paid, body: &mut Body) {
     let service = &paid.service;
-    let code =
-        [fitted(&service.qualifier, 2, 2, "HC"), fitted(&service.procedure, 1, 48, "UNKNOWN")];
-    let modifiers = service.modifiers.iter().map(|it| clean(it, 3)).filter(|it| it.len() == 2);
     let revenue_code = service.revenue_code.as_deref().filter(|_| service.qualifier != "NU");
     body.add(&[
         "SVC",
-        &Vec::from_iter(code.into_iter().chain(modifiers.take(4))).join(":"),
+        &procedure(service),
         &advice.signed(service.cents.into()),
         &advice.signed(paid.paid()),
         &clean(revenue_code.unwrap_or_default(), 48),
         &decimal(service.thousandths.into(), 3),
+        &paid.submitted.as_ref().map(procedure).unwrap_or_default(),
     ]);
     if let Some(date) = &service.date {
         body.add(&["DTM", "472", &clean(&date.replace('-', ""), 8)]);

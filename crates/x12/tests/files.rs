@@ -174,3 +174,40 @@ fn what_is_not_x12_is_refused() {
         assert!(read(file.as_bytes()).is_err(), "{file}");
     }
 }
+
+/// Of a claim for $100 and $50, to the plan in this `place`, with these segments before and in its lines.
+fn left(place: &str, plans: &str, [first, second]: [&str; 2]) -> Option<(u32, Vec<u32>)> {
+    let text = format!(
+        "NM1*85*2*H*****XX*1~SBR*{place}~NM1*IL*1*A*B****MI*1~NM1*PR*2*P*****PI*1~CLM*A*150***11:B:1~\
+         {plans}LX*1~SV1*HC:1*100*UN*1~{first}LX*2~SV1*HC:2*50*UN*1~{second}"
+    );
+    let remainder = Claim::from_text(&text)?.remainder.expect("another plan has ruled");
+    Some((remainder.cents / 100, remainder.lines.iter().map(|cents| cents / 100).collect()))
+}
+
+#[test]
+fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
+    let of_the_claim = |place, plans| left(place, plans, ["", ""]).map(|(dollars, _)| dollars);
+    for (place, plans, expected) in [
+        ("S", "SBR*P~AMT*D*90~", Some(60)),
+        ("S", "SBR*P~AMT*D*200~", Some(0)),
+        ("S", "SBR*P~AMT*A8*150~", Some(150)),
+        ("S", "SBR*P~AMT*D*90~AMT*EAF*20~", Some(20)),
+        ("S", "SBR*P~AMT*D*90~AMT*EAF*100~", Some(60)),
+        ("S", "SBR*P~CAS*CO*45*40~CAS*PR*1*25**2*-5~AMT*D*90~", Some(20)),
+        ("S", "SBR*P~CAS*CO*45*40~AMT*D*90~", Some(20)),
+        ("S", "SBR*P~CAS*CO*96*150~AMT*D*0~", Some(0)),
+        ("T", "SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~SBR*P~AMT*D*90~AMT*EAF*20~", Some(5)),
+        ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", Some(5)),
+        ("S", "", None),
+        ("S", "SBR*P~", None),
+        ("T", "SBR*P~AMT*D*90~", None),
+        ("P", "AMT*D*90~", None),
+        ("S", "SBR*P~CAS*PR*2*100~AMT*D*90~", None),
+    ] {
+        assert_eq!(of_the_claim(place, plans), expected, "{plans}");
+    }
+    let lines = ["SVD*7*60~CAS*CO*45*25~CAS*PR*2*15~", "SVD*7*30~CAS*CO*45*15~AMT*EAF*5~"];
+    assert_eq!(left("S", "SBR*P~NM1*PR*2*Q*****PI*7~", lines), Some((20, vec![15, 5])));
+    assert_eq!(left("S", "SBR*P~AMT*D*90~SBR*T~", lines), None, "whose lines they are is not said");
+}

@@ -4,7 +4,9 @@
 use std::time::SystemTime;
 
 use ledgerline_harbor::Directory;
-use ledgerline_x12::{Address, Advice, Claim, Decision, Paid, Remittance, acknowledge, read};
+use ledgerline_x12::{
+    Address, Advice, Claim, Decision, Paid, Remittance, Service, acknowledge, read,
+};
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let professional = include_str!("../../../crates/x12/samples/professional.837");
@@ -39,10 +41,15 @@ fn remit(claim: Claim) -> String {
     let Claim {
         account, facility, responsibility, filing_indicator, subscriber, dependant, ..
     } = claim;
-    let paid = |service| Paid { service, adjustments: Vec::new() };
+    let paid = |service: Service| Paid {
+        submitted: Some(service.clone()),
+        service,
+        adjustments: Vec::new(),
+    };
     let advice = Advice {
         decision: Decision::Reversal,
         control_number: account.clone(),
+        member: subscriber.id.clone(),
         account,
         facility,
         responsibility,

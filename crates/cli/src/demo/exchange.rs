@@ -3,13 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use ledgerline_client::{Client, MemberId, Options, Saved, ShardId, Transaction};
+use ledgerline_client::{Client, MemberId, Options, Saved, ShardId};
 use ledgerline_cluster::Cluster;
 use ledgerline_gateway::Meter;
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, ContractId, Coordinate, Coverage, CoverageId, Deductible,
-    FeeSchedule, Line, Offer, Operation, Pay, Record, Ruling, Stage, Status, Submit, account_key,
-    enrol,
+    Enrol, FeeSchedule, Line, Offer, Operation, Pay, Record, Ruling, Stage, Status, Submit,
+    account_key,
 };
 
 use crate::money::dollars;
@@ -157,15 +157,7 @@ async fn cover(insurer: &Client, id: &CoverageId) -> anyhow::Result<()> {
     let coverage = Coverage { active: true, details: Vec::new() };
     let (remaining, coinsurance_percent) = (DEDUCTIBLE, COINSURANCE_PERCENT);
     let deductible = Deductible { remaining, coinsurance_percent, details: Vec::new() };
-    write(insurer, |transaction| enrol(transaction, id, &coverage, &deductible)).await
-}
-
-async fn write(client: &Client, writes: impl Fn(&Transaction)) -> anyhow::Result<()> {
-    let work = |transaction| {
-        writes(&transaction);
-        std::future::ready(anyhow::Ok(()))
-    };
-    client.transact_with(unhurried(), work).await.map(drop)
+    save(insurer, Enrol { plan: id.clone(), coverage, deductible }).await.map(drop)
 }
 
 async fn save<O: Operation>(client: &Client, operation: O) -> anyhow::Result<Saved<O::Output>> {

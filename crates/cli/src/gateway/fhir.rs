@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use ledgerline_client::{Client, Transaction};
 use ledgerline_gateway::{Problem, ProblemType, Routes, Scope};
-use ledgerline_harbor::fhir::{ClaimResponse, claim_named, claim_resource};
+use ledgerline_harbor::fhir::{ClaimResponse, claim_named, claim_resource, claim_summary};
 use ledgerline_harbor::{Directory, Version};
 use serde_json::{Value, json};
 
@@ -54,6 +54,10 @@ impl Kind {
 
     fn show(self, version: &Version) -> Value {
         if self == Kind::Claim { claim_resource(version) } else { ClaimResponse::new(version).0 }
+    }
+
+    fn show_among_others(self, version: &Version) -> Value {
+        if self == Kind::Claim { claim_summary(version) } else { self.show(version) }
     }
 }
 

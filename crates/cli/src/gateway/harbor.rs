@@ -82,6 +82,7 @@ pub fn problem(error: Error) -> Problem {
             ProblemType::Malformed
         }
         Error::Malformed(_)
+        | Error::Document(_)
         | Error::NotCovered
         | Error::Refundable(_)
         | Error::Revisions
@@ -194,23 +195,9 @@ struct Enrol {
     #[serde(default)]
     #[schema(maximum = 100)]
     coinsurance_percent: u8,
-    /// Ends the plan.
+    /// Ends the plan. Claims from before then are still ruled on by its terms.
     #[serde(default)]
     lapsed: bool,
-}
-
-#[derive(borsh::BorshSerialize)]
-struct Enrolment(CoverageId, harbor::Coverage, harbor::Deductible);
-
-impl Operation for Enrolment {
-    const NAME: &str = "enrol";
-
-    type Output = ();
-
-    async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
-        harbor::enrol(transaction, &self.0, &self.1, &self.2);
-        Ok(())
-    }
 }
 
 /// As an insurer: start, renew or end a patient's plan. The result is its deductible
@@ -224,11 +211,11 @@ async fn enrol(
     if coinsurance_percent > 100 {
         return Err(Problem::new(ProblemType::Malformed, "coinsurance_percent is at most 100"));
     }
-    let enrolment = Enrolment(
-        CoverageId { region, patient, payer: client.name().into() },
-        harbor::Coverage { active: !lapsed, details: Vec::new() },
-        harbor::Deductible { remaining, coinsurance_percent, details: Vec::new() },
-    );
+    let enrolment = harbor::Enrol {
+        plan: CoverageId { region, patient, payer: client.name().into() },
+        coverage: harbor::Coverage { active: !lapsed, details: Vec::new() },
+        deductible: harbor::Deductible { remaining, coinsurance_percent, details: Vec::new() },
+    };
     save(&client, &headers, enrolment, |()| Amount { cents: remaining }).await
 }
 

@@ -6,9 +6,9 @@ use anyhow::ensure;
 use ledgerline_client::{Key, Listed, Listing, Transaction};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, ClaimId, Contract, ContractId, Correct, Corrected, Coverage,
-    CoverageId, Deductible, Denial, Error, FeeSchedule, HOSPITAL, Line, Offer, OfferNumber,
+    CoverageId, Deductible, Denial, Enrol, Error, FeeSchedule, HOSPITAL, Line, Offer, OfferNumber,
     Operation, Pay, Procedure, Reason, Record, Refund, Reverse, Stage, Submit, Void, claims_at,
-    enrol, is_date,
+    is_date,
 };
 use serde_json::json;
 
@@ -224,11 +224,12 @@ pub async fn run(member: &Member, Arguments { action, saving }: Arguments) -> an
             clerk.operate(contract.key(), Accept { contract, offer }, tell).await
         }
         Action::Enrol { region, patient, deductible: remaining, coinsurance } => {
-            let id = CoverageId { region, patient, payer: me };
+            let plan = CoverageId { region, patient, payer: me };
             let coverage = Coverage { active: true, details: Vec::new() };
-            let plan = Deductible { remaining, coinsurance_percent: coinsurance, details: vec![] };
-            let work = |transaction: &Transaction| enrol(transaction, &id, &coverage, &plan);
-            clerk.write(id.coverage_key(), work).await
+            let deductible =
+                Deductible { remaining, coinsurance_percent: coinsurance, details: vec![] };
+            let key = plan.coverage_key();
+            clerk.operate(key, Enrol { plan, coverage, deductible }, |()| String::new()).await
         }
         Action::Submit { claim: Named { id }, bill } => {
             let tell = |allowed| format!("Submitted. The contract allows {}.", dollars(allowed));
@@ -276,16 +277,6 @@ struct Clerk<'a> {
 }
 
 impl Clerk<'_> {
-    async fn write(&self, key: Key, writes: impl Fn(&Transaction)) -> anyhow::Result<()> {
-        let work = |transaction| {
-            writes(&transaction);
-            std::future::ready(Ok(()))
-        };
-        let request = self.member.client.request_to(&writes);
-        let saved = self.saving.save(self.member, request, work, Ok).await;
-        saved.map_err(|error| self.member.explain(error, [key.as_str()]))
-    }
-
     async fn adjudicate(&self, claim: ClaimId, denials: Vec<Denial>) -> anyhow::Result<()> {
         let (key, adjudicate) =
             (claim.response_key(), Adjudicate { denials, ..Adjudicate::new(claim) });
@@ -300,7 +291,10 @@ impl Clerk<'_> {
     ) -> anyhow::Result<()> {
         let operation = &operation;
         let work = |transaction| async move { operation.run(&transaction).await.map_err(advised) };
-        let tell = |output| if self.member.json { Ok(()) } else { say(words(output)) };
+        let tell = |output| match words(output) {
+            words if self.member.json || words.is_empty() => Ok(()),
+            words => say(words),
+        };
         let saved = self.saving.save(self.member, operation.request(), work, tell).await;
         saved.map_err(|error| self.member.explain(error, [key.as_str()]))
     }
@@ -325,6 +319,9 @@ pub fn advised(error: Error) -> anyhow::Error {
             "The insurer must first run `ledgerline claim contract`, and the hospital `claim accept`.",
         ),
         Error::Missing(_) => (Exit::NotFound, "A claim is submitted, adjudicated, and then paid."),
+        Error::Document(_) => {
+            (Exit::Other, "Have the hospital correct it, or deny it with `claim deny CLAIM CO-16`.")
+        }
         Error::NoOriginal => (Exit::NotFound, "Name it as it was first sent, or by its number."),
         Error::WrongStage { .. } | Error::ClaimDenied | Error::Voided => {
             (Exit::Conflict, "`ledgerline claim show` says how far it has got.")

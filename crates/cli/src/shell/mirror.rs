@@ -26,7 +26,7 @@ pub struct Arguments {
     #[arg(long)]
     once: bool,
 
-    /// How many claims to load in one step, which must take less than a minute.
+    /// The most claims to load in one step. It takes fewer while a step would outlast its snapshot.
     #[arg(long, value_name = "CLAIMS", default_value = "2000")]
     batch: NonZeroUsize,
 }
@@ -35,8 +35,7 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     // Not left to clap, whose error would repeat the password.
     let database: Database = arguments.database.parse()?;
     let mirroring = async {
-        let mut mirror =
-            Mirror::open(member.client.clone(), database.clone(), arguments.batch).await?;
+        let mut mirror = open(member, &database, &arguments).await?;
         if arguments.once {
             catch_up(member, &mut mirror).await
         } else {
@@ -57,6 +56,28 @@ pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
         "{database} is complete as of {as_of}, with {} written.",
         count(records, "record")
     ))?)
+}
+
+/// Waits for a database that is away. With `--once`, it waits only for another mirror to unlock a file.
+async fn open(
+    member: &Member,
+    database: &Database,
+    arguments: &Arguments,
+) -> Result<Mirror, Error> {
+    let waits = !arguments.once || matches!(database, Database::Sqlite(_));
+    let mut reported: Option<Instant> = None;
+    loop {
+        match Mirror::open(member.client.clone(), database.clone(), arguments.batch).await {
+            Err(error) if waits && database.is_away(&error) => {
+                if reported.is_none_or(|at| at.elapsed() >= REPORT_EVERY) {
+                    tracing::warn!("{error}; still trying");
+                    reported = Some(Instant::now());
+                }
+                pause(member).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Returns the last step's progress, with the records of all.

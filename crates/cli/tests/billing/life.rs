@@ -1,17 +1,17 @@
 //! Lines, denials, corrections and voids, and every way that we know of to cheat with them.
 
-use ledgerline_client::{Client, Transaction, Value};
+use ledgerline_client::{Client, Options, Transaction, Value};
 use ledgerline_harbor::{
     Accept, Adjudicate, Cents, Claim, ClaimId, Coordinate, Correct, CoverageId, Deductible, Denial,
-    Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Payment, REVISIONS, Record,
-    Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units, Void, Voided,
-    account_key,
+    Error, FeeSchedule, Inquire, LINES, Line, LineRuling, Link, Offer, Operation, Payment,
+    REVISIONS, Record, Refund, Refunded, Response, Reverse, Ruling, Stage, Status, Submit, Units,
+    Void, Voided, account_key,
 };
 
 use crate::common::exchange::{
     Exchange, PROCEDURE, adjudicate, pay, save, submit, submit_for, write,
 };
-use crate::common::{TestCluster, patiently};
+use crate::common::{PATIENCE, TestCluster, patiently};
 
 const DEDUCTIBLE: Cents = 5_000;
 
@@ -293,7 +293,7 @@ async fn only_the_version_that_stands_can_be_passed_to_a_secondary_insurer() {
     exchange.cover(&secondary, true, 0).await;
     save(hospital, correct(&claim, 2, 15_000)).await.unwrap();
     let link = |cheat: &Transaction| {
-        let link = Link { balance: 6_000, fee: 0, note: Vec::new() };
+        let link = Link { balance: 6_000, fee: 0, referral: None, note: Vec::new() };
         cheat.create(claim.link_key(other_insurer.name()), link.to_value());
     };
     denied(insurer, "a voided claim is not passed on", link).await;
@@ -386,4 +386,52 @@ async fn when_a_payment_races_two_corrections_one_version_is_paid_once() {
         assert_eq!(settle(&exchange, &claim.numbered(id)).await, OWED);
     }
     assert_eq!(exchange.balances().await, [-4_000 * CLAIMS, 0, 4_000 * CLAIMS]);
+}
+
+#[tokio::test]
+async fn a_void_that_sees_a_refund_without_its_payment_is_run_again() {
+    let cluster = crate::cluster();
+    let exchange = &Exchange::open(&cluster).await;
+    let claim = &exchange.claim("r0", "ada", 1);
+    exchange.cover(&claim.coverage(), true, 0).await;
+    save(&exchange.hospital, submit(claim)).await.unwrap();
+    save(&exchange.insurer, adjudicate(claim)).await.unwrap();
+
+    let (office, mut attempts) = (cluster.client(2).await, 0);
+    let work = |transaction: Transaction| {
+        attempts += 1;
+        let is_first = attempts == 1;
+        async move {
+            // The answer about the payment comes before the others, as one from a laggard would be.
+            transaction.get(claim.payment_key()).await?;
+            if is_first {
+                save(&exchange.insurer, pay(claim)).await.unwrap();
+                let refund = Refund { claim: claim.clone(), amount: 1_000, note: Vec::new() };
+                save(&exchange.hospital, refund).await.unwrap();
+            }
+            Void { claim: claim.clone(), note: Vec::new() }.run(&transaction).await
+        }
+    };
+    let patient = Options { timeout: PATIENCE, ..Options::default() };
+    assert_eq!(office.transact_with(patient, work).await.unwrap().value, 7_000);
+}
+
+#[tokio::test]
+async fn a_link_names_the_patient_as_the_secondary_insurer_does_and_the_bill_that_it_is_for() {
+    let (_cluster, exchange, claim) = start_paid().await;
+    let Exchange { insurer, other_insurer, hospital, .. } = &exchange;
+    let (region, payer) = ("r1".into(), other_insurer.name().into());
+    let secondary = CoverageId { region, patient: "lovell".into(), payer };
+    exchange.cover(&secondary, true, 0).await;
+    save(hospital, correct(&claim, 2, 9_000)).await.unwrap();
+    let second = claim.numbered(2);
+    settle(&exchange, &second).await;
+    let key = second.link_key(other_insurer.name());
+    save(insurer, Coordinate { claim: second, secondary, note: Vec::new() }).await.unwrap();
+
+    let link = patiently(|| other_insurer.get(&key)).await.unwrap().unwrap();
+    // The digest is that of `coverage/r1/lovell/m1`.
+    let referral =
+        r#"{"first":1,"plan":"c159adb68989f79c2786cefb3ec3a539b288f4a5abf1ee58fc7e1c202755dce2"}"#;
+    assert_eq!(str::from_utf8(&link).unwrap().lines().nth(1), Some(referral));
 }

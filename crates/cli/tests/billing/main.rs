@@ -6,7 +6,11 @@ mod desk;
 mod drawn;
 mod life;
 mod matching;
+mod plans;
+mod remittances;
 mod resending;
+mod responses;
+mod secondary;
 
 use common::TestCluster;
 use ledgerline_cluster::Plan;

@@ -2,8 +2,8 @@
 
 use ledgerline_client::{Client, Error, Options, Saved, Transaction};
 use ledgerline_harbor::{
-    Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, FeeSchedule,
-    Line, Offer, Operation, Pay, Submit, account_key, enrol,
+    Accept, Adjudicate, Cents, ClaimId, ContractId, Coverage, CoverageId, Deductible, Enrol,
+    FeeSchedule, Line, Offer, Operation, Pay, Submit, account_key,
 };
 
 use super::{PATIENCE, TestCluster, patiently};
@@ -42,7 +42,7 @@ impl Exchange {
         let coverage = Coverage { active, details: Vec::new() };
         let deductible =
             Deductible { remaining: deductible, coinsurance_percent: 20, details: Vec::new() };
-        write(insurer, |transaction| enrol(transaction, id, &coverage, &deductible)).await.unwrap();
+        save(insurer, Enrol { plan: id.clone(), coverage, deductible }).await.unwrap();
     }
 
     /// The insurer's, the other insurer's and the hospital's.

@@ -76,13 +76,17 @@ impl Postgres {
     }
 
     /// With no checkpoint, so that it has to recover.
-    fn stop(&mut self) {
+    pub fn stop(&mut self) {
         kill_process(Pid::from_child(&self.server), Signal::QUIT).unwrap();
         self.server.wait().unwrap();
     }
 
     pub fn crash_and_recover(&mut self) {
         self.stop();
+        self.recover();
+    }
+
+    pub fn recover(&mut self) {
         self.server = Postgres::serve(self.folder.path(), &self.port);
         self.wait_until_ready();
     }

@@ -4,6 +4,7 @@
 mod common;
 mod databases;
 mod office;
+mod starting;
 
 use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, Command, Output};
@@ -28,6 +29,7 @@ fn plan(members: u16) -> Plan {
 }
 
 /// One member's mirror in one database.
+#[derive(Clone)]
 struct Mirror {
     member: Client,
     database: String,
@@ -362,7 +364,7 @@ async fn a_database_that_is_not_its_own_or_not_trusted_is_refused_and_left_alone
         mirror.assert_exact(office).await;
         query(
             &mirror.database,
-            r#"UPDATE mirror SET place = REPLACE(place, '"format":1', '"format":0')"#,
+            r#"UPDATE mirror SET place = REPLACE(place, '"format":2', '"format":0')"#,
         )
         .unwrap();
         refused(cluster, hospital, &mirror.database, "this version's format");

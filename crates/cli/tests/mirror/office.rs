@@ -181,7 +181,9 @@ impl Expected {
 
     fn add_link(&mut self, id: &ClaimId, secondary: &str, link: &Dated<Link>) {
         let key = id.link_key(secondary);
-        self.add("links", &[&key, &id.claim_key(), &id.payer, &secondary, &link.record.balance]);
+        let plan = CoverageId { payer: secondary.into(), ..id.coverage() }.digest();
+        let (claim, balance) = (id.claim_key(), link.record.balance);
+        self.add("links", &[&key, &claim, &id.payer, &secondary, &balance, &plan, &claim]);
         self.add_money(key.as_str(), id, link.time(), [&id.payer, secondary], link.record.fee);
     }
 

@@ -6,7 +6,7 @@ use super::bundle::Entries;
 use super::file::content_of;
 use super::resource::{Item, Reference, Resource};
 use super::response::KEYS;
-use super::served::{claim_named, claim_resource, number_in, resource_id};
+use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
 use crate::bill::{Earlier, Purpose};
 use crate::delivery::Entry;
 use crate::notes::Name;
@@ -69,6 +69,15 @@ pub enum Flaw {
     Related,
     #[error("it must be a Claim by itself, to be POSTed or PUT, or else hold no Claim")]
     Misplaced,
+    #[error("its `insurance` must have exactly one plan that is `focal`")]
+    Focal,
+    #[error(
+        "it is to a secondary plan, so each earlier `insurance` needs a `claimResponse`, contained or in \
+         its Bundle, that is complete and says what was paid"
+    )]
+    Secondary,
+    #[error("its `payee` is not its provider, and no one else can be paid")]
+    Payee,
     #[error("a Bundle may have at most {ENTRIES} entries")]
     Entries,
     #[error("entry {0} of the Bundle: {1}")]
@@ -80,13 +89,14 @@ pub fn is_claim(document: &[u8]) -> bool {
     Resource::parse(document).is_ok()
 }
 
-/// Whether a document is the Claim that is served for this version, whatever its `status`.
+/// Whether a document is a Claim that is served for this version, alone or in a search, whatever its `status`.
 pub(crate) fn is_copy(document: &[u8], version: &Version) -> bool {
     let content = |mut claim: Value| {
         claim.as_object_mut()?.remove("status");
         Some(content_of(claim))
     };
-    serde_json::from_slice(document).is_ok_and(|it| content(it) == content(claim_resource(version)))
+    let served = [claim_resource(version), claim_summary(version)].map(content);
+    serde_json::from_slice(document).is_ok_and(|it| served.contains(&content(it)))
 }
 
 /// The value of a claim's `reference`, if that is the name of the Claim that is its document.

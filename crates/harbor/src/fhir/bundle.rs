@@ -35,12 +35,13 @@ impl<'a> Entries<'a> {
         })
     }
 
-    /// The Claim with its insurer, wherever it has left that.
+    /// The Claim with its insurer and its other plans' responses, wherever it has left those.
     pub fn completed(self, claim: &Value) -> Value {
         let mut whole = claim.clone();
         if let (None, Some(payor)) = (claim.get("insurer"), self.payor(claim)) {
             whole["insurer"] = payor.clone();
         }
+        self.contain_responses(&mut whole);
         whole
     }
 
@@ -64,6 +65,26 @@ impl<'a> Entries<'a> {
         match &self.target(&focal["coverage"]).or_else(contained)?["payor"].as_array()?[..] {
             [payor] => Some(payor),
             _ => None,
+        }
+    }
+
+    /// Copies the ClaimResponses of the patient's other plans into a Claim, for its insurer to see. What
+    /// changes from one export to the next is left out.
+    fn contain_responses(self, claim: &mut Value) {
+        let mut contained = Vec::new();
+        let plans = claim.get_mut("insurance").and_then(Value::as_array_mut);
+        for (place, plan) in plans.into_iter().flatten().enumerate() {
+            let target = self.target(&plan["claimResponse"]).filter(|_| plan["focal"] != true);
+            let Some(mut response) = target.and_then(Value::as_object).cloned() else { continue };
+            response.retain(|field, _| !["meta", "text", "contained"].contains(&field.as_str()));
+            let id = format!("response-of-plan-{}", place + 1);
+            plan["claimResponse"] = json!({ "reference": format!("#{id}") });
+            response.insert("id".into(), id.into());
+            contained.push(Value::Object(response));
+        }
+        if !contained.is_empty() {
+            let own = claim["contained"].as_array().cloned().unwrap_or_default();
+            claim["contained"] = [own, contained].concat().into();
         }
     }
 

@@ -4,7 +4,6 @@ use borsh::BorshSerialize;
 use ledgerline_client::{Key, Transaction};
 
 use super::ClaimResponse;
-use super::resource::Resource;
 use crate::{Adjudicate, ClaimId, Error, Operation, Pay, Stage, Version};
 
 /// Does one thing to a claim, and says where it then stands.
@@ -35,12 +34,9 @@ impl Operation for Settle {
 
     async fn run(&self, transaction: &Transaction) -> Result<ClaimResponse, Error> {
         let version = Version::read(transaction, self.claim.clone()).await?;
-        let (claim, record) = (self.claim.clone(), &version.claim.record);
+        let claim = self.claim.clone();
         match (self.action, version.stage()) {
             (Action::Adjudicate, Stage::Submitted) => {
-                if Resource::parse(&record.document).is_ok_and(|it| !it.bills(&record.lines)) {
-                    return Err(Error::Malformed("FHIR Claim"));
-                }
                 Adjudicate::new(claim).run(transaction).await?;
             }
             (Action::Pay, Stage::Submitted | Stage::Approved) => {

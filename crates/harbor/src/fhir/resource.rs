@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 
+use ledgerline_x12::Remainder;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Flaw;
+use super::other_plans::{Insurance, remainder};
 use crate::lines::whole;
-use crate::{Cents, LINES, Line, Procedure, Units, is_date};
+use crate::{Cents, Claim, LINES, Line, Procedure, Units, is_date};
 
 /// The relationships by which one Claim takes the place of another.
 pub(super) const REPLACING: [&str; 2] = ["prior", "replaces"];
@@ -20,28 +22,47 @@ const TIMES: [&str; 14] = [
     "hour", "hours",
 ];
 
+/// The most that is shown of a hospital's own names: the bytes of each, and the entries of a list.
+const NAME_BYTES: usize = 1_024;
+const NAMES: usize = 16;
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub(super) struct Resource {
-    pub id: Option<String>,
+pub(crate) struct Resource {
+    pub(super) id: Option<String>,
     #[serde(default)]
-    pub identifier: Vec<Identifier>,
+    pub(super) identifier: Vec<Identifier>,
     #[serde(default)]
     contained: Vec<Value>,
     status: String,
     #[serde(rename = "use")]
     purpose: String,
     #[serde(rename = "type")]
-    _kind: Concept,
+    kind: Concept,
     #[serde(default)]
     related: Vec<Related>,
-    pub patient: Reference,
-    pub provider: Reference,
-    pub insurer: Reference,
+    pub(super) patient: Reference,
+    pub(super) provider: Reference,
+    pub(super) insurer: Reference,
+    payee: Option<Payee>,
     #[serde(default)]
-    pub item: Vec<Item>,
+    insurance: Vec<Insurance>,
+    #[serde(default)]
+    pub(super) item: Vec<Item>,
     total: Option<Money>,
     modifier_extension: Option<IgnoredAny>,
+    /// What the patient's other plans have left, if they have ruled on it.
+    #[serde(skip)]
+    pub remainder: Option<Remainder>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct Payee {
+    #[serde(rename = "type")]
+    kind: Concept,
+    party: Option<Reference>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -85,8 +106,9 @@ pub(super) struct Concept {
     coding: Vec<Coding>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize, Serialize)]
 struct Coding {
+    #[serde(skip_serializing_if = "Option::is_none")]
     system: Option<String>,
     code: String,
 }
@@ -112,9 +134,32 @@ struct Quantity {
 }
 
 #[derive(Clone, Debug, Deserialize)]
-struct Money {
-    value: f64,
-    currency: Option<String>,
+pub(super) struct Money {
+    pub value: f64,
+    pub currency: Option<String>,
+}
+
+/// Whether a claim's document says that it is a Claim resource, sound or not.
+pub(crate) fn passes_for_claim(document: &[u8]) -> bool {
+    let text = document.strip_prefix(BYTE_ORDER_MARK).unwrap_or(document).trim_ascii_start();
+    if !text.starts_with(b"{") {
+        return false;
+    }
+    let has = |word: &[u8]| text.windows(word.len()).any(|it| it == word);
+    (has(b"\"resourceType\"") && has(b"\"Claim\""))
+        || serde_json::from_slice::<Value>(text).is_ok_and(|it| it["resourceType"] == "Claim")
+}
+
+/// The resource that is a claim's document, if that asks for what the claim bills. The reason why
+/// not names no patient.
+pub(crate) fn shown_by(claim: &Claim) -> Result<Resource, String> {
+    match Resource::parse(&claim.document) {
+        Ok(resource) if resource.is_cancelled() => Err(Flaw::NotPayable.to_string()),
+        Ok(resource) if resource.bills(&claim.lines) => Ok(resource),
+        Ok(_) => Err("it shows other amounts or units than the claim bills".into()),
+        Err(Flaw::Json(_) | Flaw::OtherResource(_)) => Err("it is not a sound FHIR Claim".into()),
+        Err(flaw) => Err(flaw.to_string()),
+    }
 }
 
 impl Resource {
@@ -134,10 +179,23 @@ impl Resource {
         for (role, reference) in resource.parties() {
             reference.resolve(role, &contained)?;
         }
-        resource.check().map(|()| resource)
+        resource.check()?;
+        if !resource.is_cancelled() {
+            resource.check_payee(&contained)?;
+            resource.remainder = remainder(&resource, &resource.insurance, &contained)?;
+        }
+        Ok(resource)
     }
 
-    pub fn parties(&mut self) -> [(&'static str, &mut Reference); 3] {
+    fn check_payee(&self, contained: &[Value]) -> Result<(), Flaw> {
+        let Some(Payee { kind, mut party }) = self.payee.clone() else { return Ok(()) };
+        party.iter_mut().try_for_each(|party| party.resolve("payee", contained))?;
+        let is_provider = |name| self.provider.names().any(|it| it == name);
+        let is_named = party.is_none_or(|party| party.names().any(is_provider));
+        (kind.has("provider") && is_named).then_some(()).ok_or(Flaw::Payee)
+    }
+
+    pub(super) fn parties(&mut self) -> [(&'static str, &mut Reference); 3] {
         let Resource { patient, provider, insurer, .. } = self;
         [("patient", patient), ("provider", provider), ("insurer", insurer)]
     }
@@ -196,6 +254,23 @@ impl Resource {
         name_of(self.identifier.first(), self.id.as_deref())
     }
 
+    /// The fields that name it, its type and its parties, as far as they are valid FHIR. A contained
+    /// party is named by its identifier.
+    pub fn names(&self) -> impl Iterator<Item = (&'static str, Value)> {
+        let identifiers = self.identifier.iter().filter(|it| it.is_valid()).take(NAMES);
+        let is_valid = |it: &&Coding| is_system(&it.system) && is_text(&it.code);
+        let codings = Vec::from_iter(self.kind.coding.iter().filter(is_valid).take(NAMES));
+        let party = |party: &Reference| party.is_valid().then(|| json!(party));
+        let all = [
+            ("identifier", Some(json!(Vec::from_iter(identifiers)))),
+            ("type", (!codings.is_empty()).then(|| json!({ "coding": codings }))),
+            ("patient", party(&self.patient)),
+            ("provider", party(&self.provider)),
+            ("insurer", party(&self.insurer)),
+        ];
+        all.into_iter().filter_map(|(field, value)| Some((field, value?)))
+    }
+
     pub fn currencies(&self) -> impl Iterator<Item = &str> {
         let amounts = self.item.iter().flat_map(|item| [&item.net, &item.unit_price]);
         amounts.chain([&self.total]).flatten().filter_map(|money| money.currency.as_deref())
@@ -241,7 +316,7 @@ pub(super) fn name_of(identifier: Option<&Identifier>, id: Option<&str>) -> Opti
     identifier.and_then(Identifier::token).or_else(|| id.map(|id| format!("Claim/{id}")))
 }
 
-fn cents(amount: f64) -> Option<Cents> {
+pub(super) fn cents(amount: f64) -> Option<Cents> {
     whole(amount * 100.0)
 }
 
@@ -250,13 +325,34 @@ fn token(system: Option<&str>, value: &str) -> String {
     system.map_or_else(|| value.to_owned(), |system| format!("{system}|{value}"))
 }
 
+/// Whether it will do as FHIR's `string`, and as its `code`: words, with one space between them.
+pub(super) fn is_text(text: &str) -> bool {
+    let is_plain = |it: char| !it.is_control() && !it.is_whitespace();
+    text.len() <= NAME_BYTES
+        && text.split(' ').all(|word| !word.is_empty() && word.chars().all(is_plain))
+}
+
+fn is_system(system: &Option<String>) -> bool {
+    system.as_deref().is_none_or(|uri| is_text(uri) && !uri.contains(' '))
+}
+
 impl Identifier {
+    fn is_valid(&self) -> bool {
+        is_system(&self.system) && self.value.as_deref().is_some_and(is_text)
+    }
+
     pub fn token(&self) -> Option<String> {
         Some(token(self.system.as_deref(), self.value.as_ref()?))
     }
 }
 
 impl Reference {
+    fn is_valid(&self) -> bool {
+        (self.reference.is_some() || self.identifier.is_some())
+            && self.reference.as_deref().is_none_or(is_text)
+            && self.identifier.as_ref().is_none_or(Identifier::is_valid)
+    }
+
     pub fn identifiers_of(resource: &Value) -> Vec<Identifier> {
         Vec::deserialize(&resource["identifier"]).unwrap_or_default()
     }
@@ -284,6 +380,10 @@ impl Reference {
 }
 
 impl Concept {
+    pub fn has(&self, code: &str) -> bool {
+        self.coding.iter().any(|coding| coding.code == code)
+    }
+
     pub fn code_in(&self, system: &str) -> Option<String> {
         let coding = self.coding.iter().find(|coding| coding.system.as_deref() == Some(system));
         coding.map(|coding| coding.code.clone())

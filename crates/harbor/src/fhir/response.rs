@@ -4,13 +4,14 @@ use std::fmt;
 
 use serde_json::{Value, json};
 
-use super::served::{claim_resource, sent, status};
+use super::resource::is_text;
+use super::served::{claim_summary, sent, status};
 use crate::{Cents, Line, LineRuling, Reason, Version};
 
 const ADJUDICATION: &str = "http://terminology.hl7.org/CodeSystem/adjudication";
 const OUR_ADJUDICATION: &str = "urn:ledgerline:adjudication";
 const PAYMENT_TYPE: &str = "http://terminology.hl7.org/CodeSystem/ex-paymenttype";
-const GROUPS: &str = "https://x12.org/codes/claim-adjustment-group-codes";
+pub(super) const GROUPS: &str = "https://x12.org/codes/claim-adjustment-group-codes";
 const REASONS: &str = "https://x12.org/codes/claim-adjustment-reason-codes";
 
 /// The system of identifiers that are keys in the ledger.
@@ -29,13 +30,10 @@ impl fmt::Display for ClaimResponse {
 
 impl ClaimResponse {
     pub fn new(version: &Version) -> ClaimResponse {
-        let (claim, sent) = (claim_resource(version), sent(version));
+        let (claim, sent) = (claim_summary(version), sent(version));
         let currency = sent.as_ref().and_then(|sent| sent.currencies().next());
-        // A contained party is named by its identifier.
-        let [patient, insurer, provider] = match &sent {
-            Some(sent) => [&sent.patient, &sent.insurer, &sent.provider].map(|it| json!(it)),
-            None => ["patient", "insurer", "provider"].map(|role| claim[role].clone()),
-        };
+        let currency =
+            currency.filter(|it| it.len() == 3 && it.bytes().all(|it| it.is_ascii_uppercase()));
         let lines: Vec<_> = version.lines().collect();
         let item = |(place, (line, ruling)): (usize, &Ruled)| {
             let mut adjudication = amounts(&[(line, *ruling)], currency);
@@ -47,15 +45,15 @@ impl ClaimResponse {
         let mut response = json!({
             "resourceType": "ClaimResponse",
             "id": claim["id"],
-            "meta": claim["meta"],
+            "meta": { "lastUpdated": version.changed() },
             "identifier": [{ "system": KEYS, "value": version.id.response_key().as_str() }],
             "status": status(version),
             "type": claim["type"],
             "use": "claim",
-            "patient": patient,
-            "created": version.status.time(),
-            "insurer": insurer,
-            "requestor": provider,
+            "patient": claim["patient"],
+            "created": version.changed(),
+            "insurer": claim["insurer"],
+            "requestor": claim["provider"],
             "request": {
                 "reference": format!("Claim/{}", super::resource_id(&version.id)),
                 "identifier": claim["identifier"][0],
@@ -108,7 +106,7 @@ fn amounts(lines: &[Ruled], currency: Option<&str>) -> Vec<Value> {
 
 fn explain((reason, cents): (Reason, Cents), currency: Option<&str>) -> Value {
     let (category, reason) =
-        (concept(GROUPS, reason.group().code()), concept(REASONS, reason.code()));
+        (concept(GROUPS, reason.group().code()), concept(REASONS, as_code(reason.code())));
     json!({ "category": category, "reason": reason, "amount": money(cents, currency) })
 }
 
@@ -126,6 +124,11 @@ fn payment(version: &Version, currency: Option<&str>) -> Option<Value> {
         payment["adjustmentReason"] = concept(OUR_ADJUDICATION, "refunded");
     }
     Some(payment)
+}
+
+/// No rule holds the other party's codes to FHIR's form.
+pub(super) fn as_code(text: &str) -> &str {
+    if is_text(text) { text } else { "unknown" }
 }
 
 pub(super) fn concept(system: &str, code: &str) -> Value {

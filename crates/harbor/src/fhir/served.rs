@@ -4,15 +4,17 @@ use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 
 use super::bill::{MEMBERS, PATIENTS, value_in};
-use super::resource::Resource;
-use super::response::{KEYS, concept, money};
-use crate::{ClaimId, Line, Version};
+use super::resource::{Resource, is_text};
+use super::response::{KEYS, as_code, concept, money};
+use crate::lines::MODIFIERS;
+use crate::{ClaimId, Line, Version, document};
 
 /// FHIR's limit.
 const ID_BYTES: usize = 64;
 const DIGEST_BYTES: usize = 20;
 
 const CLAIM_TYPE: &str = "http://terminology.hl7.org/CodeSystem/claim-type";
+const OBSERVATION_VALUE: &str = "http://terminology.hl7.org/CodeSystem/v3-ObservationValue";
 const PRIORITY: &str = "http://terminology.hl7.org/CodeSystem/processpriority";
 const RELATIONSHIP: &str = "http://terminology.hl7.org/CodeSystem/ex-relatedclaimrelationship";
 
@@ -61,9 +63,7 @@ pub fn number_in(text: &str) -> Option<u64> {
 
 /// The resource that the hospital sent, if it did and that shows what the claim bills.
 pub(super) fn sent(version: &Version) -> Option<Resource> {
-    let claim = &version.claim.record;
-    let resource = Resource::parse(&claim.document).ok()?;
-    (resource.bills(&claim.lines) && !names_others(&resource, &version.id)).then_some(resource)
+    super::shown_by(&version.claim.record).ok().filter(|it| !names_others(it, &version.id))
 }
 
 /// Whether it calls a party by the ledger's name for someone else.
@@ -80,11 +80,32 @@ fn names_others(resource: &Resource, id: &ClaimId) -> bool {
 
 /// It is the resource that was sent, or else one that is made from the claim's record. Its id, its
 /// status and its last identifier are the ledger's.
+///
+/// What a hospital has sent may not be valid FHIR, so it is only for serving alone.
 pub fn claim_resource(version: &Version) -> Value {
     let document = sent(version).and(serde_json::from_slice(&version.claim.record.document).ok());
-    let mut claim = document.filter(Value::is_object).unwrap_or_else(|| made_from(version));
+    stamped(document.filter(Value::is_object).unwrap_or_else(|| made_from(version)), version)
+}
+
+/// It is made from the claim's record, with those names in the resource that are well-formed. So it is
+/// valid whatever the hospital has written, and cannot spoil a page of others' claims.
+pub fn claim_summary(version: &Version) -> Value {
+    let mut claim = made_from(version);
+    let Some(sent) = sent(version) else { return stamped(claim, version) };
+    for (field, value) in sent.names() {
+        claim[field] = value;
+    }
+    for (place, item) in sent.item.iter().enumerate() {
+        claim["item"][place]["sequence"] = item.sequence.get().into();
+    }
+    let mut claim = stamped(claim, version);
+    claim["meta"]["tag"] = json!([{ "system": OBSERVATION_VALUE, "code": "SUBSETTED" }]);
+    claim
+}
+
+fn stamped(mut claim: Value, version: &Version) -> Value {
     claim["id"] = resource_id(&version.id).into();
-    claim["meta"] = json!({ "lastUpdated": version.status.time() });
+    claim["meta"] = json!({ "lastUpdated": version.changed() });
     claim["status"] = status(version).into();
     let own = claim["identifier"].as_array().cloned().unwrap_or_default();
     let key = json!({ "system": KEYS, "value": version.id.claim_key().as_str() });
@@ -102,6 +123,8 @@ fn made_from(version: &Version) -> Value {
     let member = |name: &str| json!({ "identifier": { "system": MEMBERS, "value": name } });
     let coverage =
         json!({ "identifier": { "system": KEYS, "value": id.coverage().coverage_key().as_str() } });
+    // So that a secondary claim, corrected from this, is not taken for one that no plan has paid.
+    let sequence = if document::is_secondary(claim) { 2 } else { 1 };
     let mut resource = json!({
         "resourceType": "Claim",
         "type": concept(CLAIM_TYPE, kind(&claim.document)),
@@ -111,11 +134,11 @@ fn made_from(version: &Version) -> Value {
         "insurer": member(&id.payer),
         "provider": member(&id.provider),
         "priority": concept(PRIORITY, "normal"),
-        "insurance": [{ "sequence": 1, "focal": true, "coverage": coverage }],
+        "insurance": [{ "sequence": sequence, "focal": true, "coverage": coverage }],
         "item": claim.lines.iter().zip(1..).map(item).collect::<Value>(),
         "total": money(claim.billed(), None),
     });
-    if let Some(reference) = &claim.reference {
+    if let Some(reference) = claim.reference.as_deref().filter(|it| is_text(it)) {
         resource["identifier"] = json!([{ "value": reference }]);
     }
     if let Some(earlier) = version.replaces() {
@@ -132,7 +155,7 @@ fn kind(document: &[u8]) -> &'static str {
 }
 
 fn item((line, sequence): (&Line, u32)) -> Value {
-    let code = |code: &String| json!({ "coding": [{ "code": code }] });
+    let code = |code: &String| json!({ "coding": [{ "code": as_code(code) }] });
     let mut item = json!({
         "sequence": sequence,
         "productOrService": code(&line.procedure),
@@ -140,7 +163,7 @@ fn item((line, sequence): (&Line, u32)) -> Value {
         "net": money(line.billed, None),
     });
     if !line.modifiers.is_empty() {
-        item["modifier"] = line.modifiers.iter().map(code).collect();
+        item["modifier"] = line.modifiers.iter().take(MODIFIERS).map(code).collect();
     }
     if let Some(date) = line.date.as_deref().filter(|date| crate::is_date(date)) {
         item["servicedDate"] = date.into();

@@ -4,17 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::SystemTime;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use ledgerline_client::{Listing, Snapshot};
+use ledgerline_client::Snapshot;
 use ledgerline_x12::{
     Address, Adjustment, Advice, Claim, Decision, Paid, Party, Remittance, Service,
 };
 use sha2::{Digest, Sha256};
 
-use crate::{ClaimId, ContractId, Error, Line, LineRuling, Reason, Stage, Version, claims_at};
-
-const PAGE: usize = 1_000;
-const READ_AT_ONCE: usize = 16;
+use super::decisions::Period;
+use crate::{ClaimId, ContractId, Error, Line, LineRuling, Reason, Version, document};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -32,53 +29,38 @@ pub async fn remittances(
     period: Range<SystemTime>,
     only: Option<&str>,
 ) -> Result<Vec<Remitted>, Error> {
-    let mut versions = Vec::new();
-    // Whatever happened to a claim in the period, its stage has changed since the period began.
-    for stage in [Stage::Denied, Stage::Paid, Stage::Voided, Stage::Reversed] {
-        let since = humantime::format_rfc3339_seconds(period.start).to_string();
-        let mut listing = Listing { after: Some(since), ..claims_at(snapshot.client(), stage) };
-        loop {
-            let page = snapshot.list(&listing, PAGE).await?;
-            let ids = page.iter().filter_map(|listed| ClaimId::from_key(&listed.key));
-            let ids = ids.filter(|id| only.is_none_or(|it| it == id.payer || it == id.provider));
-            let read = stream::iter(ids).map(|id| Version::read(snapshot, id));
-            versions.extend(read.buffered(READ_AT_ONCE).try_collect::<Vec<_>>().await?);
-            let Some(last) = page.get(PAGE - 1) else { break };
-            listing.after = Some(last.place.clone());
-        }
-    }
-    Ok(write_all(&versions, period))
+    let entries = Period::new(snapshot, period.clone()).decisions(only, Entry::new).await?;
+    Ok(write_all(entries, period))
 }
 
-/// When an 835 has something to say of it. A claim that is approved has to wait until it is paid.
-fn decisions(version: &Version) -> Vec<(SystemTime, Decision)> {
-    let decided = match (&version.payment, &version.response) {
-        (Some(payment), _) => (payment.at, Decision::Processed),
-        (_, Some(it)) if it.record.ruling() == crate::Ruling::Denied => (it.at, Decision::Denied),
-        _ => return Vec::new(),
-    };
-    [decided]
-        .into_iter()
-        .chain(version.void.as_ref().map(|it| (it.at, Decision::Reversal)))
-        .collect()
+/// All that is kept of a claim until the 835 is written.
+struct Entry {
+    at: SystemTime,
+    id: ClaimId,
+    payer: Party,
+    payee: Party,
+    advice: Advice,
 }
 
-fn write_all(versions: &[Version], period: Range<SystemTime>) -> Vec<Remitted> {
-    let events =
-        versions.iter().flat_map(|it| decisions(it).into_iter().map(move |event| (event, it)));
-    let mut events = Vec::from_iter(events.filter(|((at, _), _)| period.contains(at)));
-    events.sort_by_cached_key(|((at, _), version)| (*at, version.id.claim_key()));
-
-    let mut all = BTreeMap::<[String; 3], Remittance>::new();
-    for ((_, decision), version) in events {
-        let (id, sent) = (&version.id, sent(version));
+impl Entry {
+    fn new(version: &Version, decision: Decision, at: SystemTime) -> Entry {
+        let (id, sent) = (version.id.clone(), sent(version));
         let (payer, payee) = match &sent {
             Some(claim) => (claim.payer.clone(), claim.provider.clone()),
             None => (named(&id.payer), named(&id.provider)),
         };
-        let key = [id.payer.clone(), id.provider.clone(), payee.id.clone()];
+        Entry { at, id, payer, payee, advice: advice(version, sent, decision) }
+    }
+}
+
+fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted> {
+    let is_reversal = |entry: &Entry| entry.advice.decision == Decision::Reversal;
+    entries.sort_by_cached_key(|entry| (entry.at, entry.id.claim_key(), is_reversal(entry)));
+    let mut all = BTreeMap::<[String; 3], Remittance>::new();
+    for Entry { id, payer, payee, advice, .. } in entries {
+        let key = [id.payer, id.provider, payee.id.clone()];
         let new = || Remittance { payer, payee, trace: String::new(), advices: Vec::new() };
-        all.entry(key).or_insert_with(new).advices.push(advice(version, sent, decision));
+        all.entry(key).or_insert_with(new).advices.push(advice);
     }
     let write = |([payer, provider, payee], mut remittance): ([String; 3], Remittance)| {
         let [start, end] = [period.start, period.end].map(humantime::format_rfc3339);
@@ -93,12 +75,16 @@ fn write_all(versions: &[Version], period: Range<SystemTime>) -> Vec<Remitted> {
     all.into_iter().map(write).collect()
 }
 
-/// The 837 claim that the hospital sent, if it did and that shows what the claim bills.
+/// The 837 claim that the hospital sent, if it did and that shows what the claim bills. It gives names
+/// and addresses, but the patient's id is the ledger's.
 fn sent(version: &Version) -> Option<Claim> {
     let record = &version.claim.record;
-    let claim = Claim::from_text(str::from_utf8(&record.document).ok()?)?;
-    let billed = record.lines.iter().map(|line| (line.billed, line.units.thousandths()));
-    claim.services.iter().map(|it| (it.cents, it.thousandths)).eq(billed).then_some(claim)
+    let mut claim = super::shown_by(record).ok()?;
+    match &mut claim.dependant {
+        Some(dependant) => dependant.id.clear(),
+        None => claim.subscriber.id.clone_from(&version.id.patient),
+    }
+    (record.reference.as_ref() == Some(&claim.account)).then_some(claim)
 }
 
 fn named(name: &str) -> Party {
@@ -107,9 +93,9 @@ fn named(name: &str) -> Party {
 
 fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice {
     let (id, record) = (&version.id, &version.claim.record);
-    let is_secondary = sent.as_ref().is_some_and(|claim| claim.paid_by_others > 0);
+    let is_secondary = document::is_secondary(record);
     let paid = |(place, (line, ruling)): (usize, (&Line, Option<&LineRuling>))| {
-        let service = sent.as_ref().map_or_else(|| service(line), |it| it.services[place].clone());
+        let (service, submitted) = service(line, sent.as_ref().map(|it| &it.services[place]));
         let reductions = ruling.into_iter().flat_map(|ruling| ruling.reductions(line.billed));
         let adjustment = |(reason, cents): (Reason, _)| match (reason.group().code(), reason.code())
         {
@@ -117,7 +103,7 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
             ("PI", "45") if is_secondary => Adjustment { group: "OA", reason: "23".into(), cents },
             (group, code) => Adjustment { group, reason: code.into(), cents },
         };
-        Paid { service, adjustments: reductions.map(adjustment).collect() }
+        Paid { service, submitted, adjustments: reductions.map(adjustment).collect() }
     };
     let services = version.lines().enumerate().map(paid).collect();
     let Claim { facility, responsibility, filing_indicator, subscriber, dependant, .. } =
@@ -131,6 +117,7 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
         filing_indicator,
         subscriber,
         dependant,
+        member: id.patient.clone(),
         received: version.claim.at,
         services,
     }
@@ -146,8 +133,14 @@ fn account(claim: &crate::Claim) -> Option<String> {
     (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
-fn service(line: &Line) -> Service {
+/// The ledger's line, and the 837's if that has another code.
+fn service(line: &Line, sent: Option<&Service>) -> (Service, Option<Service>) {
     let Line { procedure, modifiers, units, billed: cents, date } = line.clone();
     let (thousandths, date) = (units.thousandths(), date.filter(|date| crate::is_date(date)));
-    Service { procedure, modifiers, cents, thousandths, date, ..Service::default() }
+    let submitted = sent.filter(|sent| sent.procedure != procedure).cloned();
+    let mut service = sent.cloned().unwrap_or_default();
+    if submitted.is_some() {
+        service.qualifier.clear();
+    }
+    (Service { procedure, modifiers, cents, thousandths, date, ..service }, submitted)
 }

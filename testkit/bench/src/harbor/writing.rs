@@ -119,7 +119,9 @@ impl Record {
                     coinsurance_percent: 20,
                     details: note(random),
                 };
-                harbor::enrol(transaction, &names.plan(plan), &coverage, &deductible);
+                // A first enrolment, with no reads, so that hundreds load in one round of voting.
+                transaction.put(names.plan(plan).coverage_key(), coverage.to_value());
+                transaction.put(names.plan(plan).deductible_key(), deductible.to_value());
             }
             Record::Offer { payer, provider } => {
                 let fees = PROCEDURES.map(|code| (code.to_string(), random.random_range(FEES)));

@@ -1,5 +1,5 @@
-//! Searching goes through the member's index of its claims, stage by stage. All pages of one search
-//! come from one snapshot, so they miss and repeat nothing.
+//! Searching goes through the member's index of its claims, stage by stage, and for a search by date
+//! then through that of its refunds. All pages of one search come from one snapshot, so they miss and repeat nothing.
 
 use std::collections::VecDeque;
 
@@ -8,8 +8,8 @@ use axum::http::Uri;
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Epoch, Listing, Snapshot};
 use ledgerline_gateway::{Problem, ProblemType};
-use ledgerline_harbor::fhir::{claim_resource, number_in, patient_named, resource_id};
-use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at};
+use ledgerline_harbor::fhir::{claim_summary, number_in, patient_named, resource_id};
+use ledgerline_harbor::{ClaimId, Directory, Stage, Version, claims_at, refunds};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -123,7 +123,7 @@ fn compare(bound: &str, time: &str) -> Option<bool> {
 #[derive(Serialize, Deserialize)]
 struct Cursor {
     epoch: u64,
-    /// Its place in [`Stage::ALL`].
+    /// Its place in [`Stage::ALL`]. The refunds come after those.
     stage: usize,
     after: Option<String>,
 }
@@ -133,26 +133,42 @@ struct Rows {
     snapshot: Snapshot,
     cursor: Cursor,
     listed: VecDeque<ledgerline_client::Listed>,
+    /// Whether the refunds are listed too. A claim may then have two rows.
+    has_refunds: bool,
+}
+
+struct Row {
+    id: ClaimId,
+    /// When its stage changed, or its refund grew.
+    changed: String,
+    is_refund: bool,
 }
 
 impl Rows {
-    async fn open(client: &Client, cursor: Option<Cursor>) -> Result<Rows, Problem> {
+    async fn open(
+        client: &Client,
+        cursor: Option<Cursor>,
+        has_refunds: bool,
+    ) -> Result<Rows, Problem> {
         let snapshot = match &cursor {
             Some(cursor) => client.snapshot_at(Epoch(cursor.epoch)),
             None => snapshot_after(client, client.now().date()).await?,
         };
         let cursor = cursor.unwrap_or(Cursor { epoch: snapshot.epoch().0, stage: 0, after: None });
-        Ok(Rows { snapshot, cursor, listed: VecDeque::new() })
+        Ok(Rows { snapshot, cursor, listed: VecDeque::new(), has_refunds })
     }
 
-    /// A claim, and when it last changed.
-    async fn next(&mut self) -> Result<Option<(ClaimId, String)>, Problem> {
-        while let Some(stage) = Stage::ALL.get(self.cursor.stage) {
+    fn listing(&self) -> Option<Listing> {
+        let client = self.snapshot.client();
+        let is_at_refunds = self.has_refunds && self.cursor.stage == Stage::ALL.len();
+        let claims = Stage::ALL.get(self.cursor.stage).map(|stage| claims_at(client, *stage));
+        claims.or_else(|| is_at_refunds.then(|| refunds(client)))
+    }
+
+    async fn next(&mut self) -> Result<Option<Row>, Problem> {
+        while let Some(listing) = self.listing() {
             if self.listed.is_empty() {
-                let listing = Listing {
-                    after: self.cursor.after.clone(),
-                    ..claims_at(self.snapshot.client(), *stage)
-                };
+                let listing = Listing { after: self.cursor.after.clone(), ..listing };
                 self.listed = self.snapshot.list(&listing, ROWS_AT_ONCE).await?.into();
             }
             let Some(row) = self.listed.pop_front() else {
@@ -162,7 +178,11 @@ impl Rows {
             let changed = row.place.split('/').next().unwrap_or_default().to_owned();
             self.cursor.after = Some(row.place);
             if let Some(id) = ClaimId::from_key(&row.key) {
-                return Ok(Some((id, changed)));
+                return Ok(Some(Row {
+                    id,
+                    changed,
+                    is_refund: self.cursor.stage == Stage::ALL.len(),
+                }));
             }
         }
         Ok(None)
@@ -172,8 +192,8 @@ impl Rows {
 /// For an id that does not spell out its claim.
 pub async fn find_by_id(client: &Client, wanted: &str) -> Result<Option<ClaimId>, Problem> {
     let Some(number) = number_in(wanted) else { return Ok(None) };
-    let mut rows = Rows::open(client, None).await?;
-    while let Some((id, _)) = rows.next().await? {
+    let mut rows = Rows::open(client, None, false).await?;
+    while let Some(Row { id, .. }) = rows.next().await? {
         if id.id == number && resource_id(&id) == wanted {
             return Ok(Some(id));
         }
@@ -237,7 +257,8 @@ impl Search {
 pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Result<Fhir, Problem> {
     let Search { criteria, count, cursor } = Search::parse(kind, uri)?;
     let is_first = cursor.is_none();
-    let mut rows = Rows::open(&server.client, cursor).await?;
+    let is_by_date = criteria.iter().any(|criterion| criterion.name == "_lastUpdated");
+    let mut rows = Rows::open(&server.client, cursor, is_by_date).await?;
     let (mut found, mut listed, mut read, mut is_over) = (Vec::new(), 0, 0, false);
     while !is_over && found.len() < count && listed < ROWS_LISTED && read < CLAIMS_READ {
         // No more than could all match, so that the cursor passes over none that is not shown.
@@ -248,15 +269,20 @@ pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Resul
             candidates.extend(row.and_then(|row| screen(&criteria, row, &server.directory)));
         }
         read += candidates.len();
-        let versions = candidates.iter().map(|(id, _)| Version::read(&rows.snapshot, id.clone()));
-        for (version, (_, open)) in
+        let versions =
+            candidates.iter().map(|(row, _)| Version::read(&rows.snapshot, row.id.clone()));
+        for (version, (row, open)) in
             try_join_all(versions).await.map_err(problem)?.iter().zip(&candidates)
         {
-            let resource = kind.show(version);
+            // Of a claim's two rows, only the later says when it last changed.
+            if is_by_date && row.is_refund != version.refunded_last().is_some() {
+                continue;
+            }
+            let resource = kind.show_among_others(version);
             // A response is also found by the identifier of its Claim.
             let meets = |it: &&Criterion| {
                 it.by_resource(&resource)
-                    || (it.name == "identifier" && it.by_resource(&claim_resource(version)))
+                    || (it.name == "identifier" && it.by_resource(&claim_summary(version)))
             };
             if open.iter().all(meets) {
                 found.push(resource);
@@ -274,18 +300,18 @@ pub async fn search(server: &Server, kind: Kind, base: &str, uri: &Uri) -> Resul
 /// Unless its row rules a claim out, the criteria that the row leaves open.
 fn screen<'a>(
     criteria: &'a [Criterion],
-    (id, changed): (ClaimId, String),
+    row: Row,
     directory: &Directory,
-) -> Option<(ClaimId, Vec<&'a Criterion>)> {
+) -> Option<(Row, Vec<&'a Criterion>)> {
     let mut open = Vec::new();
     for criterion in criteria {
-        match criterion.by_row(&id, &changed, directory) {
+        match criterion.by_row(&row.id, &row.changed, directory) {
             Some(false) => return None,
             Some(true) => {}
             None => open.push(criterion),
         }
     }
-    Some((id, open))
+    Some((row, open))
 }
 
 fn page(url: &str, uri: &Uri, found: Vec<Value>, next: Option<&Cursor>) -> Value {

@@ -1,0 +1,108 @@
+//! Plans that end or are renewed while their claims are still open.
+
+use serde_json::json;
+
+use crate::desk::{CLAIM, Desk};
+
+const SECOND: &str = "claim/r0/W1001/m7/m0/2";
+const THIRD: &str = "claim/r0/W1001/m7/m0/3";
+
+fn end_the_plan(desk: &Desk) {
+    let ended = json!({ "region": "r0", "patient": "W1001", "lapsed": true });
+    assert!(desk.gateway("m0").post("/harbor/enrol", &ended)["result"].is_object());
+}
+
+#[test]
+fn lapsed_a_claim_that_is_written_after_the_plan_has_ended_is_not_paid() {
+    let desk = Desk::open();
+    end_the_plan(&desk);
+    let honest = desk.run(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
+    assert!(String::from_utf8_lossy(&honest.stderr).contains("lapsed"));
+
+    let bill = "procedures=73721 units=1000 charges=120000 offer=1 replaces=none revision=0";
+    let status = CLAIM.replacen("claim", "status", 1);
+    let mut cheat = desk.command("txn --as m7");
+    cheat.args(["create", CLAIM, bill, "create", &status, "stage=submitted"]).output().unwrap();
+    desk.settle(CLAIM);
+    assert_eq!(desk.balance(), 0, "the insurer has paid for a patient whom it no longer covers");
+}
+
+#[test]
+fn lapsed_ending_a_plan_does_not_raise_what_is_paid_for_a_claim_that_is_waiting() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --deductible 1000 --coinsurance 20");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
+    end_the_plan(&desk);
+    desk.settle(CLAIM);
+    assert_eq!(desk.balance(), 16_000, "the deductible and the coinsurance have gone");
+}
+
+#[test]
+fn a_claim_from_after_the_end_is_denied_though_the_plan_is_ended_again_or_begun_anew() {
+    let desk = Desk::open();
+    end_the_plan(&desk);
+    let bill = "procedures=73721 units=1000 charges=120000 offer=1 replaces=none revision=0";
+    for claim in [CLAIM, SECOND] {
+        let status = claim.replacen("claim", "status", 1);
+        let mut cheat = desk.command("txn --as m7");
+        cheat.args(["create", claim, bill, "create", &status, "stage=submitted"]).output().unwrap();
+    }
+    end_the_plan(&desk);
+    desk.settle(CLAIM);
+    desk.said("claim enrol r0 W1001");
+    desk.said(&format!("claim correct {SECOND} 3 --line 73721=1100 --as m7"));
+    desk.settle(THIRD);
+    let denials = [CLAIM, THIRD].map(|claim| desk.latest(claim)["lines"][0]["denial"].clone());
+    assert_eq!(denials, ["CO-27"; 2]);
+}
+
+#[test]
+fn a_correction_after_the_end_is_owed_but_not_for_a_day_that_it_adds_after_the_end() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1000,1,2020-01-01 --as m7"));
+    end_the_plan(&desk);
+    let lines = "--line 73721=1200,1,2020-01-02 --line 99213=150,1,2999-01-01";
+    desk.said(&format!("claim correct {CLAIM} 2 {lines} --as m7"));
+    desk.settle(SECOND);
+    assert_eq!(desk.latest(CLAIM)["lines"][1]["denial"], "CO-27");
+    assert_eq!(desk.balance(), 120_000);
+}
+
+#[test]
+fn deductible_a_correction_after_a_renewal_does_not_double_it() {
+    let desk = Desk::open();
+    desk.said("claim enrol r0 W1001 --deductible 200");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
+    desk.settle(CLAIM);
+    desk.said("claim enrol r0 W1001 --deductible 200");
+    desk.said(&format!("claim correct {CLAIM} 2 --line 73721:LT=1200 --as m7"));
+    desk.settle("claim/r0/W1001/m7/m0/2");
+    let ruling = &desk.latest(CLAIM)["ruling"];
+    assert_eq!(ruling["patient_owes_cents"], 20_000, "on a plan whose deductible is $200");
+}
+
+#[test]
+fn each_enrolment_keeps_its_own_deductible_through_rulings_corrections_and_reversals() {
+    let desk = Desk::open();
+    let bill = |id: u8, dollars: u32| {
+        desk.said(&format!("claim submit claim/r0/W1001/m7/m0/{id} --line 73721={dollars} --as m7"))
+    };
+    let patient_owes = |id: u8| {
+        let claim = format!("claim/r0/W1001/m7/m0/{id}");
+        desk.settle(&claim);
+        desk.latest(&claim)["ruling"]["patient_owes_cents"].clone()
+    };
+    desk.said("claim enrol r0 W1001 --deductible 200 --coinsurance 10");
+    bill(1, 50);
+    bill(2, 30);
+    assert_eq!(patient_owes(1), 5_000);
+
+    desk.said("claim enrol r0 W1001 --deductible 500");
+    assert_eq!(patient_owes(2), 3_000);
+    desk.said(&format!("claim void {SECOND} --as m7"));
+    desk.said(&format!("claim reverse {SECOND}"));
+    desk.said(&format!("claim correct {CLAIM} 3 --line 73721=1200 --as m7"));
+    assert_eq!(patient_owes(3), 30_000, "all of the first deductible, and a tenth of the rest");
+    bill(4, 1200);
+    assert_eq!(patient_owes(4), 50_000, "the second deductible is as it was given");
+}

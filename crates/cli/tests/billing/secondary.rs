@@ -1,0 +1,120 @@
+//! Claims that another plan has ruled on first.
+
+use serde_json::{Value, json};
+
+use crate::desk::{CLAIM, Desk, file, resource};
+
+#[test]
+fn secondary_a_fhir_claim_is_not_paid_in_full_by_both_plans() {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=1200 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk.settle(&desk.bill("fhir", resource("A", 1200)));
+    assert_eq!(desk.balance(), 120_000);
+
+    let mut second = resource("A-2", 1200);
+    second["insurer"] = json!({ "reference": "Organization/3" });
+    second["contained"] = json!([{
+        "resourceType": "ClaimResponse", "id": "first",
+        "payment": { "amount": { "value": 1200, "currency": "USD" } },
+    }]);
+    second["insurance"] = json!([
+        { "sequence": 1, "focal": false, "coverage": { "reference": "Coverage/1" },
+          "claimResponse": { "reference": "#first" } },
+        { "sequence": 2, "focal": true, "coverage": { "reference": "Coverage/2" } },
+    ]);
+    for result in desk.submit("fhir", second) {
+        let claim = result["claim"].as_str().unwrap();
+        desk.run(&format!("fhir adjudicate {claim} --as m1"));
+        desk.run(&format!("fhir pay {claim} --as m1"));
+    }
+    assert_eq!(desk.balance(), 120_000, "a bill of $1,200 has been paid twice");
+}
+
+/// The first plan allowed $1,000 of $1,850 and paid $800, so the patient owes $200.
+#[test]
+fn secondary_an_837_is_paid_no_more_than_the_first_plan_left_to_the_patient() {
+    let desk = Desk::open();
+    let claim = "CLM*A*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*200~OI***Y***Y~\
+        NM1*IL*1*LOVELL*ADA****MI*Z9~NM1*PR*2*ANOTHER PLAN*****PI*99999~\
+        LX*1~SV1*HC:73721*1850*UN*1***1~DTP*472*D8*20270104~\
+        SVD*99999*800*HC:73721**1~CAS*CO*45*850~CAS*PR*2*200~DTP*573*D8*20270105";
+    desk.settle(&desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G")));
+    assert_eq!(desk.balance(), 20_000, "it has also paid what the hospital had written off");
+}
+
+fn with_a_second_plan() -> Desk {
+    let desk = Desk::open();
+    desk.said("claim contract m7 73721=2000 --as m1");
+    desk.said("claim accept m1 --as m7");
+    desk.said("claim enrol r0 W1001 --as m1");
+    desk
+}
+
+/// A Claim for $1,850 to `m1`, which refers to the first plan's ClaimResponse as `reference`.
+fn to_the_second_plan(identifier: &str, reference: &str) -> Value {
+    let mut claim = resource(identifier, 1850);
+    claim["patient"] =
+        json!({ "identifier": { "system": "urn:ledgerline:patient", "value": "r0/W1001" } });
+    claim["insurer"] = json!({ "reference": "Organization/3" });
+    claim["insurance"] = json!([
+        { "sequence": 2, "focal": true },
+        { "sequence": 1, "focal": false, "claimResponse": { "reference": reference } },
+    ]);
+    claim
+}
+
+#[test]
+fn a_secondary_fhir_claim_is_paid_what_the_first_plans_response_leaves_to_the_patient() {
+    let desk = with_a_second_plan();
+    desk.said("claim enrol r0 W1001 --coinsurance 20");
+    let first = desk.bill("fhir", resource("A", 1850));
+    desk.settle(&first);
+    assert_eq!(desk.balance(), 96_000);
+
+    let response: Value = serde_json::from_str(&desk.said(&format!("fhir show {first}"))).unwrap();
+    let entries = json!([
+        { "fullUrl": "urn:uuid:1", "resource": response },
+        { "resource": to_the_second_plan("A-2", "urn:uuid:1") },
+    ]);
+    let second = desk.bill("fhir", json!({ "resourceType": "Bundle", "entry": entries }));
+    desk.said(&format!("fhir adjudicate {second} --as m1"));
+    desk.said(&format!("fhir pay {second} --as m1"));
+    assert_eq!(desk.balance(), 120_000, "the rest was written off under the first contract");
+    let found = desk.gateway("m1").get("/fhir/Claim");
+    assert_eq!(found["entry"][0]["resource"]["insurance"][0]["sequence"], 2);
+}
+
+#[test]
+fn a_secondary_claim_that_does_not_say_what_was_paid_can_be_denied_but_not_priced() {
+    let desk = with_a_second_plan();
+    let fhir = to_the_second_plan("A", "ClaimResponse/elsewhere");
+    assert!(desk.submit("fhir", &fhir).iter().all(|it| it["result"] == "rejected"));
+
+    let x12 = "NM1*85*2*H*****XX*1234567893~SBR*S~NM1*IL*1*LOVELL*ADA****MI*W1001~\
+        NM1*PR*2*P*****PI*70000~CLM*A*1850***11:B:1~LX*1~SV1*HC:73721*1850*UN*1~";
+    let unreadable = x12.replace("SBR*S", "SBR*P").replace("LX*1", "SBR*P~AMT*D*1,200~LX*1");
+    for (id, document) in [fhir.to_string(), x12.into(), unreadable].iter().enumerate() {
+        let claim = CLAIM.replace("m0/1", &format!("m1/{id}"));
+        desk.said(&format!("claim submit {claim} --line 73721=1850 --document {document} --as m7"));
+        let ruled = desk.run(&format!("claim adjudicate {claim} --as m1"));
+        assert!(!ruled.status.success(), "{document}");
+        desk.said(&format!("claim deny {claim} CO-16 --as m1"));
+    }
+}
+
+#[test]
+fn what_is_left_of_a_line_goes_to_that_line() {
+    let desk = Desk::open();
+    // The first plan has left $50 of the visit, and $200 of an injection that the second does not cover.
+    let claim = "CLM*A*1600***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*1100~OI***Y***Y~\
+        NM1*IL*1*LOVELL*ADA****MI*Z9~NM1*PR*2*ANOTHER PLAN*****PI*99999~\
+        LX*1~SV1*HC:73721*1200*UN*1***1~SVD*99999*1000*HC:73721**1~CAS*CO*45*200~\
+        LX*2~SV1*HC:99213*150*UN*1***1~SVD*99999*100*HC:99213**1~CAS*PR*2*50~\
+        LX*3~SV1*HC:J1100*250*UN*1***1~SVD*99999*0*HC:J1100**1~CAS*CO*45*50~CAS*PR*1*200";
+    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
+    desk.settle(&claim);
+    let owed = |line: usize| desk.latest(&claim)["lines"][line]["insurer_owes_cents"].clone();
+    assert_eq!([0, 1, 2].map(owed), [0, 5_000, 0]);
+}

@@ -1,0 +1,163 @@
+//! What the patient's earlier plans have left of a Claim, by the ClaimResponses that it contains.
+
+use ledgerline_x12::Remainder;
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::Flaw;
+use super::resource::{Concept, Money, Reference, Resource, cents};
+use super::response::GROUPS;
+use crate::Cents;
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct Insurance {
+    sequence: Option<usize>,
+    focal: Option<bool>,
+    claim_response: Option<Reference>,
+}
+
+#[derive(Deserialize)]
+struct Response {
+    status: Option<String>,
+    #[serde(rename = "use")]
+    purpose: Option<String>,
+    outcome: Option<String>,
+    #[serde(default)]
+    item: Vec<Item>,
+    #[serde(default)]
+    total: Vec<Adjudication>,
+    payment: Option<Payment>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Item {
+    item_sequence: u16,
+    #[serde(default)]
+    adjudication: Vec<Adjudication>,
+}
+
+#[derive(Deserialize)]
+struct Adjudication {
+    category: Concept,
+    amount: Option<Money>,
+}
+
+#[derive(Deserialize)]
+struct Payment {
+    amount: Money,
+}
+
+/// `None` if the Claim is to the patient's first plan.
+pub(super) fn remainder(
+    claim: &Resource,
+    plans: &[Insurance],
+    contained: &[Value],
+) -> Result<Option<Remainder>, Flaw> {
+    let billed = claim.item.iter().map(|item| item.billed().map(u64::from));
+    let mut unpaid = billed.sum::<Result<u64, Flaw>>()?;
+    let mut remainder: Option<Remainder> = None;
+    for plan in earlier(plans)? {
+        let response = response_of(plan, contained).filter(|it| it.is_certain(claim));
+        let response = response.ok_or(Flaw::Secondary)?;
+        let paid = response.paid().ok_or(Flaw::Secondary)?;
+        unpaid = unpaid.saturating_sub(paid);
+        let before = remainder.map_or(u64::MAX, |it| it.cents.into());
+        let left = response.patients_share().unwrap_or(before.saturating_sub(paid));
+        let lines = claim.item.iter().map(|item| response.share_of(item.sequence.get()));
+        remainder = Some(Remainder { cents: capped(left.min(unpaid)), lines: lines.collect() });
+    }
+    Ok(remainder)
+}
+
+fn capped(cents: u64) -> Cents {
+    cents.try_into().unwrap_or(Cents::MAX)
+}
+
+/// The plans that come before the focal one, or have ruled nonetheless, in their order.
+fn earlier(plans: &[Insurance]) -> Result<Vec<&Insurance>, Flaw> {
+    let mut plans =
+        Vec::from_iter(plans.iter().zip(1..).map(|(it, at)| (it.sequence.unwrap_or(at), it)));
+    plans.sort_by_key(|(sequence, _)| *sequence);
+    let is_alone = plans.len() == 1;
+    let (focal, others): (Vec<_>, Vec<_>) =
+        plans.into_iter().partition(|(_, plan)| plan.focal.unwrap_or(is_alone));
+    let own = match focal[..] {
+        [(sequence, _)] => sequence,
+        [] if others.is_empty() => 1,
+        _ => return Err(Flaw::Focal),
+    };
+    let earlier = others.into_iter().filter(|(at, it)| *at <= own || it.claim_response.is_some());
+    let earlier = Vec::from_iter(earlier.map(|(_, plan)| plan));
+    if earlier.len() + 1 < own { Err(Flaw::Secondary) } else { Ok(earlier) }
+}
+
+fn response_of(plan: &Insurance, contained: &[Value]) -> Option<Response> {
+    let id = plan.claim_response.as_ref()?.reference.as_ref()?.strip_prefix('#')?;
+    let [found] = Vec::from_iter(contained.iter().filter(|it| it["id"] == id))[..] else {
+        return None;
+    };
+    Response::deserialize(found).ok().filter(|_| found["resourceType"] == "ClaimResponse")
+}
+
+/// Of the entries that have an amount and a category that `is_wanted`, if there are any.
+fn sum(entries: &[Adjudication], is_wanted: impl Fn(&Concept) -> bool) -> Option<u64> {
+    let wanted = entries.iter().filter(|entry| is_wanted(&entry.category));
+    let amounts = wanted.filter_map(|entry| cents(entry.amount.as_ref()?.value));
+    amounts.map(u64::from).reduce(|sum, next| sum + next)
+}
+
+fn benefit(entries: &[Adjudication]) -> Option<u64> {
+    sum(entries, |category| category.has("benefit"))
+}
+
+/// What is in X12's group for the patient, or else what is eligible and is not the plan's to pay.
+fn patients_share(entries: &[Adjudication]) -> Option<u64> {
+    let group = |category: &Concept| category.code_in(GROUPS);
+    if entries.iter().any(|entry| group(&entry.category).is_some()) {
+        return sum(entries, |category| group(category).as_deref() == Some("PR")).or(Some(0));
+    }
+    Some(sum(entries, |category| category.has("eligible"))?.saturating_sub(benefit(entries)?))
+}
+
+impl Response {
+    /// Whether it is a final ruling, whose amounts are whole cents of the Claim's currency.
+    fn is_certain(&self, claim: &Resource) -> bool {
+        let is = |field: &Option<String>, code| field.as_deref().is_none_or(|it| it == code);
+        let entries = self.item.iter().flat_map(|item| &item.adjudication).chain(&self.total);
+        let amounts = entries.filter_map(|entry| entry.amount.as_ref());
+        let currency = claim.currencies().next();
+        let is_exact = |money: &Money| {
+            cents(money.value).is_some() && currency.is_none_or(|code| is(&money.currency, code))
+        };
+        is(&self.status, "active")
+            && is(&self.purpose, "claim")
+            && is(&self.outcome, "complete")
+            && amounts.chain(self.payment.as_ref().map(|it| &it.amount)).all(is_exact)
+    }
+
+    /// Of an amount that each item has, if it has items.
+    fn by_item(&self, amount: fn(&[Adjudication]) -> Option<u64>) -> Option<u64> {
+        let sum: Option<u64> = self.item.iter().map(|item| amount(&item.adjudication)).sum();
+        sum.filter(|_| !self.item.is_empty())
+    }
+
+    /// The most that it says that the plan pays.
+    fn paid(&self) -> Option<u64> {
+        let payment = self.payment.as_ref().and_then(|it| cents(it.amount.value)).map(u64::from);
+        payment.max(benefit(&self.total)).max(self.by_item(benefit))
+    }
+
+    fn patients_share(&self) -> Option<u64> {
+        let eligible = |entries: &[Adjudication]| sum(entries, |it| it.has("eligible"));
+        let unpaid =
+            || Some(eligible(&self.total).or(self.by_item(eligible))?.saturating_sub(self.paid()?));
+        self.by_item(patients_share).or_else(|| patients_share(&self.total)).or_else(unpaid)
+    }
+
+    fn share_of(&self, sequence: u16) -> Cents {
+        let item = self.item.iter().find(|item| item.item_sequence == sequence);
+        item.and_then(|item| patients_share(&item.adjudication)).map_or(0, capped)
+    }
+}

@@ -1,0 +1,132 @@
+//! Finding what was paid, denied and voided in a period.
+//!
+//! Payments, rulings and voids are written once, and each is indexed by its two parties and its time.
+//! So the work is that of the period alone, and every snapshot after it gives the same answer.
+
+use std::ops::Range;
+use std::sync::{Mutex, PoisonError};
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt, stream, try_join};
+use ledgerline_client::Error::Expired;
+use ledgerline_client::{Expiry, Listing, Snapshot};
+use ledgerline_x12::Decision;
+
+use crate::listing::contracts;
+use crate::story::find;
+use crate::{ClaimId, ContractId, Error, Response, Ruling, Source, Version};
+
+const PAGE: usize = 1_000;
+const LISTINGS_AT_ONCE: usize = 8;
+const READS_AT_ONCE: usize = 32;
+
+/// How many newer snapshots one read is tried in.
+const RENEWALS: usize = 4;
+
+const DECISIONS: [Decision; 3] = [Decision::Processed, Decision::Denied, Decision::Reversal];
+
+/// Makes what is to be kept of a decision, from its claim and its time.
+type Keep<T> = fn(&Version, Decision, SystemTime) -> T;
+
+pub(super) struct Period {
+    times: Range<SystemTime>,
+    snapshot: Mutex<Snapshot>,
+}
+
+impl Period {
+    /// It must be over in `snapshot`.
+    pub fn new(snapshot: &Snapshot, times: Range<SystemTime>) -> Period {
+        Period { times, snapshot: Mutex::new(snapshot.clone()) }
+    }
+
+    /// In no order. A claim that is approved has to wait until it is paid.
+    pub async fn decisions<T>(&self, only: Option<&str>, keep: Keep<T>) -> Result<Vec<T>, Error> {
+        let mut contracts = contracts(self.snapshot().client());
+        contracts.retain(|it| only.is_none_or(|only| only == it.payer || only == it.provider));
+        let all = contracts.iter().flat_map(|between| DECISIONS.map(|it| (between, it)));
+        let found = stream::iter(all).map(|(between, decision)| self.find(between, decision, keep));
+        found.buffer_unordered(LISTINGS_AT_ONCE).try_concat().await
+    }
+
+    async fn find<T>(
+        &self,
+        between: &ContractId,
+        decision: Decision,
+        keep: Keep<T>,
+    ) -> Result<Vec<T>, Error> {
+        let (mut found, mut listing) = (Vec::new(), self.listing(between, decision));
+        loop {
+            let page = self.read(async |snapshot| Ok(snapshot.list(&listing, PAGE).await?)).await?;
+            let read = async |id| {
+                let decided = self.read(async |snapshot| decided(snapshot, &id, decision).await);
+                let decided = decided.await?.filter(|(_, at)| self.times.contains(at));
+                Ok::<_, Error>(Vec::from_iter(decided.map(|(it, at)| keep(&it, decision, at))))
+            };
+            let ids = page.iter().filter_map(|listed| ClaimId::from_key(&listed.key));
+            found.extend(
+                stream::iter(ids).map(read).buffer_unordered(READS_AT_ONCE).try_concat().await?,
+            );
+            let Some(last) = page.get(PAGE - 1) else { return Ok(found) };
+            listing.after = Some(last.place.clone());
+        }
+    }
+
+    /// An index has whole seconds, so this may list a little more than the period.
+    fn listing(&self, ContractId { payer, provider }: &ContractId, decision: Decision) -> Listing {
+        let listing = match decision {
+            Decision::Processed => Listing::new("payment.between", [payer, provider]),
+            Decision::Denied => Listing::new("response.between", [payer, provider, "denied"]),
+            Decision::Reversal => Listing::new("void.between", [payer, provider]),
+        };
+        let bound = |time| Some(humantime::format_rfc3339_seconds(time).to_string());
+        let through = bound(self.times.end + Duration::from_secs(1));
+        Listing { after: bound(self.times.start), through, ..listing }
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        self.snapshot.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Goes on in a newer snapshot when this one is no longer kept.
+    async fn read<T>(&self, read: impl AsyncFn(&Snapshot) -> Result<T, Error>) -> Result<T, Error> {
+        for _ in 0..RENEWALS {
+            let snapshot = self.snapshot();
+            match read(&snapshot).await {
+                Err(Error::Ledger(Expired(Expiry::Snapshot))) => {}
+                result => return result,
+            }
+            let newer = snapshot.client().snapshot().await?;
+            let mut shared = self.snapshot.lock().unwrap_or_else(PoisonError::into_inner);
+            // A replica that lags can offer an older one, in which the period is not over.
+            if newer.epoch() > shared.epoch() {
+                *shared = newer;
+            }
+        }
+        read(&self.snapshot()).await
+    }
+}
+
+/// The claim and the time of the decision, unless it is the void of a claim that is in no 835.
+async fn decided(
+    snapshot: &Snapshot,
+    id: &ClaimId,
+    decision: Decision,
+) -> Result<Option<(Version, SystemTime)>, Error> {
+    // A hospital can void any number of claims, of any size. Only the insurer's records are read of those.
+    if decision == Decision::Reversal {
+        let (payment, response) = try_join!(
+            snapshot.dated(id.payment_key()),
+            find::<Response>(snapshot, id.response_key()),
+        )?;
+        if payment.is_none() && response.is_none_or(|it| it.record.ruling() != Ruling::Denied) {
+            return Ok(None);
+        }
+    }
+    let version = Version::read(snapshot, id.clone()).await?;
+    let at = match decision {
+        Decision::Processed => version.payment.as_ref().map(|it| it.at),
+        Decision::Denied => version.response.as_ref().map(|it| it.at),
+        Decision::Reversal => version.void.as_ref().map(|it| it.at),
+    };
+    Ok(at.map(|at| (version, at)))
+}

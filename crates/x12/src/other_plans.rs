@@ -1,0 +1,180 @@
+//! What the patient's other plans have left of a claim.
+//!
+//! ```text
+//! CLM
+//!   SBR      another plan         CAS, AMT*D (paid), AMT*EAF (left to the patient), NM1*PR
+//!   LX
+//!     SVD    its ruling on a line  CAS, AMT*EAF
+//! ```
+
+use crate::claim::{cents, find, until};
+use crate::fault::{Code, Wrong};
+use crate::values::scaled;
+use crate::{Claim, Fault, Segment};
+
+/// The codes of `SBR01`, in the order in which plans pay.
+const ORDER: [&str; 11] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"];
+
+/// What the patient still owes after the other plans: not what they have paid, nor what they have
+/// made the hospital write off.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Remainder {
+    pub cents: u32,
+    /// How much of it is known to be of each line.
+    pub lines: Vec<u32>,
+}
+
+struct Plan<'a> {
+    /// From its `SBR` on.
+    own: &'a [Segment],
+    /// For each line of the claim, its rulings on that line, each from its `SVD` on.
+    lines: Vec<Vec<&'a [Segment]>>,
+}
+
+/// `run` is the claim from its `CLM` on. `None` if no other plan has ruled on it.
+pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remainder>, Fault> {
+    let billed: i64 = claim.services.iter().map(|service| i64::from(service.cents)).sum();
+    let place = place_of(&claim.responsibility).unwrap_or(0);
+    let unsaid = |at: &Segment| {
+        at.fault(Code::MissingSegment("AMT"), "each earlier plan must say what it has paid (AMT*D)")
+    };
+    let (mut left, mut unpaid, mut ruled) = (billed, billed, Vec::new());
+    for plan in plans(run)? {
+        match plan.paid()? {
+            Some(paid) => {
+                (left, unpaid) = (plan.left(billed, left, paid)?, unpaid - paid);
+                ruled.push(plan);
+            }
+            None if plan.place() < place => return Err(unsaid(&plan.own[0])),
+            None => {}
+        }
+    }
+    if ruled.len() < place {
+        return Err(unsaid(&run[0]));
+    }
+    let Some(last) = ruled.last() else { return Ok(None) };
+    let lines = last.lines.iter().map(|line| Ok(clamped(share_of(line)?.unwrap_or(0))));
+    let lines = lines.collect::<Result<_, Fault>>()?;
+    Ok(Some(Remainder { cents: clamped(left.min(unpaid)), lines }))
+}
+
+fn clamped(cents: i64) -> u32 {
+    cents.clamp(0, u32::MAX.into()) as u32
+}
+
+fn place_of(code: &str) -> Option<usize> {
+    ORDER.iter().position(|it| *it == code)
+}
+
+/// The parts that begin with an `id`, each up to the next.
+fn loops<'a>(segments: &'a [Segment], id: &'a str) -> impl Iterator<Item = &'a [Segment]> {
+    segments.chunk_by(move |_, next| next.id() != id).filter(move |part| part[0].id() == id)
+}
+
+/// In the order in which they pay.
+fn plans(run: &[Segment]) -> Result<Vec<Plan<'_>>, Fault> {
+    let (head, lines) = (until(run, &["LX"]), Vec::from_iter(loops(run, "LX")));
+    let mut outside = until(head, &["SBR"]).iter().chain(&run[head.len()..]);
+    if let Some(stray) = outside.find(|segment| segment.is("AMT", "D")) {
+        return Err(stray.fault(Code::UnexpectedSegment, "AMT*D must be under its plan's SBR"));
+    }
+    if let Some(extra) = loops(head, "SBR").nth(ORDER.len()) {
+        return Err(extra[0].fault(Code::UnexpectedSegment, "there are too many other plans"));
+    }
+    let plan = |own| Plan { own, lines: vec![Vec::new(); lines.len()] };
+    let mut plans = Vec::from_iter(loops(head, "SBR").map(plan));
+    for (place, line) in lines.iter().enumerate() {
+        for ruling in loops(line, "SVD") {
+            let is_alone = plans.len() == 1;
+            let mut named = plans.iter_mut().filter(|it| is_alone || it.is_named_by(&ruling[0]));
+            let (Some(plan), None) = (named.next(), named.next()) else {
+                return Err(ruling[0].wrong(
+                    1,
+                    Wrong::Value,
+                    "it must name one of the other plans",
+                ));
+            };
+            plan.lines[place].push(ruling);
+        }
+    }
+    plans.sort_by_key(Plan::place);
+    Ok(plans)
+}
+
+/// A correction of an earlier ruling may be negative.
+fn signed(segment: &Segment, element: usize) -> Result<i64, Fault> {
+    match segment.element(element).strip_prefix('-').and_then(|size| scaled(size, 2)) {
+        Some(size) => Ok(-i64::from(size)),
+        None => cents(segment, element).map(i64::from),
+    }
+}
+
+/// `None` if there are no amounts.
+fn total(amounts: impl Iterator<Item = Result<Option<i64>, Fault>>) -> Result<Option<i64>, Fault> {
+    amounts
+        .filter_map(Result::transpose)
+        .try_fold(None, |sum, next| Ok(Some(sum.unwrap_or(0) + next?)))
+}
+
+fn amount(segments: &[Segment], qualifier: &str) -> Result<Option<i64>, Fault> {
+    let found = segments.iter().filter(|segment| segment.is("AMT", qualifier));
+    total(found.map(|segment| Ok(Some(cents(segment, 2)?.into()))))
+}
+
+/// The sum of the adjustments in one group, or in all.
+fn adjusted(segments: &[Segment], group: Option<&str>) -> Result<Option<i64>, Fault> {
+    let is_wanted =
+        |it: &&Segment| it.id() == "CAS" && group.is_none_or(|group| it.element(1) == group);
+    let elements = segments
+        .iter()
+        .filter(is_wanted)
+        .flat_map(|it| (3..=18).step_by(3).map(move |at| (it, at)));
+    total(
+        elements
+            .filter(|(it, at)| !it.element(*at).is_empty())
+            .map(|(it, at)| signed(it, at).map(Some)),
+    )
+}
+
+/// What a plan's rulings on one line leave to the patient, if they say.
+fn share_of(line: &[&[Segment]]) -> Result<Option<i64>, Fault> {
+    total(line.iter().map(|ruling| Ok(amount(ruling, "EAF")?.or(adjusted(ruling, Some("PR"))?))))
+}
+
+impl Plan<'_> {
+    fn place(&self) -> usize {
+        place_of(self.own[0].element(1)).unwrap_or(ORDER.len())
+    }
+
+    fn is_named_by(&self, svd: &Segment) -> bool {
+        find(self.own, "NM1", "PR").is_some_and(|payer| payer.element(9) == svd.element(1))
+    }
+
+    fn rulings(&self) -> impl Iterator<Item = &[Segment]> {
+        self.lines.iter().flatten().copied()
+    }
+
+    /// `None` if it has not ruled. `AMT*A8` says that it was not billed, since it would pay nothing.
+    fn paid(&self) -> Result<Option<i64>, Fault> {
+        let by_line = total(self.rulings().map(|ruling| signed(&ruling[0], 2).map(Some)))?;
+        let nothing = find(self.own, "AMT", "A8").map(|_| 0);
+        Ok(amount(self.own, "D")?.or(by_line.map(|paid| paid.max(0))).or(nothing))
+    }
+
+    /// What it says that the patient owes. If it does not say, what it leaves unexplained of what
+    /// was owed `before`.
+    fn left(&self, billed: i64, before: i64, paid: i64) -> Result<i64, Fault> {
+        if let Some(left) = amount(self.own, "EAF")? {
+            return Ok(left);
+        }
+        let all = total(self.rulings().chain([self.own]).map(|part| adjusted(part, None)))?;
+        let unexplained = billed - paid - all.unwrap_or(0);
+        if all.is_some() && unexplained < 0 {
+            let why = "what this plan has paid and adjusted comes to more than the claim";
+            return Err(self.own[0].fault(Code::UnexpectedSegment, why));
+        }
+        let lines = self.lines.iter().map(|line| share_of(line));
+        let share = total(lines.chain([adjusted(self.own, Some("PR"))]))?;
+        Ok(share.unwrap_or(unexplained.min(before - paid)))
+    }
+}

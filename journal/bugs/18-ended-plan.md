@@ -1,0 +1,19 @@
+# 18. A claim was paid after its plan had ended
+
+**How it showed.** A hospital wrote a claim with `txn create` for a patient whose plan had ended, and was paid $1,200.
+With no cheat, a claim that was waiting when the plan ended was paid $1,200 and not $160.
+
+**Cause.** `Adjudicate` never read the coverage, and ending a plan overwrote its terms with 0 and 0%.
+
+**Fix.** Enrolling is now an operation that reads. It keeps the period that it closes, with that one's timestamp, terms
+and deductible, in the insurer's own record. A claim belongs to the period in which its first version was submitted, and
+is denied as `CO-27` if that one is an ending. So is a line that a correction adds for a day after the end.
+
+**Test.** `plans.rs` in the billing tests: both `lapsed_` tests, one that ends a plan twice and begins it anew, and one
+of a correction.
+
+**Cost.** A ruling reads the coverage too, and an enrolment takes a round trip to read. The deductible's record grows by
+18 bytes with each enrolment. New terms do not reach claims that were already submitted.
+
+**What failed.** Comparing the claim with the timestamp of the coverage alone is not enough. Ending the plan again moves
+that time, and beginning it anew forgets the gap.

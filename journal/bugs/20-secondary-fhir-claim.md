@@ -1,0 +1,18 @@
+# 20. A secondary FHIR Claim was paid in full by both plans
+
+**How it showed.** The first plan paid $1,200 of $1,200. A Claim to the second contained that ClaimResponse, and was
+paid another $1,200.
+
+**Cause.** Only an 837 was searched for what other plans had paid.
+
+**Fix.** Reading a Claim now works out what its earlier plans have left, from their ClaimResponses. One that is in the
+Bundle is copied into the claim's document. A secondary Claim without them is rejected. The insurer reads the document
+in the same way when it rules, so a hospital that skips the mapping gains nothing by it.
+
+The replicas cannot enforce this, for X12 or FHIR. No member may see another's rulings, and nothing says that two claims
+are for one service, so a hospital can always leave the first plan out. What it does say is signed and kept.
+
+**Test.** `secondary.rs` in the billing tests: the case above, a Bundle with one of our own ClaimResponses, and
+documents that were written past the mapping.
+
+**Cost.** A secondary Claim that only refers to a ClaimResponse elsewhere is rejected.
