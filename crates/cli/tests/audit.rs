@@ -150,7 +150,6 @@ fn run_here<I: Intercept + Send + 'static>(
         monitor: None,
         read_log: None,
         cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
-        waive_fence_before: None,
     };
     let is_stopped = Arc::<AtomicBool>::default();
     let intercept = intercept(NoScrub { is_stopped: is_stopped.clone() });

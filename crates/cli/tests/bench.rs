@@ -129,8 +129,8 @@ fn survives(fault: &str) -> Value {
 fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost() {
     for fault in ["kill", "pause", "partition"] {
         let report = survives(fault);
-        // Five votes are enough, so the fault shows only in what the sixth had to make up for.
-        let signs = ["part_delivered", "part_fetched", "caught_up"];
+        // Five replicas are enough, so the fault shows only in what the sixth had to make up for.
+        let signs = ["part_fetched", "caught_up"];
         assert!(signs.iter().any(|event| report["events"][event].is_number()), "{report}");
     }
 }

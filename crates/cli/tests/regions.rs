@@ -101,7 +101,6 @@ impl Tapped {
             monitor: None,
             read_log: None,
             cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
-            waive_fence_before: None,
         };
         let findings = Arc::<Findings>::default();
         let tap = Tap { me: replica, findings: findings.clone() };

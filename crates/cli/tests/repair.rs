@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -11,7 +12,7 @@ use common::load::Load;
 use common::tampering::{change_the_value, find_value};
 use common::{TestCluster, eventually, files_in, ledgerline, replica};
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Draft, Health, MemberId, Phase, ReplicaId, Write};
+use ledgerline_protocol::{Draft, Header, MemberId, Phase, ReplicaId, Write};
 
 /// One shard under load, with some of it sealed, and the replica that is about to suffer.
 async fn start() -> (TestCluster, Load, ReplicaId) {
@@ -158,25 +159,40 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
     assert_repaired(cluster, load, victim).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_restarts_them() {
-    let (mut cluster, load, victim) = start().await;
-    let lost = [victim, replica(0, 3)];
-    // Two vote for it and two will vote against, which only a fifth can decide.
-    let mut author = Direct::connect(&cluster, 6);
-    let writes = [("rec/r0/g/tied".into(), Write::Put("x".into()))].into();
+/// Has only the first shard's replicas in `seats` vote on a write of `keys`.
+fn desert(cluster: &TestCluster, keys: &[&str], seats: Range<usize>) -> Header {
+    let writes = keys.iter().map(|key| ((*key).into(), Write::Put("x".into()))).collect();
     let (draft, now) = (Draft { writes, ..Draft::default() }, SystemTime::now().into());
-    let tied = draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap();
-    author.prepare_at(&tied, |replica| replica.seat.index() < 2);
-    lost.iter().for_each(|replica| cluster.pause(*replica).unwrap());
-    let paused = cluster.charter().epoch_of(SystemTime::now().into());
-    let is_stranded = |health: &Health| health.closed > paused && health.undecided > 0;
-    cluster.wait_for(&[replica(0, 0)], is_stranded).unwrap();
+    let deserted = draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap();
+    let is_asked = |it: ReplicaId| it.shard.0 == 0 && seats.contains(&it.seat.index());
+    Direct::connect(cluster, 6).prepare_at(&deserted, is_asked);
+    deserted.header
+}
+
+fn lose_disks(cluster: &mut TestCluster, lost: [ReplicaId; 2]) {
     cluster.kill_together(&lost).unwrap();
     for replica in lost {
         fs::remove_dir_all(cluster.data_dir(replica)).unwrap();
-        restart_stale(&mut cluster, replica);
+        restart_stale(cluster, replica);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lost_disks_do_not_stop_the_seals_although_the_others_vote_two_against_two() {
+    let (mut cluster, load, victim) = start().await;
+    desert(&cluster, &["rec/r0/g/deserted"], 0..2);
+    lose_disks(&mut cluster, [victim, replica(0, 3)]);
+    assert_repaired(cluster, load, victim).await;
+}
+
+#[test]
+fn status_tells_what_has_stopped_the_seals_and_who_has_lost_the_votes_of_that_time() {
+    let mut cluster = TestCluster::start(&Plan { shards: 2, ..Plan::default() });
+    let away = [0, 1, 2, 3, 4, 5].map(|seat| replica(1, seat));
+    cluster.wait_until_sealed();
+    away.iter().for_each(|replica| cluster.pause(*replica).unwrap());
+    let stranded = desert(&cluster, &["rec/r0/g/stranded", "rec/r1/g/stranded"], 0..6);
+    lose_disks(&mut cluster, [replica(0, 2), replica(0, 3)]);
 
     let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(6)));
     let status = ["status", "--charter", charter.to_str().unwrap(), "--key", key.to_str().unwrap()];
@@ -184,14 +200,13 @@ async fn status_tells_of_seals_that_two_lost_disks_have_stopped_and_a_waiver_res
         String::from_utf8_lossy(&ledgerline(status).stdout).contains("s0-2 and s0-3 lost the votes")
     });
     let said = ledgerline(status);
-    let wait = format!("Transaction {}, by ", tied.header.id());
+    let wait = format!("Transaction {}, by ", stranded.id());
     let table = String::from_utf8_lossy(&said.stdout);
     let wait = table.lines().find(|line| line.starts_with(&wait));
-    assert!(wait.is_some_and(|it| it.ends_with("waits for the vote of s0-2 or s0-3.")), "{table}");
+    let voters = "waits for the vote of s1-0 or s1-1 or s1-2 or s1-3 or s1-4 or s1-5.";
+    assert!(wait.is_some_and(|it| it.ends_with(voters)), "{table}");
     assert_eq!(said.status.code(), Some(6));
     assert!(String::from_utf8_lossy(&said.stderr).contains("shard 0 has sealed nothing for "));
-    let now = humantime::format_rfc3339(SystemTime::now()).to_string();
-    cluster.set_subcommand(victim, vec!["replica".into(), "--waive-fence-before".into(), now]);
-    cluster.restart(victim).unwrap();
-    assert_repaired(cluster, load, victim).await;
+    away.iter().for_each(|replica| cluster.resume(*replica).unwrap());
+    cluster.wait_until_sealed();
 }

@@ -81,8 +81,8 @@ fn it_says_which_kind_it_checked_and_can_insist_on_a_receipt() {
 #[test]
 fn it_says_why_each_kind_of_proof_is_final() {
     for (kind, why) in [
-        ("five-votes", "five replicas of every shard"),
-        ("fast", "five replicas of every shard"),
+        ("six-votes", "all six replicas of every shard"),
+        ("fast", "all six replicas of every shard"),
         ("slow", "the 4 replicas run by m0, m1, m2, m3 confirmed the commit in view 2"),
         ("vouched", "the 2 replicas run by m0, m1 saw the commit made final"),
         ("sealed", "in shard 1 (region r1), the 4 replicas run by m0, m1, m2, m3 sealed it"),

@@ -39,9 +39,6 @@ const LONGEST_ROUND: Duration = Duration::from_millis(8);
 /// No one is waiting for most outcomes, so they wait this many steps for another message to ride with.
 const OUTCOME_PATIENCE: u32 = 3;
 
-/// A replica that was passed over holds no keys for the transaction, so it can wait this much longer.
-const DELIVERY_PATIENCE: u32 = 10;
-
 /// Tokio cannot time a shorter one.
 const SHORTEST_REST: Duration = Duration::from_millis(1);
 
@@ -306,11 +303,8 @@ impl Driver {
         let sent_at = std::time::Instant::now();
         let endpoint = self.endpoint.get_mut();
         for (replica, request) in step.requests {
-            let deadline = patience.and_then(|patience| match request {
-                Request::DecideRelayed { part: None, .. } => Some(sent_at + patience),
-                Request::DecideRelayed { .. } => Some(sent_at + patience * DELIVERY_PATIENCE),
-                _ => None,
-            });
+            let is_outcome = matches!(request, Request::DecideRelayed { .. });
+            let deadline = patience.filter(|_| is_outcome).map(|patience| sent_at + patience);
             endpoint.send_by(Address::Replica(replica), &Message::Request(request), deadline);
         }
         let slots_of = |tag| std::mem::take(&mut self.waiters.get_mut(tag)?.slots).upgrade();

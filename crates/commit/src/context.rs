@@ -1,9 +1,7 @@
 //! What a task has to work with during one step.
 
-use std::sync::Arc;
-
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
-use ledgerline_protocol::{Header, Part, ReplicaId, Request, Timestamp, Verifier};
+use ledgerline_protocol::{ReplicaId, Request, Timestamp, Verifier};
 
 use crate::announcements::Announcements;
 use crate::peer_scores::PeerScores;
@@ -19,12 +17,6 @@ pub(crate) struct Context<'a> {
 impl Context<'_> {
     pub fn send(&mut self, to: ReplicaId, request: Request) {
         self.requests.push((to, request));
-    }
-
-    /// Asks for a vote: a slow one if only four are likely to come, since those cannot tie.
-    pub fn send_part(&mut self, to: ReplicaId, header: Header, part: Arc<Part>) {
-        let slow = self.scores.lacks_a_fifth(to.shard);
-        self.send(to, Request::Prepare { header, part, slow });
     }
 }
 

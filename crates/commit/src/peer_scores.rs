@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{
-    Charter, Decision, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp, TransactionId,
-};
+use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -30,16 +28,13 @@ const HEDGE_MOST: Duration = Duration::from_millis(250);
 
 /// A vote that never came, or was no use, adds this much to a replica's lapses, and a good one takes
 /// 1 off. So it stays at [`UNRELIABLE_FROM`] or more if it lapses more than once in 5 times. No one
-/// waits for such a replica, and it may be passed over.
+/// waits for such a replica.
 const LAPSE: u8 = 4;
 const UNRELIABLE_FROM: u8 = 2 * LAPSE;
 const LAPSES_MOST: u8 = 6 * LAPSE;
 
 /// Votes closer together than this count as one, since one hiccup holds up all that are in flight.
 const VOTES_JUDGED_APART: Duration = Duration::from_millis(50);
-
-/// A replica that is passed over is still asked once in so many transactions, so that it can mend.
-const TRIAL_EVERY: u32 = 16;
 
 /// A replica that fails a read sits out this many, doubled for each earlier strike.
 const BENCHED_READS: u64 = 8;
@@ -83,16 +78,6 @@ impl RoundTrip {
     }
 }
 
-/// What a replica had done for a transaction by the time that it was saved.
-#[derive(Clone, Copy)]
-pub(crate) enum Service {
-    Good,
-    Lapsed,
-    Missing,
-    /// Five others were quicker. Its vote is good if it comes before it is next judged.
-    Awaited(TransactionId),
-}
-
 #[derive(Clone, Copy, Default)]
 struct Score {
     /// Its connection is down, or it says that it is not serving.
@@ -101,10 +86,6 @@ struct Score {
     probes: Option<u8>,
     heard_at: Timestamp,
     lapses: u8,
-    /// The vote by which it is being judged, if that has yet to come.
-    awaited: Option<TransactionId>,
-    /// No signed word has come from it since a vote of its failed to.
-    is_mute: bool,
     judged_at: Timestamp,
     strikes: u8,
     /// The number of the shard's read from which it is asked again.
@@ -125,22 +106,6 @@ impl Score {
     fn is_unreliable(&self) -> bool {
         self.lapses >= UNRELIABLE_FROM
     }
-
-    fn is_sound(&self) -> bool {
-        !self.is_in_doubt() && !self.is_unreliable()
-    }
-
-    /// One that only votes abort makes no tie.
-    fn is_silent(&self) -> bool {
-        self.is_in_doubt() || (self.is_unreliable() && self.is_mute)
-    }
-
-    fn judge(&mut self, well: bool) {
-        self.lapses = match well {
-            true => self.lapses.saturating_sub(1),
-            false => (self.lapses + LAPSE).min(LAPSES_MOST),
-        };
-    }
 }
 
 #[derive(Clone)]
@@ -149,7 +114,6 @@ struct Shard {
     votes: RoundTrip,
     answers: RoundTrip,
     reads: u64,
-    passed_over: u32,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
@@ -176,8 +140,7 @@ pub(crate) struct PeerScores {
 impl PeerScores {
     pub fn new(charter: &Charter, seed: u64) -> PeerScores {
         let seats = [Score::default(); REPLICAS];
-        let (votes, answers, reads, passed_over, shuffled_for, needed_at, unreachable_at) =
-            Default::default();
+        let (votes, answers, reads, shuffled_for, needed_at, unreachable_at) = Default::default();
         let shuffled = std::array::from_fn(|seat| Seat::wrapping(seat as u64));
         PeerScores {
             shards: vec![
@@ -186,7 +149,6 @@ impl PeerScores {
                     votes,
                     answers,
                     reads,
-                    passed_over,
                     shuffled,
                     shuffled_for,
                     needed_at,
@@ -225,18 +187,10 @@ impl PeerScores {
             Reply::Health { health, .. } => health.phase != Phase::Serving,
             _ => false,
         };
-        score.is_mute &= !matches!(reply, Reply::Signed { .. });
-        if let Reply::Signed { signed, .. } = reply
-            && signed.statement.decision() == Some(Decision::Commit)
-            && let Some(stamp) = signed.statement.stamp()
-            && score.awaited.take_if(|awaited| *awaited == stamp.id).is_some()
-        {
-            score.judge(true);
-        }
     }
 
     /// Notes that a request to `replica` has timed out. One that has answered others meanwhile is only
-    /// busy, and to take it for absent would give its shard slow votes and second rounds to do.
+    /// busy, and to take it for absent would have its shard probed, and taken for short of replicas.
     pub fn missed(&mut self, replica: ReplicaId, now: Timestamp) {
         if now.since(self.score(replica).heard_at) >= self.retry_after(replica.shard, 0) {
             self.score(replica).probes.get_or_insert(0);
@@ -329,40 +283,16 @@ impl PeerScores {
         !score.is_gone() && !score.is_unreliable()
     }
 
-    pub fn served(&mut self, replica: ReplicaId, service: Service, now: Timestamp) {
+    /// Notes whether `replica` had voted for a transaction by the time that it was saved.
+    pub fn served(&mut self, replica: ReplicaId, well: bool, now: Timestamp) {
         let score = self.score(replica);
-        if now.since(score.judged_at) < VOTES_JUDGED_APART {
-            return;
+        if now.since(score.judged_at) >= VOTES_JUDGED_APART {
+            score.judged_at = now;
+            score.lapses = match well {
+                true => score.lapses.saturating_sub(1),
+                false => (score.lapses + LAPSE).min(LAPSES_MOST),
+            };
         }
-        score.judged_at = now;
-        if score.awaited.take().is_some() {
-            score.is_mute = true;
-            score.judge(false);
-        }
-        match service {
-            Service::Good => score.judge(true),
-            Service::Lapsed => score.judge(false),
-            Service::Missing => {
-                score.is_mute = true;
-                score.judge(false);
-            }
-            Service::Awaited(id) => score.awaited = Some(id),
-        }
-    }
-
-    /// Whether two of a shard's replicas are unlikely to vote.
-    pub fn lacks_a_fifth(&self, shard: ShardId) -> bool {
-        self.shard(shard).seats.iter().filter(|seat| !seat.is_silent()).count() < RESPONSIVE
-    }
-
-    /// The seat that a new transaction need not ask at first: the only one that keeps lapsing, if
-    /// the other five seem sound.
-    pub fn pass_over(&mut self, shard: ShardId) -> Option<Seat> {
-        let shard = self.shard_mut(shard);
-        let can_be_spared = shard.seats.iter().filter(|seat| seat.is_sound()).count() >= RESPONSIVE;
-        let worst = Seat::all().find(|seat| shard.seats[seat.index()].is_unreliable())?;
-        shard.passed_over = (shard.passed_over + 1) % TRIAL_EVERY;
-        (can_be_spared && shard.passed_over != 0).then_some(worst)
     }
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {

@@ -1,7 +1,7 @@
 //! What one shard has signed about one transaction.
 //!
 //! A signature is kept unverified until a certificate needs it, and [`ShardTally::certify`] is its
-//! only way out. Each replica has room for a first vote, a slow vote, a confirmation, an outcome and
+//! only way out. Each replica has room for a first vote, a late vote, a confirmation, an outcome and
 //! a receipt.
 
 use ledgerline_protocol::quorum::REPLICAS;
@@ -183,8 +183,7 @@ impl ShardTally {
 
     /// Whether the first vote of `seat` was to commit.
     pub fn voted_commit(&self, seat: Seat) -> bool {
-        let kinds = self.counted().filter_map(Said::vote).filter(|(by, _)| *by == seat);
-        kinds.map(|(_, kind)| kind != VoteKind::Abort).min().unwrap_or(false)
+        self.counted().any(|said| said.vote() == Some((seat, VoteKind::Fast)))
     }
 
     pub fn confirmations(&self) -> Tally<(View, Decision)> {
@@ -211,8 +210,10 @@ impl ShardTally {
     /// The signatures for `quorum` that are cheapest to verify, if there are enough.
     fn pick(&self, quorum: Quorum, verifier: &Verifier) -> Option<Vec<&Said>> {
         let (first, slow) = match quorum {
-            Quorum::Votes(decision, _) => (Word::Vote(VoteKind::first(decision)), Some(SLOW_VOTE)),
-            Quorum::Commits => (Word::Vote(VoteKind::Fast), Some(SLOW_VOTE)),
+            Quorum::Votes(Decision::Abort, _) => (Word::Vote(VoteKind::Abort), None),
+            Quorum::Votes(Decision::Commit, _) | Quorum::Commits => {
+                (Word::Vote(VoteKind::Fast), Some(SLOW_VOTE))
+            }
             Quorum::Of(word, _) => (word, None),
         };
         let mut picked = Vec::with_capacity(REPLICAS);
@@ -244,7 +245,7 @@ impl ShardTally {
         }
     }
 
-    /// Verified signatures for `quorum`, with any slow votes apart. If it meets a bad one it returns
+    /// Verified signatures for `quorum`, with any late votes apart. If it meets a bad one it returns
     /// nothing, and forgets all that the sender has said.
     pub fn certify(&mut self, quorum: Quorum, verifier: &mut Verifier) -> Option<Votes> {
         let (picked, stamp) = (self.pick(quorum, verifier)?, self.header.stamp());

@@ -55,7 +55,7 @@ impl Certificate {
 pub struct Votes {
     /// Fast votes if the decision is commit, and otherwise abort votes.
     pub first: Certificate,
-    /// They count for a commit, and for an abort they show that there is no fast commit.
+    /// Late votes, which count only for a commit.
     pub slow: Certificate,
 }
 

@@ -59,12 +59,10 @@ pub enum Request {
         round: u8,
         check: Arc<Check>,
     },
-    /// Asks for a vote, and for a `slow` one if two of the shard's replicas seem to be out. Only the
-    /// author may send it.
+    /// Asks for a vote. Only the author may send it.
     Prepare {
         header: Header,
         part: Arc<Part>,
-        slow: bool,
     },
     /// Asks for the votes and the confirmation that a replica has. One that has no part says nothing
     /// until the grace is over, and votes abort if asked after that.
@@ -100,12 +98,10 @@ pub enum Request {
         header: Header,
         votes: Relayed,
     },
-    /// `Decide`, with MACs in place of signatures. A commit brings its `part` to a replica that was
-    /// not asked to vote.
+    /// `Decide`, with MACs in place of signatures.
     DecideRelayed {
         header: Header,
         evidence: Relayed,
-        part: Option<Arc<Part>>,
     },
     Audit {
         tag: Tag,

@@ -136,9 +136,6 @@ pub struct Beacon {
     pub oldest: Epoch,
     /// It has closed this epoch, and holds nothing undecided in it or before it.
     pub settled: Epoch,
-    /// It will vote on what is stamped later than this: its fence, or never while it is not serving
-    /// or is about to stop.
-    pub votes_after: Timestamp,
 }
 
 /// A question about the store as it was at a seal, which all honest replicas answer alike.

@@ -1,7 +1,7 @@
 //! What one shard's votes on a transaction amount to. Signed votes, relayed votes and a client's
 //! unverified ones are all counted here.
 
-use crate::quorum::{APPEAL, FAST_ABORT, FAST_COMMIT, NOT_FAST, OVERLAP, VOUCH};
+use crate::quorum::{APPEAL, FAST_ABORT, FAST_COMMIT, OVERLAP, VOUCH};
 use crate::{Decision, Header, Seat, Stamp, Statement, Tally};
 
 /// The three votes that there are.
@@ -10,8 +10,7 @@ pub enum VoteKind {
     /// A first vote to commit, which may be part of a fast commit.
     Fast,
     Abort,
-    /// A vote to commit that promises never to be part of a fast commit. It is a first vote, or a
-    /// *late* one that follows an abort.
+    /// A *late* vote to commit, which follows an abort, and so is never part of a fast commit.
     Slow,
 }
 
@@ -84,9 +83,7 @@ impl Poll {
             (Decision::Commit, Strength::Justified) => self.commits() >= OVERLAP,
             (Decision::Abort, Strength::Final) => aborts >= FAST_ABORT,
             (Decision::Abort, Strength::Justified) if self.changes_charter => aborts > 0,
-            (Decision::Abort, Strength::Justified) => {
-                aborts >= VOUCH && self.count(&[VoteKind::Abort, VoteKind::Slow]) >= NOT_FAST
-            }
+            (Decision::Abort, Strength::Justified) => aborts >= VOUCH,
         }
     }
 

@@ -20,11 +20,9 @@ pub const RESPONSIVE: usize = REPLICAS - FAULTS;
 /// are then too few to appeal for a write that it missed.
 pub const CLEARANCES: usize = REPLICAS - FAULTS;
 
-/// Fast votes, from every shard, that make a commit final.
-pub const FAST_COMMIT: usize = REPLICAS - FAULTS;
-
-/// Replicas that have voted, but not fast, which show that there is no fast commit.
-pub const NOT_FAST: usize = REPLICAS - FAST_COMMIT + VOUCH;
+/// First votes to commit, from every shard, that make a commit final. With any fewer, four replicas
+/// that stand two against two could not tell whether the other two had made it so.
+pub const FAST_COMMIT: usize = REPLICAS;
 
 /// Commit votes in an appeal.
 pub const APPEAL: usize = 2 * FAULTS + 1;
@@ -41,9 +39,9 @@ pub const CONSULTED: usize = REPLICAS - 1 - FAULTS;
 const _: () = {
     assert!(2 * OVERLAP - REPLICAS > FAULTS, "two quorums share an honest replica");
     assert!(OVERLAP + 2 * FAULTS <= REPLICAS, "a liar and an outage leave a quorum");
-    assert!(FAST_COMMIT + NOT_FAST - REPLICAS > FAULTS, "a fast commit leaves no abort justified");
+    assert!(FAST_COMMIT + VOUCH - REPLICAS > FAULTS, "a fast commit leaves no abort justified");
     assert!(FAST_ABORT + APPEAL - REPLICAS > FAULTS, "a fast abort leaves no appeal");
-    assert!(RESPONSIVE >= APPEAL + NOT_FAST - 1, "five votes justify an abort or make an appeal");
+    assert!(OVERLAP >= APPEAL + VOUCH - 1, "four votes justify an abort or make an appeal");
     assert!(APPEAL + CONSULTED - (REPLICAS - 1) > FAULTS, "a hand-over lists what is appealed");
     assert!(WITNESSES + CONSULTED - (REPLICAS - 1) > FAULTS, "an honest witness is consulted");
 };

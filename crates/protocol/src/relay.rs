@@ -129,7 +129,7 @@ pub struct Relayed {
     /// Strictly sorted by signer.
     #[borsh(deserialize_with = "decode_macs")]
     pub macs: Vec<(ReplicaId, Mac)>,
-    /// Likewise for slow votes, where the statement is a vote.
+    /// Likewise for late votes, where the statement is a vote to commit.
     #[borsh(deserialize_with = "decode_macs")]
     pub slow: Vec<(ReplicaId, Mac)>,
 }

@@ -78,7 +78,7 @@ pub enum Statement {
     Report(Report),
     /// "My log is durable this far."
     Position(Position),
-    /// "My shard's part can commit, and I will never give it a vote that counts for a fast commit."
+    /// "My shard's part can commit after all, though I voted abort." It never counts for a fast commit.
     SlowVote { stamp: Stamp },
     /// "I have seen a quorum ack this decision in this view."
     Confirm { stamp: Stamp, view: View, decision: Decision },

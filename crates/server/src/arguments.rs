@@ -2,9 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
 
-use anyhow::ensure;
 use ledgerline_storage::DEFAULT_CACHE_BYTES;
 use ledgerline_transport::{read_charter, read_key};
 
@@ -40,17 +38,10 @@ pub struct Arguments {
     /// The most that the store's cache grows to. It wants 64 MiB, and 2 bytes for each key.
     #[arg(long, value_name = "MIB", default_value_t = (DEFAULT_CACHE_BYTES >> 20) as u32)]
     cache_mib: u32,
-
-    /// Help to decide transactions although their votes may have been on a disk that was found lost
-    /// before this UTC time. Safe for one replica of a shard, if no other lies: see docs/operating.md.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
-    waive_fence_before: Option<SystemTime>,
 }
 
 impl Arguments {
     pub fn config(self) -> anyhow::Result<Config> {
-        let is_past = self.waive_fence_before.is_none_or(|time| time <= SystemTime::now());
-        ensure!(is_past, "--waive-fence-before must be past, or it would cover losses yet to come");
         Ok(Config {
             charter: Arc::new(read_charter(&self.charter)?),
             key: read_key(&self.key)?,
@@ -59,7 +50,6 @@ impl Arguments {
             monitor: self.monitor,
             read_log: self.read_log,
             cache_bytes: (self.cache_mib as usize) << 20,
-            waive_fence_before: self.waive_fence_before.map(Into::into),
         })
     }
 

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, ReplicaId, ReplicaTerms, SecretKey, Timestamp};
+use ledgerline_protocol::{Charter, Party, ReplicaId, ReplicaTerms, SecretKey};
 
 pub struct Config {
     /// The data folder keeps the chain of charters as it grows, and the longer of the two is used.
@@ -19,8 +19,6 @@ pub struct Config {
     pub read_log: Option<PathBuf>,
     /// The most that the store's cache grows to.
     pub cache_bytes: usize,
-    /// The way out for a shard whose seals two lost disks have stopped. See `docs/operating.md`.
-    pub waive_fence_before: Option<Timestamp>,
 }
 
 impl Config {

@@ -48,7 +48,7 @@ const LONGEST_BEAT_FROM: f64 = 24_000.0;
 /// Keeps a disk that damages whatever is written to it from causing a busy loop.
 const LEAST_TIME_BETWEEN_STARTS: Duration = Duration::from_secs(1);
 
-/// Runs a replica on this thread. It returns after a planned stop, or with the reason that it had to stop.
+/// Runs a replica on this thread. It returns when it has been told to stop, or with the reason that it had to stop.
 pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerError> {
     let consortium = config.charter.consortium();
     if let Some(replica) = config.replica() {
@@ -157,10 +157,6 @@ impl Server {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
         let store = self.disk.open_store(self.config.cache_bytes)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
-        if let Some(time) = self.config.waive_fence_before {
-            tracing::warn!("its fence is waived: take the flag away once the seals have resumed");
-            recovery.waive_fence_before(time);
-        }
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
         let log = self.disk.replay_log(&mut recovery)?;
@@ -199,14 +195,10 @@ impl Server {
         self.tick_ended(began, life);
 
         if self.stop.has_come() {
-            life.replica.announce_stop();
-        }
-        if life.replica.may_stop() {
             tracing::info!("stopping, as it was told to");
             return Ok(Some(Ending::Stopped));
         }
-        if self.wants_threads(PARTING, began) && !life.replica.is_retired() && !self.stop.has_come()
-        {
+        if self.wants_threads(PARTING, began) && !life.replica.is_retired() {
             let screen = life.replica.screen();
             let left = side_by_side(network, log, screen, |it| self.vote(it, life, governed))?;
             network.put_back(left);

@@ -1,4 +1,4 @@
-//! `SIGTERM` asks a replica that has begun to serve for a planned stop. Before then, or the second
+//! `SIGTERM` asks a replica that has begun to serve to stop after its tick. Before then, or the second
 //! time, it ends the process at once.
 
 use std::io;

@@ -353,7 +353,7 @@ fn a_member_pays_for_long_lists_of_empty_fields() {
     let Submission { header, parts } = ledgerline_samples::payment();
     let items = vec![Item::new("", None, None); PART_ITEMS];
     let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
-    let junk = Message::from(Request::Prepare { header, part, slow: false });
+    let junk = Message::from(Request::Prepare { header, part });
     // All of them together have fewer bytes than a share.
     (0..20).for_each(|_| member.tell_server(&junk));
     let mut heard = 0;
@@ -380,7 +380,7 @@ fn a_crowds_long_lists_are_decoded_a_few_at_a_time() {
         (vec![Item::new("", None, None); PART_ITEMS], Shared { nets, ..Shared::default() });
     let part = Arc::new(Part::new(Contents { items, shared, ..Contents::default() }));
     let header = ledgerline_samples::payment().header;
-    let junk = Message::from(Request::Prepare { header, part, slow: false });
+    let junk = Message::from(Request::Prepare { header, part });
     let (honest, crowd) = members.split_last_mut().unwrap();
     crowd.iter_mut().for_each(|member| member.tell_server(&junk));
     let mut heard = 0;

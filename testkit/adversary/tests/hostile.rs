@@ -97,7 +97,7 @@ impl Run {
                 Request::Decide { header, evidence } => {
                     evidence.verify(header, &mut verifier()).unwrap()
                 }
-                Request::DecideRelayed { header, evidence, .. } => {
+                Request::DecideRelayed { header, evidence } => {
                     evidence.decides(header, mac_keys(*to)).unwrap()
                 }
                 _ => return None,

@@ -27,7 +27,7 @@ fn liar(kind: LiarKind) -> Liar {
 
 fn prepare(number: u8) -> Message {
     let Submission { header, mut parts } = transaction(1, number);
-    Request::Prepare { header, part: parts.remove(0).1, slow: false }.into()
+    Request::Prepare { header, part: parts.remove(0).1 }.into()
 }
 
 fn vote(number: u8, decision: Decision) -> Statement {
@@ -287,7 +287,7 @@ fn forge_sends_its_peers_forwarded_parts_and_lawful_transactions_in_a_members_na
     let (mut forwarded, mut forged, mut evidence) = (0, 0, 0);
     for (_, message) in vote_on_many(&mut liar(LiarKind::Forge), NOW, Commit) {
         match message {
-            Message::Request(Request::Prepare { header, part, .. }) => {
+            Message::Request(Request::Prepare { header, part }) => {
                 assert!(header.author() == AUTHOR && header.names(ShardId(0), &part));
                 assert_eq!(part.check(&charter(), &header, ShardId(0)), Ok(()));
                 *if real.contains(&header) { &mut forwarded } else { &mut forged } += 1;

@@ -25,7 +25,7 @@ pub fn run(input: &[u8]) -> bool {
 fn check_request(request: Request) {
     match request {
         Request::Read { query, .. } => _ = query.target.shard(charter()),
-        Request::Prepare { header, part, .. } => check_part(&header, &part),
+        Request::Prepare { header, part } => check_part(&header, &part),
         Request::Appeal { header, appeal } => {
             let appealed = with_verifier(|verifier| appeal.verify(&header, ShardId(0), verifier));
             assert!(appealed.is_err() || header == *payment_header(), "a forged appeal");
@@ -42,7 +42,7 @@ fn check_request(request: Request) {
             assert!(!is_commit || header == *payment_header(), "forged evidence");
         }
         Request::LogRelayed { header, votes: relayed }
-        | Request::DecideRelayed { header, evidence: relayed, .. } => {
+        | Request::DecideRelayed { header, evidence: relayed } => {
             let keys = mac_keys(replica(payment_header().log_shard().0, 0));
             let convinces =
                 relayed.justifies(&header, keys).is_ok() | relayed.decides(&header, keys).is_ok();

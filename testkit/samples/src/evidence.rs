@@ -100,15 +100,15 @@ pub fn proofs() -> Vec<(&'static str, Proof)> {
     let proof = |shards, finality| Proof { header: header.clone(), shards, finality };
     let mut confirmed = voted(4);
     confirmed[usize::from(header.log_shard().0)] = ShardProof::Confirmed;
-    let five_votes = Evidence::Fast(Justification::Commit(all_votes(5).collect()));
+    let six_votes = Evidence::Fast(Justification::Commit(all_votes(6).collect()));
     let seal = Evidence::Sealed(receipt(header, ShardId(1), Commit));
     let committed = Statement::Outcome { stamp: header.stamp(), decision: Commit };
     let told =
         vec![voted(4).remove(0), ShardProof::Outcomes(certificate(ShardId(1), committed, 4))];
     let late = header.shards().map(|it| ShardProof::Votes(mixed_votes(header, it, Commit, 3, 1)));
     vec![
-        ("five-votes", proof(voted(5), None)),
-        ("fast", proof(voted(4), Some(five_votes))),
+        ("six-votes", proof(voted(6), None)),
+        ("fast", proof(voted(4), Some(six_votes))),
         ("slow", proof(voted(4), Some(confirmations(header, 2, Commit, 4)))),
         ("vouched", proof(voted(5), Some(outcomes(header, ShardId(0), Commit, 2)))),
         ("sealed", proof(voted(4), Some(seal))),

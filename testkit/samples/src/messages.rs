@@ -82,7 +82,7 @@ fn requests() -> Named<Request> {
         ("read-counter", read(Target::Counter { key: "acct/m0/main".into(), at: TS }, None)),
         ("read-turn", read(Target::Turn { key: "note/r0/m0/1".into(), since: TS }, None)),
         ("check", Request::Check { tag: 1, round: 1, check: Arc::new(check) }),
-        ("prepare", Request::Prepare { header: header.clone(), part: part(), slow: false }),
+        ("prepare", Request::Prepare { header: header.clone(), part: part() }),
         ("appeal", Request::Appeal { header: header.clone(), appeal }),
         ("withdraw", Request::Withdraw { header: header.clone() }),
         ("inquire", Request::Inquire { header: header.clone() }),
@@ -98,7 +98,7 @@ fn requests() -> Named<Request> {
         ("audit-page", audit(AuditQuery::Page { walk, number: 2, at: Epoch(3) })),
         ("accuse", Request::Accuse(Box::new(contradiction()))),
         ("log-relayed", Request::LogRelayed { header: header.clone(), votes: objections }),
-        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence, part: None }),
+        ("decide-relayed", Request::DecideRelayed { header: header.clone(), evidence }),
         ("amendment", Request::Amendment { version: 2 }),
     ]
 }
@@ -228,7 +228,6 @@ fn on_restarts() -> Named<Peer> {
         applied: Epoch(2),
         oldest: Epoch(1),
         settled: Epoch(3),
-        votes_after: TS,
     };
     let hand_over = HandOver {
         fence: TS,

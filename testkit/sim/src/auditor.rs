@@ -7,7 +7,6 @@ mod charters;
 mod feed;
 mod locality;
 mod replay;
-mod ties;
 mod trade;
 
 use std::collections::BTreeMap;
@@ -22,14 +21,12 @@ use crate::trace;
 pub use locality::check_locality;
 use replay::Observations;
 pub use replay::covered;
-pub use ties::Excuse;
 
 // The quorums of `docs/protocol.md`, written out again so that a wrong one in the code shows.
-const FAST_COMMIT: u32 = 5;
+const FAST_COMMIT: u32 = 6;
 const FAST_ABORT: u32 = 5;
 const JUSTIFIES_COMMIT: u32 = 4;
 const JUSTIFIES_ABORT: u32 = 2;
-const NOT_FAST: u32 = 3;
 const CONFIRMING_ACKS: u32 = 4;
 const DECIDING_CONFIRMATIONS: u32 = 4;
 const SEALING_REPORTS: u32 = 4;
@@ -210,9 +207,7 @@ impl Auditor {
             Decision::Abort if case.header.changes_charter() => {
                 votes(&[VoteKind::Abort]).any(|n| n > 0)
             }
-            Decision::Abort => votes(&[VoteKind::Abort])
-                .zip(votes(&[VoteKind::Abort, VoteKind::Slow]))
-                .any(|(aborts, not_fast)| aborts >= JUSTIFIES_ABORT && not_fast >= NOT_FAST),
+            Decision::Abort => votes(&[VoteKind::Abort]).any(|n| n >= JUSTIFIES_ABORT),
         };
         is_backed || self.outcome(&case.header) == Some(decision)
     }

@@ -67,7 +67,6 @@ pub struct Node {
     pub clock: Clock,
     pub process: Option<Process>,
     pub liar: Option<Liar>,
-    pub waived_before: Timestamp,
     /// Every sync takes some time, so that a script can act in the middle of one.
     pub syncs_slowly: bool,
     /// When it next has something to do, by the true time.
@@ -92,7 +91,6 @@ impl Node {
             clock: Clock::default(),
             process: None,
             liar: None,
-            waived_before: Timestamp::default(),
             syncs_slowly: false,
             wake: Timestamp::NEVER,
             signer: Signer::new(charter.consortium(), id, &key),
@@ -117,7 +115,6 @@ impl Node {
         recovery.spill_beyond(0);
         let (job, mut readings) = (self.job, 0..);
         recovery.time_with(Box::new(move || job * readings.next().unwrap_or(u32::MAX)));
-        recovery.waive_fence_before(self.waived_before);
         self.log.readable().for_each(|record| recovery.replay(record));
         if self.log.is_damaged() {
             recovery.log_is_damaged();

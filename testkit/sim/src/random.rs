@@ -243,8 +243,6 @@ impl Run {
         self.finish_operations();
         if reformed.iter().any(|traitor| self.cannot_reform(*traitor)) {
             self.coverage.add(Path::TwoFaultsForGood);
-        } else if reformed.iter().any(|traitor| self.has_tied_for_good(*traitor)) {
-            self.coverage.add(Path::TieForGood);
         } else {
             self.straddle_replacement();
             self.world.settle();

@@ -164,7 +164,7 @@ fn a_request_that_waits_for_its_rows_does_not_outlive_the_key_that_sent_it() {
 
     let [voter, ..] = cast();
     let fetches = world.count(voter, Event::ReadAhead);
-    world.send(raw(LODGER), voter, Request::Prepare { header: header.clone(), part, slow: false });
+    world.send(raw(LODGER), voter, Request::Prepare { header: header.clone(), part });
     world.run_until(|world| world.count(voter, Event::ReadAhead) > fetches);
     world.pause(voter);
     run_until_it_begins(&mut world, &change);
@@ -418,7 +418,7 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
     world.run_for(begins.since(world.now()) - ms(1_050));
     for replica in cast() {
         let (header, part) = (header.clone(), parts[0].1.clone());
-        world.send(raw(AUTHOR), replica, Request::Prepare { header, part, slow: false });
+        world.send(raw(AUTHOR), replica, Request::Prepare { header, part });
     }
     world.run_until(|world| world.vote(slow, &header) == Some(Commit));
     world.pause(slow);

@@ -57,7 +57,7 @@ fn turned_away(world: &mut World, requests: Vec<Request>) -> usize {
 }
 
 fn prepare(Submission { header, mut parts }: Submission) -> Request {
-    Request::Prepare { header, part: parts.remove(0).1, slow: false }
+    Request::Prepare { header, part: parts.remove(0).1 }
 }
 
 #[test]
@@ -264,7 +264,7 @@ fn a_part_is_charged_for_the_memory_that_it_takes() {
     let requests = (0..20).map(|number| {
         let ts = header.ts() + ms(number);
         let header = Header::new((consortium, 1), HOSTILE, ts, digests.clone(), header.shared());
-        Request::Prepare { header, part: part.clone(), slow: false }
+        Request::Prepare { header, part: part.clone() }
     });
     assert!(turned_away(&mut world, requests.collect()) >= 17);
     world.settle();
@@ -321,8 +321,7 @@ fn aborted_elsewhere(world: &mut World, count: usize) -> Vec<(Header, Justificat
         if headers.len() % 250 == 249 {
             world.run_for(ms(2));
         }
-        let request =
-            Request::Prepare { header: header.clone(), part: parts.remove(1).1, slow: false };
+        let request = Request::Prepare { header: header.clone(), part: parts.remove(1).1 };
         ShardId(1).replicas().for_each(|voter| world.send(raw(HOSTILE), voter, request.clone()));
         headers.push(header);
     }

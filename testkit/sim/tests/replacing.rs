@@ -94,17 +94,48 @@ fn nor_one_that_the_four_who_stay_cannot_even_justify_whichever_key_it_falls_to(
     // Each is sent so long after the replacement, and dated so many microseconds after it.
     for (sent, dated_us) in [(0, -1), (1_950, -1), (0, 0), (500, 500_000), (2_000, 2_000_000)] {
         let mut world = World::new(Setup::default());
-        let begins = replace_beside_liars(&mut world);
+        let begins = replace_beside_a_liar_that_seems_well(&mut world);
         run_to(&mut world, begins + ms(sent));
         let ts = Timestamp(begins.0.saturating_add_signed(dated_us));
         let stalled = deletion(&mut world, &[KEY], ts);
-        // A tie: two fast votes, and two aborts once the grace is over.
-        let [_, _, two @ .., _, _] = cast(0);
+        // Two vote commit, one abort, and one is never asked. So it takes the vote of the seat.
+        let [_, replaced, two @ .., _, unasked] = cast(0);
+        world.drop_if(move |packet| packet.is_to(unasked) && packet.request().is_some());
         world.prepare(&stalled, two);
         assert!(two.iter().all(|voter| world.vote(*voter, &stalled.header) == Some(Commit)));
-        assert_goes_on(&mut world, &stalled.header);
+        world.run_until_sealed(ts);
+        assert_eq!(world.vote(replaced, &stalled.header), Some(Abort));
         assert_eq!(world.outcome(&stalled.header), Some(Abort));
+        world.heal();
+        world.crash(cast(0)[0]);
+        assert_goes_on(&mut world, &stalled.header);
     }
+}
+
+/// A member sends two writes of one key, dated either side of the change. The old one's late vote would
+/// wait for the new one, which stands two against two, and the successor may not join until then.
+fn write_either_side_of_a_replacement(replace: fn(&mut World) -> Timestamp) {
+    let mut world = World::new(Setup::default());
+    let [_, replaced, b, c, d, e] = cast(0);
+    let begins = replace(&mut world);
+    run_to(&mut world, begins + ms(1));
+    let [old, new] = [begins - ms(1), begins + ms(1)].map(|ts| deletion(&mut world, &[KEY], ts));
+    world.prepare(&old, [replaced, b, c]);
+    world.prepare(&new, [d, e]);
+
+    let epoch = world.charter().epoch_of(old.header.ts());
+    assert!(world.run_within(ms(10_000), |world| world.health(b).applied >= epoch));
+    assert_goes_on(&mut world, &new.header);
+}
+
+#[test]
+fn a_tie_of_the_successors_time_does_not_keep_the_old_keys_time_from_its_seal() {
+    write_either_side_of_a_replacement(replace_beside_a_liar_that_seems_well);
+}
+
+#[test]
+fn nor_does_it_beside_a_liar_that_sends_no_beacons() {
+    write_either_side_of_a_replacement(replace_beside_liars);
 }
 
 #[test]
@@ -133,7 +164,7 @@ fn appeal_on_a_successors_vote(after_us: u64, loses_an_objector: bool) {
     let stalled = deletion(&mut world, &[KEY], Timestamp(begins.0 + after_us));
     world.prepare(&stalled, [b, c]);
     let (header, part) = (stalled.header, stalled.parts[0].1.clone());
-    let prepare = Request::Prepare { header: header.clone(), part, slow: false };
+    let prepare = Request::Prepare { header: header.clone(), part };
     while world.vote(replaced, &header).is_none() && world.now() < begins + ms(10_000) {
         world.send(raw(COLLUDER), replaced, prepare.clone());
         world.run_for(ms(1));

@@ -62,7 +62,9 @@ fn finality(charter: &Charter, proof: &Proof) -> String {
     let has_receipt = proof.shards.iter().any(|shard| matches!(shard, ShardProof::Receipt(_)));
     match &proof.finality {
         None if has_receipt => "a seal holds only committed transactions".into(),
-        None | Some(Evidence::Fast(_)) => "five replicas of every shard voted to commit it".into(),
+        None | Some(Evidence::Fast(_)) => {
+            "all six replicas of every shard voted to commit it".into()
+        }
         Some(Evidence::Slow { view, confirmations, .. }) => {
             format!(
                 "{} confirmed the commit in view {view}",

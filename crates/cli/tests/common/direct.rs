@@ -122,8 +122,7 @@ impl Direct {
     ) -> Vec<Decision> {
         let header = &submission.header;
         let requests = submission.parts.iter().flat_map(|(shard, part)| {
-            let request =
-                Request::Prepare { header: header.clone(), part: part.clone(), slow: false };
+            let request = Request::Prepare { header: header.clone(), part: part.clone() };
             shard.replicas().map(move |replica| (replica, request.clone()))
         });
         self.ask(requests.filter(|(replica, _)| chosen(*replica)), |reply| match reply {

@@ -71,7 +71,7 @@ fn requests(cluster: &TestCluster) -> Vec<Request> {
         Request::NewestSeal { tag: 3 },
         Request::Health { tag: 4 },
         Request::Inquire { header: header.clone() },
-        Request::Prepare { header, part: parts.remove(0).1, slow: false },
+        Request::Prepare { header, part: parts.remove(0).1 },
     ]
 }
 

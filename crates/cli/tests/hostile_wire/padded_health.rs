@@ -79,7 +79,6 @@ fn cluster_with_liar() -> (TestCluster, Arc<AtomicBool>) {
         monitor: None,
         read_log: None,
         cache_bytes: ledgerline_storage::DEFAULT_CACHE_BYTES,
-        waive_fence_before: None,
     };
     std::thread::spawn(move || ledgerline_server::run(config, wordy));
     eventually("all six serve", || {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, VOUCH};
-use ledgerline_protocol::{ReplicaId, Request, Timestamp, VoteKind};
+use ledgerline_protocol::quorum::OVERLAP;
+use ledgerline_protocol::{ReplicaId, Request, Timestamp};
 
 use super::{Coordinator, Participant};
 use crate::context::Context;
@@ -19,29 +19,14 @@ const THOROUGH_RETRY: u32 = 2;
 /// Keeps a request that is meant for just after the grace from arriving just before.
 const GRACE_MARGIN: Duration = Duration::from_millis(2);
 
-impl Participant {
-    /// Whether more abort votes could leave two against two fast ones, with no fifth to be had.
-    fn may_tie(&self, context: &Context) -> bool {
-        let poll = self.tally.poll();
-        context.scores.lacks_a_fifth(self.tally.shard)
-            && (poll.commits(), poll.count(&[VoteKind::Fast])) == (VOUCH, VOUCH)
-    }
-}
-
 impl Coordinator {
     pub(super) fn start(&mut self, context: &mut Context) {
         self.started = Some(context.now.max(self.due));
-        for participant in &mut self.participants {
-            let shard = participant.tally.shard;
-            if let Some(seat) =
-                participant.part.as_ref().and_then(|_| context.scores.pass_over(shard))
-            {
-                participant.seats[seat.index()].passed_over = true;
-            }
-            for replica in participant.asked() {
+        for participant in &self.participants {
+            for replica in participant.tally.shard.replicas() {
                 let header = self.header.clone();
                 match participant.part.clone() {
-                    Some(part) => context.send_part(replica, header, part),
+                    Some(part) => context.send(replica, Request::Prepare { header, part }),
                     None => context.send(replica, Request::Inquire { header }),
                 }
             }
@@ -94,21 +79,9 @@ impl Coordinator {
             self.participants
                 .iter()
                 .for_each(|participant| self.ask_for_votes(participant, context));
-            self.ask_those_passed_over(context);
             self.ask_for_confirmations(context);
         }
         self.retry_later(context);
-    }
-
-    /// The others have not been enough, or not soon enough.
-    fn ask_those_passed_over(&mut self, context: &mut Context) {
-        for Participant { tally, part, seats, .. } in &mut self.participants {
-            for (replica, heard) in tally.shard.replicas().zip(seats) {
-                if let (true, Some(part)) = (std::mem::take(&mut heard.passed_over), part.clone()) {
-                    context.send_part(replica, self.header.clone(), part);
-                }
-            }
-        }
     }
 
     fn ask_for_votes(&self, participant: &Participant, context: &mut Context) {
@@ -116,8 +89,8 @@ impl Coordinator {
         if !thorough && participant.tally.poll().commits() >= OVERLAP {
             return;
         }
-        let may_withdraw = context.now >= self.withdraws_at() && !participant.may_tie(context);
-        for replica in participant.asked() {
+        let may_withdraw = context.now >= self.withdraws_at();
+        for replica in participant.tally.shard.replicas() {
             let heard = &participant.seats[replica.seat.index()];
             let lacks_vote = participant.tally.lacks_vote(replica.seat);
             let may_lack_part = lacks_vote && heard.voted_at.is_none() && !heard.blocked;
@@ -132,7 +105,7 @@ impl Coordinator {
             }
             let header = self.header.clone();
             match part {
-                Some(part) => context.send_part(replica, header, part),
+                Some(part) => context.send(replica, Request::Prepare { header, part }),
                 None if lacks_vote || thorough => {
                     context.send(replica, Request::Inquire { header })
                 }

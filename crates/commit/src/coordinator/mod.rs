@@ -18,7 +18,6 @@ use ledgerline_protocol::{
 use self::plan::{Basis, Plan};
 use crate::Done;
 use crate::context::{Context, vouched};
-use crate::peer_scores::Service;
 use crate::shard_tally::{Quorum, ShardTally, Word};
 
 const ABORT_VOTE: Word = Word::Vote(VoteKind::Abort);
@@ -44,11 +43,6 @@ struct Participant {
 }
 
 impl Participant {
-    /// Its replicas, less any that is passed over.
-    fn asked(&self) -> impl Iterator<Item = ReplicaId> {
-        self.tally.shard.replicas().filter(|replica| !self.seats[replica.seat.index()].passed_over)
-    }
-
     /// What a proof is to show that a quorum of this shard said. Its votes, if there are enough.
     fn proving_quorum(&self) -> Quorum {
         match self.tally.poll().commits() >= OVERLAP {
@@ -95,8 +89,6 @@ fn believed(said: [Option<Reason>; REPLICAS]) -> impl Iterator<Item = Reason> {
 /// What a replica has said without signing it.
 #[derive(Clone, Copy, Default)]
 struct Heard {
-    /// It has not been sent the part, which it gets with the outcome unless its vote is needed.
-    passed_over: bool,
     voted_at: Option<Timestamp>,
     reason: Option<Reason>,
     /// Its latest refusal before it voted.
@@ -417,18 +409,12 @@ impl Coordinator {
         Some((participant.tally.shard, enough_at.since(self.started?)))
     }
 
-    /// A vote that is still missing was slower than the slow path, if that was taken.
+    /// A vote that is still missing was slower than the slow path.
     fn judge_voters(&self, context: &mut Context) {
         for participant in self.participants.iter().filter(|_| self.is_author) {
-            for replica in participant.asked() {
-                let is_missing = participant.seats[replica.seat.index()].voted_at.is_none();
-                let service = match participant.tally.voted_commit(replica.seat) {
-                    true => Service::Good,
-                    false if is_missing && self.was_fast() => Service::Awaited(self.header.id()),
-                    false if is_missing => Service::Missing,
-                    false => Service::Lapsed,
-                };
-                context.scores.served(replica, service, context.now);
+            for replica in participant.tally.shard.replicas() {
+                let well = participant.tally.voted_commit(replica.seat);
+                context.scores.served(replica, well, context.now);
             }
         }
     }

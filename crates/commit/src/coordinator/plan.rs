@@ -51,7 +51,6 @@ impl Participant {
         Seat::all().filter(|seat| {
             let heard = &self.seats[seat.index()];
             self.tally.lacks_vote(*seat)
-                && !heard.passed_over
                 && heard.refusal.is_none()
                 && scores.is_prompt(self.tally.shard.replica(*seat))
         })

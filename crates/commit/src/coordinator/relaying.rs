@@ -24,14 +24,13 @@ impl Coordinator {
             macs
         };
         let slow = match word {
-            Word::Vote(_) => macs_on(Word::Vote(VoteKind::Slow)),
+            Word::Vote(VoteKind::Fast) => macs_on(Word::Vote(VoteKind::Slow)),
             _ => Vec::new(),
         };
         Relayed { statement: word.statement(self.header.stamp()), macs: macs_on(word), slow }
     }
 
     /// Asks the log shard to decide. It checks the votes itself, so we verify nothing yet.
-    /// No one is passed over here: of the other five, one may be the liar and one may be out.
     pub(super) fn relay_votes(&self, basis: Basis, context: &mut Context) {
         let vote = Word::Vote(VoteKind::first(basis.decision()));
         for replica in self.header.log_shard().replicas() {
@@ -49,7 +48,7 @@ impl Coordinator {
         let Some(aborts) = certify(ONE_ABORT) else { return };
         participant.appealed = true;
         let appeal = Appeal { commits, aborts: aborts.first };
-        for replica in participant.asked() {
+        for replica in participant.tally.shard.replicas() {
             let (header, appeal) = (self.header.clone(), appeal.clone());
             context.send(replica, Request::Appeal { header, appeal });
         }
@@ -108,15 +107,11 @@ impl Coordinator {
             context.announcements.keep(self.header.clone(), evidence.clone(), context.now);
         }
         for (recipient, replica) in self.header.replicas().enumerate() {
-            let (header, participant) =
-                (self.header.clone(), &self.participants[recipient / REPLICAS]);
-            let needs_part =
-                participant.seats[replica.seat.index()].passed_over && decision == Decision::Commit;
+            let header = self.header.clone();
             let request = match said {
                 Some((participants, word)) => Request::DecideRelayed {
                     header,
                     evidence: self.relayed(participants, word, recipient),
-                    part: participant.part.as_ref().filter(|_| needs_part).cloned(),
                 },
                 None => Request::Decide { header, evidence: evidence.clone() },
             };

@@ -60,11 +60,10 @@ fn two_abort_votes_do_not_prevent_a_commit_that_comes_soon() {
 }
 
 #[test]
-fn two_aborts_and_a_slow_vote_abort_if_commit_does_not_come_soon() {
+fn two_abort_votes_abort_if_commit_does_not_come_soon() {
     let mut script = Script::author();
     script.aborts(0, &[4, 5], Reason::Overtaken);
-    script.commits(0, &[0, 1]);
-    script.commits_slowly(0, &[2]);
+    script.commits(0, &[0, 1, 2]);
     script.commits(1, &ALL);
     script.run(30);
     assert_eq!(script.logged(), Some(Abort));

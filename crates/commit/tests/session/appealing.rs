@@ -9,11 +9,11 @@ use crate::script::*;
 
 fn split(script: &mut Script, shard: u16) {
     script.commits(shard, &[0, 1, 2]);
-    script.aborts(shard, &[3, 4], Reason::Overtaken);
+    script.aborts(shard, &[3], Reason::Overtaken);
 }
 
 #[test]
-fn three_against_two_is_appealed_once_the_sixth_is_overdue_and_commits_on_a_late_vote() {
+fn three_against_one_is_appealed_once_the_others_are_overdue_and_commits_on_a_late_vote() {
     let mut script = Script::author();
     let shard = 1 - script.log_shard();
     split(&mut script, shard);
@@ -25,7 +25,7 @@ fn three_against_two_is_appealed_once_the_sixth_is_overdue_and_commits_on_a_late
     let Some((_, Request::Appeal { header, appeal })) = script.sent.last() else { panic!() };
     appeal.verify(header, ShardId(shard), &mut verifier()).unwrap();
 
-    script.commits_slowly(shard, &[4]);
+    script.commits_late(shard, &[3]);
     script.step();
     assert_eq!(script.logged(), Some(Commit));
     script.confirms(&FOUR, 0, Commit);
@@ -35,7 +35,7 @@ fn three_against_two_is_appealed_once_the_sixth_is_overdue_and_commits_on_a_late
 }
 
 #[test]
-fn an_appeal_is_repeated_until_the_sixth_vote_justifies_the_abort() {
+fn an_appeal_is_repeated_until_a_fifth_vote_justifies_the_abort() {
     let mut script = Script::author();
     split(&mut script, 0);
     script.commits(1, &FIVE);

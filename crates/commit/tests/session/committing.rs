@@ -23,16 +23,16 @@ fn each_shard_is_sent_its_own_part_and_no_other() {
     let script = Script::author();
     assert_eq!(script.sent.len(), 12);
     for (to, request) in &script.sent {
-        let Request::Prepare { header, part, .. } = request else { panic!("{request:?}") };
+        let Request::Prepare { header, part } = request else { panic!("{request:?}") };
         assert!(header.names(to.shard, part));
     }
 }
 
 #[test]
-fn five_votes_of_every_shard_commit_on_the_fast_path() {
+fn six_votes_of_every_shard_commit_on_the_fast_path() {
     let mut script = Script::author();
     script.commits(0, &ALL);
-    script.commits(1, &FOUR);
+    script.commits(1, &FIVE);
     script.step();
     assert_eq!(script.verifier.verifications(), 0, "nothing is verified before it is needed");
     script.commits(1, &[5]);
@@ -41,7 +41,7 @@ fn five_votes_of_every_shard_commit_on_the_fast_path() {
     assert!(script.saved().1);
     assert_eq!(script.announced(), Some((Commit, Path::Fast)));
     assert_eq!(script.logged(), None);
-    assert_eq!(script.verifier.verifications(), 10);
+    assert_eq!(script.verifier.verifications(), 12);
 }
 
 #[test]
@@ -62,11 +62,11 @@ fn the_slow_path_verifies_and_sends_no_more_than_it_needs() {
 }
 
 #[test]
-fn a_fifth_vote_is_waited_for_until_it_has_lapsed_twice_and_again_once_it_has_come() {
+fn a_sixth_vote_is_waited_for_until_it_has_lapsed_twice_and_again_once_it_has_come() {
     let waits = |script: &mut Script| {
         script.run(60);
         script.commit_another();
-        script.commits(0, &FOUR);
+        script.commits(0, &FIVE);
         script.commits(1, &ALL);
         script.step();
         script.logged().is_none()
@@ -76,21 +76,49 @@ fn a_fifth_vote_is_waited_for_until_it_has_lapsed_twice_and_again_once_it_has_co
     assert!(waits(&mut script));
     commit_without_two(&mut script);
     assert!(!waits(&mut script));
-    script.commits(0, &[4]);
+    script.commits(0, &[5]);
     script.step();
-    assert!(script.saved().1, "a fifth vote still opens the fast path");
+    assert!(script.saved().1, "a sixth vote still opens the fast path");
     assert!(waits(&mut script));
 }
 
 #[test]
-fn the_slow_path_starts_as_soon_as_five_fast_votes_cannot_be_had() {
+fn lapses_in_one_hiccup_count_once() {
     let mut script = Script::author();
-    script.aborts(0, &[5], Reason::StaleRead);
-    script.commits(0, &[0, 1, 2, 3]);
-    script.commits(1, &[0, 1, 2, 3]);
+    for _ in 0..10 {
+        script.commits(0, &FIVE);
+        script.commits(1, &FIVE);
+        script.step();
+        assert_eq!(script.logged(), None, "the sixth is still waited for");
+        script.confirms(&FIVE, 0, Commit);
+        script.step();
+        script.saved();
+        script.commit_another();
+    }
+}
+
+#[test]
+fn a_replica_that_keeps_lapsing_is_still_sent_its_part() {
+    let mut script = Script::author();
+    for _ in 0..10 {
+        assert_eq!(script.asked(0, is_prepare), ALL);
+        script.commits(0, &FIVE);
+        script.commits(1, &ALL);
+        script.confirms(&FIVE, 0, Commit);
+        script.run(60);
+        script.saved();
+        script.commit_another();
+    }
+}
+
+#[test]
+fn the_slow_path_starts_as_soon_as_six_votes_cannot_be_had() {
+    let mut script = Script::author();
+    script.commits(0, &FOUR);
+    script.commits(1, &FOUR);
     script.step();
     assert_eq!(script.logged(), None);
-    script.commits_slowly(0, &[4]);
+    script.aborts(0, &[5], Reason::StaleRead);
     script.step();
     assert_eq!(script.logged(), Some(Commit));
 }
@@ -297,12 +325,12 @@ fn a_cancelled_task_is_never_heard_of_again() {
 }
 
 #[test]
-fn busy_replicas_are_not_given_a_second_round_for_a_fifth_vote_that_is_no_later_than_usual() {
+fn busy_replicas_are_not_given_a_second_round_for_a_sixth_vote_that_is_no_later_than_usual() {
     let mut script = Script::author();
     script.run(90);
-    (0..2).for_each(|shard| script.commits(shard, &FOUR));
+    (0..2).for_each(|shard| script.commits(shard, &FIVE));
     script.run(90);
-    (0..2).for_each(|shard| script.commits(shard, &[4]));
+    (0..2).for_each(|shard| script.commits(shard, &[5]));
     script.step();
     assert_eq!((script.logged(), script.saved().1), (None, true));
 }

@@ -6,7 +6,6 @@ mod checking;
 mod committing;
 mod finishing;
 mod looking_up;
-mod passing_over;
 mod reaching;
 mod reading;
 mod relaying;

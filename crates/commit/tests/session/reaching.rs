@@ -242,8 +242,7 @@ fn replicas_that_are_late_with_one_vote_are_not_taken_for_absent_while_they_answ
             script.say(0, &ALL, |_| Reply::Parked { tag: 1 });
         }
         script.run(60);
-        script.commit_another();
-        let slow = script.asked(0, |it| matches!(it, Request::Prepare { slow: true, .. }));
-        assert_eq!(slow.is_empty(), answers_others);
+        let probed = script.asked(0, |it| matches!(it, Request::Health { .. }));
+        assert_eq!(probed.is_empty(), answers_others);
     }
 }

@@ -75,8 +75,7 @@ fn a_bad_signature_among_enough_good_ones_does_not_have_the_votes_relayed_again(
 fn a_decision_that_rested_on_a_bad_signature_is_chosen_anew() {
     let mut script = Script::author();
     script.forge(0, 0, script.vote(Commit));
-    script.commits(0, &[1, 2]);
-    script.commits_slowly(0, &[3]);
+    script.commits(0, &[1, 2, 3]);
     script.aborts(0, &[4, 5], Reason::Overtaken);
     script.commits(1, &ALL);
     script.step();
@@ -103,7 +102,7 @@ fn an_outcome_is_shown_in_signatures_once_to_whoever_complains_after_the_task_is
 fn a_signer_is_shunned_on_the_word_of_two_replicas_of_one_shard_and_only_for_a_while() {
     let counts = |script: &mut Script| {
         script.commit_another();
-        script.commits(0, &FIVE);
+        script.commits(0, &ALL);
         script.commits(1, &ALL);
         script.step();
         !script.done.is_empty()
@@ -117,7 +116,7 @@ fn a_signer_is_shunned_on_the_word_of_two_replicas_of_one_shard_and_only_for_a_w
     script.complain(1, &[2], signer);
     assert!(!counts(&mut script));
     script.run(50);
-    assert_eq!(script.logged(), Some(Commit), "the other four are enough");
+    assert_eq!(script.logged(), Some(Commit), "the others are enough");
     script.run(61_000);
     assert!(counts(&mut script));
 }

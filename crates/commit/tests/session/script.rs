@@ -145,7 +145,7 @@ impl Script {
         self.sign(shard, seats, self.vote(Decision::Commit));
     }
 
-    pub fn commits_slowly(&mut self, shard: u16, seats: &[u64]) {
+    pub fn commits_late(&mut self, shard: u16, seats: &[u64]) {
         self.sign(shard, seats, Statement::SlowVote { stamp: self.header.stamp() });
     }
 

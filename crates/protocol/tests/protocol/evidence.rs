@@ -67,8 +67,8 @@ fn a_decision_is_justified_by_exactly_enough_votes() {
     for (justification, expected) in [
         (commits([4, 4]), Ok(Commit)),
         (commits([6, 3]), Err(Quorum)),
-        (aborts(SECOND, 3), Ok(Abort)),
-        (aborts(SECOND, 2), Err(Quorum)),
+        (aborts(SECOND, 2), Ok(Abort)),
+        (aborts(SECOND, 1), Err(Quorum)),
         (aborts(UNTOUCHED, 6), Err(Mismatch)),
         (Justification::Commit(vec![votes(&header(), FIRST, Commit, 6)]), Err(Mismatch)),
     ] {
@@ -79,8 +79,8 @@ fn a_decision_is_justified_by_exactly_enough_votes() {
 
 #[test]
 fn a_decision_is_final_on_exactly_enough_signatures() {
-    check(Evidence::Fast(commits([5, 5])), Ok(Commit));
-    check(Evidence::Fast(commits([6, 4])), Err(Quorum));
+    check(Evidence::Fast(commits([6, 6])), Ok(Commit));
+    check(Evidence::Fast(commits([6, 5])), Err(Quorum));
     check(Evidence::Fast(aborts(FIRST, 5)), Ok(Abort));
     check(Evidence::Fast(aborts(FIRST, 4)), Err(Quorum));
     for decision in [Commit, Abort] {
@@ -95,7 +95,7 @@ fn a_decision_is_final_on_exactly_enough_signatures() {
     }
 }
 
-/// What one shard's first and slow votes justify, and what they make final.
+/// What one shard's first and late votes justify, and what they make final.
 fn shown(header: &Header, decision: Decision, votes: Votes) -> [bool; 2] {
     let justification = match decision {
         Commit => Justification::Commit(vec![votes]),
@@ -106,12 +106,12 @@ fn shown(header: &Header, decision: Decision, votes: Votes) -> [bool; 2] {
 }
 
 #[test]
-fn slow_votes_help_to_justify_either_decision_and_make_neither_final() {
+fn late_votes_help_to_justify_only_a_commit_and_make_nothing_final() {
     let header = &header_for(&[0]);
     for (decision, first, slow, expected) in [
         (Commit, 3, 1, [true, false]),
         (Commit, 0, 4, [true, false]),
-        (Commit, 4, 2, [true, false]),
+        (Commit, 5, 1, [true, false]),
         (Commit, 2, 1, [false, false]),
         (Abort, 2, 1, [true, false]),
         (Abort, 4, 2, [true, false]),
@@ -120,10 +120,10 @@ fn slow_votes_help_to_justify_either_decision_and_make_neither_final() {
         let votes = mixed_votes(header, FIRST, decision, first, slow);
         assert_eq!(shown(header, decision, votes), expected, "{decision:?} {first} {slow}");
     }
-    // A replica that voted abort and then late is one replica.
-    let late = mixed_votes(header, FIRST, Abort, 0, 2).slow;
-    let votes = Votes { slow: late, ..votes(header, FIRST, Abort, 2) };
-    assert_eq!(shown(header, Abort, votes), [false, false]);
+    // A replica that voted both first and late is one replica.
+    let late = mixed_votes(header, FIRST, Commit, 0, 3).slow;
+    let votes = Votes { slow: late, ..votes(header, FIRST, Commit, 3) };
+    assert_eq!(shown(header, Commit, votes), [false, false]);
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn a_proof_needs_a_quorum_from_every_shard_and_finality() {
     check_proof(|proof| proof.finality = None, NotFinal);
     check_proof(|proof| proof.finality = Some(confirmations(header, 0, Abort, 5)), NotFinal);
     let nearly_fast = |proof: &mut Proof| {
-        let shards = [votes(header, FIRST, Commit, 4), votes(header, SECOND, Commit, 6)];
+        let shards = [votes(header, FIRST, Commit, 5), votes(header, SECOND, Commit, 6)];
         (proof.shards, proof.finality) = (shards.map(ShardProof::Votes).into(), None);
     };
     check_proof(nearly_fast, NotFinal);

@@ -50,9 +50,9 @@ fn macs_need_exactly_the_quorums_that_signatures_do() {
     let log_side = usize::from(header().log_shard().0);
     for counts in (0..=6).flat_map(|first| (0..=6).map(move |second| [first, second])) {
         let (least, most) = (counts[0].min(counts[1]), counts[0].max(counts[1]));
-        let commit = ((least >= 4).then_some(Commit), (least >= 5).then_some(Commit));
+        let commit = ((least >= 4).then_some(Commit), (least >= 6).then_some(Commit));
         assert_eq!(shows(&from(vote(Commit), counts)), commit, "{counts:?}");
-        let abort = ((most >= 3).then_some(Abort), (most >= 5).then_some(Abort));
+        let abort = ((most >= 2).then_some(Abort), (most >= 5).then_some(Abort));
         assert_eq!(shows(&from(vote(Abort), counts)), abort, "{counts:?}");
         for decision in [Commit, Abort] {
             let confirmed = (None, (counts[log_side] >= 4).then_some(decision));
@@ -69,8 +69,8 @@ fn slow_votes_count_under_macs_as_they_do_in_signatures() {
     };
     assert_eq!(with(Commit, [3, 5], &slow[3..6]), (Some(Commit), None));
     assert_eq!(with(Commit, [3, 5], &slow[..3]), NOTHING);
-    assert_eq!(with(Abort, [2, 0], &slow[2..3]), (Some(Abort), None));
-    assert_eq!(with(Abort, [2, 1], &slow[6..]), NOTHING);
+    assert_eq!(with(Commit, [5, 6], &slow[5..6]), (Some(Commit), None));
+    assert_eq!(with(Abort, [1, 1], &slow), NOTHING);
 }
 
 #[test]

@@ -46,7 +46,7 @@ fn a_message_decodes_whole_or_not_at_all() {
 fn prepare(items: Vec<Item>) -> Vec<u8> {
     let Submission { header, parts } = payment();
     let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
-    encode(&Message::Request(Request::Prepare { header, part, slow: false }))
+    encode(&Message::Request(Request::Prepare { header, part }))
 }
 
 #[test]

@@ -50,7 +50,6 @@ mod tests {
         vec![
             ("commit-vote", WalRecord::Transaction { name, part: Some(part), fact }),
             ("abort-vote", later(Fact::vote(Ballot::abort(Reason::Throttled)))),
-            ("slow-vote", later(Fact::vote(Ballot::echo(committed).slowed()))),
             ("handed-over", later(Fact::HANDED_OVER)),
             ("view", later(Fact::view(view))),
             ("outcome", later(Fact::outcome(committed))),

@@ -40,7 +40,7 @@ impl<S: Store + ?Sized> Context<S> {
         self.is_ours(header)
             && self.is_listening()
             && self.epoch_of(header.stamp()) > self.sealed()
-            && !self.gate.is_silenced(header.ts(), &self.charter)
+            && !self.gate.is_fenced(header.ts())
             && self.gate.tenure.speaks_for(header.ts())
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{
     Address, Charter, Epoch, Header, MacKeys, Party, Refusal, ReplicaId, Stamp, Statement,
-    Timestamp, Verifier,
+    Timestamp, Verifier, VoteKind,
 };
 
 use crate::io::{Effects, Event, Events, Peers, Store, Timers};
@@ -169,6 +169,10 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn spend_work(&mut self, party: Party, bytes: usize) {
         self.policy.spend(party, Work::Reading, bytes, self.now);
+    }
+
+    pub fn send_late_vote(&mut self, to: Address, header: &Header) {
+        self.effects.reply_signed(to, header, VoteKind::Slow.statement(header.stamp()), None);
     }
 
     pub fn send_vote(&mut self, to: Address, header: &Header, vote: Vote) {

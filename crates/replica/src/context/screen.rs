@@ -36,11 +36,11 @@ impl Screen {
         let mut screened = Screened::default();
         for (from, message) in batch {
             match message {
-                Message::Request(Request::Prepare { header, part, .. }) => {
+                Message::Request(Request::Prepare { header, part }) => {
                     let verdict = self.verdict(from, header, part);
                     screened.verdicts.extend(verdict.map(|it| (header.stamp(), it)));
                 }
-                Message::Request(Request::DecideRelayed { header, evidence, .. }) => {
+                Message::Request(Request::DecideRelayed { header, evidence }) => {
                     let about = (header.stamp(), self.charter.version());
                     let outcome = evidence.decides(header, &self.mac_keys).ok();
                     screened.outcomes.extend(outcome.map(|it| (about, it)));
@@ -100,7 +100,7 @@ mod tests {
         let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Commit };
         let macs = header.replicas().map(|by| (by, keys_of(by).macs(&header, &statement)[0]));
         let evidence = Relayed { statement, macs: macs.collect(), slow: Vec::new() };
-        let decide = Request::DecideRelayed { header: header.clone(), evidence, part: None }.into();
+        let decide = Request::DecideRelayed { header: header.clone(), evidence }.into();
         let screened = |place| {
             let me = header.replicas().nth(place).unwrap();
             let screen = Screen { charter: charter().clone(), mac_keys: keys_of(me) };
@@ -121,8 +121,7 @@ mod tests {
             mac_keys: keys_of(shard.replica(Seat::wrapping(0))),
         };
         let screened = |member, part: &Arc<Part>| {
-            let prepare =
-                Request::Prepare { header: header.clone(), part: part.clone(), slow: false };
+            let prepare = Request::Prepare { header: header.clone(), part: part.clone() };
             screen.check([(Address::Member { member, connection: 0 }, &prepare.into())])
         };
         let (author, stranger) = (header.author(), MemberId(header.author().0 + 1));

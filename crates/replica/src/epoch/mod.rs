@@ -18,8 +18,8 @@ pub(crate) struct Epochs {
     /// Seals of epochs that are not applied yet.
     seals: BTreeMap<Epoch, Seal>,
     reports: seal::Reports,
-    announced: beacon::Announced,
-    absences: beacon::Absences,
+    /// Through which epoch we have told our peers that nothing is unsettled here.
+    settled: Epoch,
     applying: Option<apply::Applying>,
     next_slice_at: Timestamp,
     archive: archive::Archive,

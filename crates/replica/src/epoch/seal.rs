@@ -194,7 +194,7 @@ impl Epochs {
 
     fn needs_no_late_vote(&self, cx: &Context) -> Epoch {
         let mut settled = cx.peers.settled();
-        settled.insert(cx.me.seat, self.announced.settled);
+        settled.insert(cx.me.seat, self.settled);
         seal_rules::needs_no_late_vote(&settled)
     }
 

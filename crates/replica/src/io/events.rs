@@ -23,7 +23,6 @@ events! {
     VotedCommit "voted_commit",
     VotedAbort "voted_abort",
     /// Cast a first commit vote as a slow one, since only four replicas seemed to be voting.
-    VotedSlow "voted_slow",
     /// Was shown votes that justify neither decision.
     Appealed "appealed",
     /// Voted commit after an appeal, having voted abort.
@@ -72,7 +71,6 @@ events! {
     MacsGarbled "macs_garbled",
     FinisherStarted "finisher_started",
     /// A part came with its outcome, from an author that had passed us over.
-    PartDelivered "part_delivered",
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",
     FallbackView1 "fallback_view_1",

@@ -8,9 +8,6 @@ use ledgerline_protocol::{Beacon, Epoch, Seat, Tally, Timestamp};
 
 use crate::safety::lease::LEASE;
 
-/// One and a half heartbeats.
-const BEACON_OVERDUE: Duration = Duration::from_millis(300);
-
 /// One value for each replica of the shard. What they have said goes in a [`Tally`] instead.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct BySeat<T>([T; REPLICAS]);
@@ -39,7 +36,6 @@ struct PeerClock {
 pub(crate) struct Peers {
     me: Seat,
     beacons: Tally<Beacon>,
-    heard_at: BySeat<Timestamp>,
     clocks: Tally<PeerClock>,
     /// The median of the shard's clocks less ours, and of their last readings.
     median: Option<(i128, Timestamp)>,
@@ -47,21 +43,12 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn new(me: Seat) -> Peers {
-        let (beacons, heard_at, clocks, median) = Default::default();
-        Peers { me, beacons, heard_at, clocks, median }
+        let (beacons, clocks, median) = Default::default();
+        Peers { me, beacons, clocks, median }
     }
 
-    pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon, now: Timestamp) {
+    pub fn hear_beacon(&mut self, peer: Seat, beacon: Beacon) {
         self.beacons.insert(peer, beacon);
-        self.heard_at[peer] = now;
-    }
-
-    /// How many peers are unlikely to vote on a transaction of this time.
-    pub fn out(&self, ts: Timestamp, now: Timestamp) -> usize {
-        let is_in = |(seat, beacon): &(Seat, &Beacon)| {
-            ts > beacon.votes_after && now.since(self.heard_at[*seat]) < BEACON_OVERDUE
-        };
-        (REPLICAS - 1).saturating_sub(self.beacons.iter().filter(is_in).count())
     }
 
     /// The epoch through which each peer says that it has settled everything.

@@ -126,11 +126,9 @@ impl<S: Store> Replica<S> {
             Request::Check { tag, round, check } => {
                 return reads.on_check(CheckRequest { from, tag, round, check });
             }
-            Request::Prepare { header, part, slow } => {
+            Request::Prepare { header, part } => {
                 reads.note_part(from, header.ts(), &part);
-                self.guarded(from, &header, |txns, cx| {
-                    txns.on_prepare(cx, from, &header, part, slow)
-                })
+                self.guarded(from, &header, |txns, cx| txns.on_prepare(cx, from, &header, part))
             }
             Request::Appeal { header, appeal } => {
                 self.guarded(from, &header, |txns, cx| txns.on_appeal(cx, from, &header, &appeal))
@@ -160,8 +158,8 @@ impl<S: Store> Replica<S> {
             Request::Decide { header, evidence } => {
                 return txns.on_decide(cx, from, &header, &evidence);
             }
-            Request::DecideRelayed { header, evidence, part } => {
-                return txns.on_decide_relayed(cx, from, &header, &evidence, part);
+            Request::DecideRelayed { header, evidence } => {
+                return txns.on_decide_relayed(cx, from, &header, &evidence);
             }
             Request::Withdraw { header } => return txns.on_withdraw(cx, from, &header),
             Request::Amendment { version } => {

@@ -239,16 +239,6 @@ impl<S: Store> Replica<S> {
         self.cx.is_retired()
     }
 
-    /// Tells peers, from the next [`step`](Self::step) on, not to count on our votes. We serve as before.
-    pub fn announce_stop(&mut self) {
-        self.epochs.announce_stop(&self.cx);
-    }
-
-    /// Whether a stop has been announced, and nothing is to be gained by putting it off any longer.
-    pub fn may_stop(&self) -> bool {
-        self.epochs.may_stop(&self.cx)
-    }
-
     /// The reads that were answered since the last call. None are kept until the first, so a driver
     /// that wants them calls this before its first step, and after each.
     pub fn take_disclosures(&mut self) -> Vec<Disclosure> {

@@ -32,12 +32,6 @@ impl<S: Store> Recovery<S> {
         self.0.txns.spill_beyond(bytes);
     }
 
-    /// Has it vote on and ack closed transactions behind its fence, if the fence is earlier than
-    /// `time`. It may contradict what it has forgotten, and so is its shard's one fault for those.
-    pub fn waive_fence_before(&mut self, time: Timestamp) {
-        self.0.cx.gate.waive_fence_before(time);
-    }
-
     /// Takes the log's next record. Sealed epochs go to the store on the way, so that a log of any
     /// length fits in memory.
     pub fn replay(&mut self, record: &[u8]) {

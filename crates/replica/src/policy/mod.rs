@@ -93,6 +93,10 @@ impl Tab {
         self.prepared_at = Some(now);
     }
 
+    pub fn has_queued(&self) -> bool {
+        self.queued_at.is_some()
+    }
+
     pub fn is_in_the_way(&self) -> bool {
         self.is_in_the_way
     }
@@ -107,7 +111,7 @@ impl Tab {
     }
 
     /// Whether so many replicas of a shard lacked its part that no one could commit it. Fewer prove
-    /// nothing: one may be lying, and an honest author passes one over.
+    /// nothing: one may be lying, and an honest author may be cut off from another.
     fn was_withheld(&self) -> bool {
         let lacking = |shard| self.lacked_by.iter().filter(|it| it.shard == shard).count();
         self.lacked_by.iter().any(|it| REPLICAS - lacking(it.shard) < OVERLAP)
@@ -237,7 +241,7 @@ impl Policy {
     pub fn voted(&mut self, header: &Header, tab: &mut Tab, vote: Vote) {
         self.leave_queue(header.author(), tab);
         match vote {
-            Vote::Commit | Vote::Slow => self.windows.leave_backlog(header, &mut tab.slots),
+            Vote::Commit => self.windows.leave_backlog(header, &mut tab.slots),
             Vote::Abort(Reason::Throttled) => {
                 self.windows.give_back(header, &mut tab.slots, |_| true)
             }

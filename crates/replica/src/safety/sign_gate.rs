@@ -75,8 +75,6 @@ pub(crate) struct Gate {
     /// It may not serve until the store has reached this epoch.
     resume_at: Epoch,
     is_catching_up: bool,
-    /// Its operator has waived its fence, if that is earlier than this.
-    waived_before: Timestamp,
 }
 
 /// Whether `time` is behind the `fence` of a key that was `seated_at` some time. A fence at the start of
@@ -95,7 +93,6 @@ impl Gate {
             is_unlogged: false,
             resume_at: Epoch(0),
             is_catching_up: false,
-            waived_before: Timestamp::default(),
         }
     }
 
@@ -114,21 +111,13 @@ impl Gate {
         }
         self.stage == Stage::Running
             && self.lease.holds(moment.now)
-            && !self.is_silenced(earliest_time, charter)
+            && !self.is_fenced(earliest_time)
             && earliest_time <= moment.shard_clock.max(charter.end_of(self.hard.closed))
     }
 
     /// Whether we may have lost votes about `time`.
     pub fn is_fenced(&self, time: Timestamp) -> bool {
         is_behind(self.hard.fence, self.tenure.seated_at(), time)
-    }
-
-    /// Whether our fence keeps us silent about `time`. Reports stay behind it, waived or not.
-    pub fn is_silenced(&self, time: Timestamp, charter: &Charter) -> bool {
-        // A waiver is for a loss that was known when it was given, and a later one voids it.
-        let is_waived =
-            self.hard.fence < self.waived_before && time < charter.end_of(self.hard.closed);
-        self.is_fenced(time) && !is_waived
     }
 
     /// Only a replica that is [`Phase::Serving`] votes, or answers reads.
@@ -170,10 +159,6 @@ impl Gate {
 
     pub fn set_catching_up(&mut self, is_catching_up: bool) {
         self.is_catching_up = is_catching_up;
-    }
-
-    pub fn waive_fence_before(&mut self, time: Timestamp) {
-        self.waived_before = time;
     }
 
     /// Our peers have shown that our disk is current.
@@ -306,19 +291,5 @@ mod tests {
         assert!(!may_vote(&gate, later, later));
         gate.rejoin();
         assert!(may_vote(&gate, later, later) && !may_vote(&gate, TS, later));
-    }
-
-    #[test]
-    fn a_waiver_covers_only_closed_epochs_and_only_the_loss_that_it_was_given_for() {
-        for (waived_before, closed, may) in
-            [(TS + LEASE, 9, true), (TS + LEASE, 1, false), (TS, 9, false)]
-        {
-            let mut gate = witnessed();
-            gate.become_stale(TS);
-            gate.rejoin();
-            gate.close_through(Epoch(closed));
-            gate.waive_fence_before(waived_before);
-            assert_eq!(may_vote(&gate, TS, TS), may, "{waived_before:?}, closed {closed}");
-        }
     }
 }

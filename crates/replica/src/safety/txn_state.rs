@@ -51,10 +51,7 @@ impl Fact {
     /// Whether it locks the transaction's keys, so that replaying it takes the part.
     pub fn needs_part(self) -> bool {
         self.is_commit()
-            || matches!(
-                self.0,
-                Step::Voted(Vote::Commit | Vote::Slow) | Step::VotedLate | Step::HandedOver
-            )
+            || matches!(self.0, Step::Voted(Vote::Commit) | Step::VotedLate | Step::HandedOver)
     }
 }
 
@@ -126,7 +123,7 @@ impl TxnState {
             (Some(Decision::Commit), _) => Some(Lock::Committed),
             (Some(Decision::Abort), _) => Some(Lock::None),
             (None, _) if self.handed_over || self.voted_late => Some(Lock::Prepared),
-            (None, Some(Vote::Commit | Vote::Slow)) => Some(Lock::Prepared),
+            (None, Some(Vote::Commit)) => Some(Lock::Prepared),
             (None, Some(Vote::Abort(_))) => Some(Lock::None),
             (None, None) => None,
         }
@@ -155,8 +152,6 @@ mod tests {
         for (first, second, admitted) in [
             (YES, NO, false),
             (NO, YES, false),
-            (YES, Step::Voted(Vote::Slow), false),
-            (Step::Voted(Vote::Slow), YES, false),
             (YES, Step::VotedLate, false),
             (NO, Step::VotedLate, true),
             (YES, Step::Outcome(Abort), true),
@@ -182,7 +177,6 @@ mod tests {
             (&[][..], None),
             (&[YES], Some(Lock::Prepared)),
             (&[NO], Some(Lock::None)),
-            (&[Step::Voted(Vote::Slow)], Some(Lock::Prepared)),
             (&[NO, Step::VotedLate], Some(Lock::Prepared)),
             (&[Step::HandedOver, NO], Some(Lock::Prepared)),
             (&[YES, Step::View(ViewState::first(Abort))], Some(Lock::Prepared)),

@@ -17,19 +17,17 @@ use ledgerline_protocol::{
 use super::finality::Decided;
 use super::sign_gate::{HardState, is_behind};
 
+/// A first vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Vote {
     Commit,
     Abort(Reason),
-    /// To commit, but never as part of a fast commit.
-    Slow,
 }
 
 impl Vote {
     pub fn into_parts(self) -> (VoteKind, Option<Reason>) {
         match self {
             Vote::Commit => (VoteKind::Fast, None),
-            Vote::Slow => (VoteKind::Slow, None),
             Vote::Abort(reason) => (VoteKind::Abort, Some(reason)),
         }
     }
@@ -51,11 +49,6 @@ impl Ballot {
             Decision::Commit => Ballot(Vote::Commit),
             Decision::Abort => Ballot::abort(Reason::Overtaken),
         }
-    }
-
-    /// A slow vote says less than a fast one, so it is safe wherever that is.
-    pub fn slowed(self) -> Ballot {
-        if self.0 == Vote::Commit { Ballot(Vote::Slow) } else { self }
     }
 
     pub fn vote(self) -> Vote {

@@ -1,4 +1,4 @@
-//! Appeals: breaking a split of 3 commit votes against too few aborts, by a late vote.
+//! Appeals: breaking a split of 3 commit votes against 1 abort, by a late vote.
 //!
 //! If the missing votes never come, the three are honest, so nothing that invalidates the transaction
 //! can commit. Whatever holds its keys at the other replicas gets their three abort votes, and goes.
@@ -21,7 +21,7 @@ use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
 use crate::policy::Work;
 use crate::safety::txn_state::Fact;
-use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle, Vote};
+use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle};
 use crate::state::{Handle, Locks, Reach};
 
 /// How long they are given to arrive, and how often they are asked for.
@@ -235,7 +235,7 @@ impl Transactions {
                 cx.events.note(Event::VotedLate);
                 let askers = std::mem::take(&mut case.askers);
                 self.record(cx, header, Fact::late_vote(ballot));
-                askers.into_iter().for_each(|asker| cx.send_vote(asker, header, Vote::Slow));
+                askers.into_iter().for_each(|asker| cx.send_late_vote(asker, header));
                 self.watch(cx, stamp);
             }
             LateRuling::WaitFor(rival) => {

@@ -158,7 +158,6 @@ impl Transactions {
         from: Address,
         header: &Header,
         evidence: &Relayed,
-        part: Option<Arc<Part>>,
     ) {
         if !self.wants_outcome(cx, header) {
             return;
@@ -168,18 +167,9 @@ impl Transactions {
             Ok(outcome) => outcome,
             Err(signers) => return complain(cx, from, header, signers),
         };
-        if !self.keeps(cx, from, header, outcome.decision()) {
-            return;
+        if self.keeps(cx, from, header, outcome.decision()) {
+            self.hear_outcome(cx, from, header, outcome);
         }
-        // Whoever sent it, it is not voted on as a part: the outcome settles our vote.
-        if let Some(part) = part
-            && outcome.decision() == Decision::Commit
-            && header.names(cx.me.shard, &part)
-        {
-            cx.events.note(Event::PartDelivered);
-            self.keep_part(cx, header, part);
-        }
-        self.hear_outcome(cx, from, header, outcome);
     }
 
     /// Whether an outcome would be news that we keep. Another shard shows any number of made-up
@@ -228,6 +218,9 @@ impl Transactions {
         let tab = &mut self.load_or_add(cx, header).pending.tab;
         if cx.policy.decided(header, tab, outcome.decision(), ending, cx.now) {
             cx.events.note(Event::Stalled);
+        }
+        if outcome.decision() == Decision::Abort {
+            self.keep_place_if_cut_short(cx, header);
         }
         self.stop_chasing(cx, stamp);
         self.end_agreement(cx, stamp);

@@ -62,8 +62,6 @@ pub(super) struct Pending {
     pub is_withdrawn: bool,
     /// The last writer of a version that it read for which we have asked our peers.
     pub awaited_writer: Option<Stamp>,
-    /// Whether its author has asked for a slow vote.
-    pub wants_slow_vote: bool,
     /// The votes that our finishers have heard, unverified. They serve only to tell operators.
     pub votes_heard: BTreeSet<(ReplicaId, VoteKind)>,
 }

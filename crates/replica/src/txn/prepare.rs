@@ -4,7 +4,6 @@ use std::iter;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::FAULTS;
 use ledgerline_protocol::{
     Address, Decision, Header, Item, Kind, Part, Party, Phase, Reason, Refusal, Stamp, Version,
 };
@@ -81,7 +80,6 @@ impl Transactions {
         from: Address,
         header: &Header,
         part: Arc<Part>,
-        slow: bool,
     ) -> Result<(), Refusal> {
         let is_named = header.names(cx.me.shard, &part);
         // The author's connection stands in for its signature.
@@ -114,7 +112,6 @@ impl Transactions {
                 self.due.insert(header.stamp());
             }
         }
-        self.load_or_add(cx, header).pending.wants_slow_vote |= slow;
         self.answer_with_vote(cx, from, header);
         Ok(())
     }
@@ -195,7 +192,7 @@ impl Transactions {
         let is_urged = is_waiting && is_new && matches!(to, Address::Replica(_));
         let is_owed = outcome.is_some() || transaction.state.is_handed_over() || is_urged;
         if transaction.state.has_late_vote() {
-            cx.send_vote(to, header, Vote::Slow);
+            cx.send_late_vote(to, header);
         }
         if vote.is_none() && is_owed {
             self.due.insert(header.stamp());
@@ -355,14 +352,11 @@ impl Transactions {
                 abort(taken)
             }
             Ruling::Cast(ballot)
-                if !matches!(ballot.vote(), Vote::Abort(_)) && !is_covered(cx, header, part) =>
+                if ballot.vote() == Vote::Commit && !is_covered(cx, header, part) =>
             {
                 abort(Reason::Uncovered)
             }
-            ruling => self.review(cx, header, part, &rivals, &ruling).map(|()| match ruling {
-                Ruling::Cast(it) if self.votes_slow(cx, header) => Ruling::Cast(it.slowed()),
-                ruling => ruling,
-            }),
+            ruling => self.review(cx, header, part, &rivals, &ruling).map(|()| ruling),
         }
     }
 
@@ -397,22 +391,11 @@ impl Transactions {
         *kept.insert(verdict)
     }
 
-    /// Whether only four replicas may vote. Two fast votes against two aborts would then wait for a
-    /// fifth, where a slow one lets the four abort. Safety does not depend on this.
-    fn votes_slow(&self, cx: &Context, header: &Header) -> bool {
-        let out = cx.peers.out(header.ts(), cx.now);
-        // A liar can send heartbeats and no votes. Then what it has stranded gives it away.
-        let is_short = out > FAULTS || (out > 0 && self.settled(cx) < cx.closed());
-        (is_short || self.table[&header.stamp()].pending.wants_slow_vote)
-            && !header.changes_charter()
-    }
-
     fn cast(&mut self, cx: &mut Context, header: &Header, ballot: Ballot) {
         let vote = ballot.vote();
         self.record(cx, header, Fact::vote(ballot));
         cx.events.note(match vote {
             Vote::Commit => Event::VotedCommit,
-            Vote::Slow => Event::VotedSlow,
             Vote::Abort(_) => Event::VotedAbort,
         });
         if vote == Vote::Abort(Reason::Throttled) {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{NOT_FAST, REPLICAS};
+use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Decision, ReplicaId, Seat, Timestamp};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -30,7 +30,7 @@ impl Equivocate {
     pub fn open(script: &mut Script, dice: &mut ChaCha8Rng) -> Equivocate {
         let mut starved: Vec<ReplicaId> = script.header().log_shard().replicas().collect();
         starved.shuffle(dice);
-        starved.truncate(dice.random_range(0..=NOT_FAST));
+        starved.truncate(dice.random_range(0..=REPLICAS / 2));
         let mut committers: Vec<Seat> = Seat::all().collect();
         committers.shuffle(dice);
         committers.truncate(REPLICAS / 2);

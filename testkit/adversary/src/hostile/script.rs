@@ -69,8 +69,7 @@ impl Script {
         for (shard, part) in &self.submission.parts {
             for replica in shard.replicas().filter(|replica| chosen(*replica)) {
                 let header = self.submission.header.clone();
-                self.requests
-                    .push((replica, Request::Prepare { header, part: part.clone(), slow: false }));
+                self.requests.push((replica, Request::Prepare { header, part: part.clone() }));
             }
         }
     }
@@ -108,7 +107,7 @@ impl Script {
         for replica in self.replicas() {
             let header = self.header().clone();
             let request = match statement.and_then(|said| self.relayed(said, replica)) {
-                Some(evidence) => Request::DecideRelayed { header, evidence, part: None },
+                Some(evidence) => Request::DecideRelayed { header, evidence },
                 None => Request::Decide { header, evidence: evidence.clone() },
             };
             self.requests.push((replica, request));

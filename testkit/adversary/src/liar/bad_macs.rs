@@ -14,7 +14,7 @@ impl Tactic for BadMacs {
     fn hear(&mut self, wire: &mut Wire, from: Address, message: &mut Message) {
         if let Message::Request(
             Request::LogRelayed { header, votes: relayed }
-            | Request::DecideRelayed { header, evidence: relayed, .. },
+            | Request::DecideRelayed { header, evidence: relayed },
         ) = message
             && wire.one_in(2)
         {

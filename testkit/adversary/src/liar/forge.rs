@@ -30,7 +30,7 @@ impl Tactic for Forge {
             Message::Request(Request::Inquire { header }) => {
                 wire.vote(from, header, Decision::Commit)
             }
-            Message::Request(Request::Prepare { header, part, .. }) => {
+            Message::Request(Request::Prepare { header, part }) => {
                 wire.vote(from, header, Decision::Commit);
                 let real = self.model.insert((header.clone(), part.clone()));
                 if wire.one_in(ATTACK_ONE_IN) {
@@ -76,14 +76,8 @@ impl Forge {
         match &mut peer {
             Peer::Beacon(beacon) => {
                 let (clock, epoch) = (beacon.clock + YEAR, beacon.sealed + 1_000_000);
-                *beacon = Beacon {
-                    clock,
-                    sealed: epoch,
-                    applied: epoch,
-                    oldest: epoch,
-                    settled: epoch,
-                    ..*beacon
-                };
+                *beacon =
+                    Beacon { clock, sealed: epoch, applied: epoch, oldest: epoch, settled: epoch };
             }
             Peer::Witnessed(position) => {
                 position.sequence = position.sequence.saturating_add(1_000)
@@ -140,11 +134,7 @@ fn impersonate(wire: &mut Wire, real: &(Header, Arc<Part>)) {
         for (header, part) in [real.clone(), (forged.header.clone(), forged.part.clone())] {
             wire.send(
                 peer,
-                Message::Request(Request::Prepare {
-                    header: header.clone(),
-                    part: part.clone(),
-                    slow: false,
-                }),
+                Message::Request(Request::Prepare { header: header.clone(), part: part.clone() }),
             );
             wire.peer(peer, Peer::Part { header, part });
         }

@@ -59,5 +59,5 @@ fn desert(kit: &mut Kit, replica: ReplicaId, also_named: Option<ShardId>) {
     let header = kit.attack(&[replica], &part, also_named, ts);
     let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
     let evidence = Relayed { statement, macs: Vec::new(), slow: Vec::new() };
-    kit.volley.requests.push((replica, Request::DecideRelayed { header, evidence, part: None }));
+    kit.volley.requests.push((replica, Request::DecideRelayed { header, evidence }));
 }

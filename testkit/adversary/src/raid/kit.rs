@@ -117,8 +117,7 @@ impl Kit {
         parts.sort_unstable();
         let name = self.charter.name_at(ts);
         let header = Header::new(name, self.member, ts, parts, part.shared.digest());
-        let prepare =
-            || Request::Prepare { header: header.clone(), part: part.clone(), slow: false };
+        let prepare = || Request::Prepare { header: header.clone(), part: part.clone() };
         self.volley.requests.extend(replicas.iter().map(|replica| (*replica, prepare())));
         self.volley.attacks.push(header.id());
         header

@@ -2,8 +2,9 @@
 //!
 //! There is no network and no client: whatever was signed may reach anyone at any time, or never.
 //! The liar adds one to every count. The log shard is a register that takes one justified decision,
-//! which [`deciding`](crate::deciding) shows it to be. Another shard can only keep a transaction
-//! from committing, which the replicas here can do too, as they may vote abort for any reason.
+//! which [`deciding`](crate::deciding) shows it to be. Honest replicas can read it only once something
+//! has made them talk. Another shard can only keep a transaction from committing, which the replicas
+//! here can do too, as they may vote abort for any reason.
 
 mod promises;
 mod rules;
@@ -31,7 +32,8 @@ pub struct Voting {
     /// Whether someone checks a read of what transaction 0 writes, at a time after its stamp.
     pub reader: bool,
     pub outage: Outage,
-    pub progress: Progress,
+    /// Whether the honest replicas that are left must decide everything while the liar is silent.
+    pub must_progress: bool,
     /// Forgets the votes on a transaction once it is decided, which makes the search far smaller.
     /// That they allow only one outcome is then left to the searches that do not.
     pub forgets_votes: bool,
@@ -52,28 +54,12 @@ pub enum Conflict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Outage {
     None,
-    /// It signs nothing, and the others cast fast votes as if it might.
-    Unnoticed,
-    /// It signs nothing, and the others know, so their commit votes are slow.
-    Noticed,
     /// It may stop for good at any moment.
     Sudden,
     /// It may lose its disk, and come back with so many of the transactions behind its fence.
     Wipe {
         fenced: usize,
     },
-}
-
-/// What the honest replicas that are left must be able to decide while the liar is silent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Progress {
-    Everything,
-    /// Not 2 fast votes against 2 aborts.
-    AllButTies,
-    /// Nor 3 votes against 1, where just one of the four has learned an outcome.
-    AllButTiesAndLoneWitnesses,
-    /// Only safety is checked.
-    Nothing,
 }
 
 impl Voting {
@@ -85,24 +71,17 @@ impl Voting {
             seals: false,
             reader: false,
             outage: Outage::None,
-            progress: Progress::Everything,
+            must_progress: true,
             forgets_votes: false,
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Vote {
-    Fast,
-    Slow,
-    Abort,
 }
 
 /// What one replica has signed and learned about one transaction. Signatures outlive a disk.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Entry {
     /// To close the epoch without having voted is as good as an abort vote, and is modelled as one.
-    first: Option<Vote>,
+    first: Option<Decision>,
     late: bool,
     outcome: Option<Decision>,
     /// It has signed a report that leaves the transaction out.
@@ -131,7 +110,7 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
-    Vote { replica: usize, tx: usize, vote: Vote },
+    Vote { replica: usize, tx: usize, vote: Decision },
     LateVote { replica: usize, tx: usize },
     Log { tx: usize, decision: Decision },
     Learn { replica: usize, tx: usize, decision: Decision },
@@ -155,8 +134,7 @@ impl Voting {
                 entry.outcome = Some(decision);
                 // One that learns the outcome before it has voted votes for it.
                 if !before.is_fenced(replica, tx) {
-                    let vote = if decision == Decision::Commit { Vote::Fast } else { Vote::Abort };
-                    entry.first.get_or_insert(vote);
+                    entry.first.get_or_insert(decision);
                 }
             }
             Step::ReportWithout { replica, tx } => {
@@ -177,7 +155,7 @@ impl Voting {
                     entry.outcome = None;
                     // Three honest replicas have voted for it, so any hand-over lists it.
                     if before.is_forgotten(tx) && state.logged[tx] == Some(Decision::Commit) {
-                        entry.first = Some(Vote::Fast);
+                        entry.first = Some(Decision::Commit);
                     }
                 }
             }
@@ -192,7 +170,7 @@ impl Voting {
             let shard = Shard { model: self, state, speakers: Speakers::Anyone };
             let holders: [bool; HONEST] = std::array::from_fn(|replica| shard.holds(replica, tx));
             for (replica, holds) in state.replicas.iter_mut().zip(holders) {
-                let first = Some(if holds { Vote::Fast } else { Vote::Abort });
+                let first = Some(if holds { Decision::Commit } else { Decision::Abort });
                 let outcome = replica.entries[tx].outcome;
                 replica.entries[tx] = Entry { first, outcome, ..Entry::default() };
             }

@@ -3,8 +3,8 @@
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::quorum::FAULTS;
 
-use super::shard::{Shard, Speakers};
-use super::{Conflict, Entry, Outage, Progress, State, Vote};
+use super::shard::Shard;
+use super::{Conflict, Outage, State};
 use crate::HONEST;
 
 impl Shard<'_> {
@@ -44,32 +44,15 @@ impl Shard<'_> {
         self.state.out_of_order.then_some("commits are out of the order of their stamps")
     }
 
-    pub fn may_wait_for_a_fifth(&self, tx: usize) -> bool {
-        let four = Shard { speakers: Speakers::Dependable, ..*self };
-        let votes = |vote| four.count(tx, |it| it.voted(vote));
-        let is_tie = || votes(Vote::Fast) == 2 && votes(Vote::Abort) == 2;
-        let has_lone_witness = || {
-            let witnesses = |tx| four.count(tx, |it| it.outcome.is_some());
-            four.count(tx, Entry::first_voted_commit) == 3
-                && (0..self.model.transactions).any(|tx| witnesses(tx) == 1)
-        };
-        match self.model.progress {
-            Progress::Everything => false,
-            Progress::AllButTies => is_tie(),
-            Progress::AllButTiesAndLoneWitnesses => is_tie() || has_lone_witness(),
-            Progress::Nothing => true,
-        }
-    }
-
     /// Every duty adds to the state, so they run out. If nothing is left undecided whenever they
     /// have, then every fair run decides everything.
     pub fn stall(&self) -> Option<&'static str> {
         let is_undecided = |tx: usize| {
             (0..HONEST).any(|it| self.is_up(it) && self.entry(it, tx).outcome.is_none())
-                && !self.may_wait_for_a_fifth(tx)
         };
         let awaits_wipe = matches!(self.model.outage, Outage::Wipe { .. }) && !self.state.wiped;
-        let is_stalled = !awaits_wipe
+        let is_stalled = self.model.must_progress
+            && !awaits_wipe
             && (0..self.model.transactions).any(is_undecided)
             && self.duties().is_empty();
         is_stalled.then_some("a transaction is never decided")

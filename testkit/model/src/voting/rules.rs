@@ -1,32 +1,29 @@
 //! The quorums of voting, and a switch for each rule that the tests take away.
 
 use ledgerline_protocol::quorum::{
-    APPEAL, CLEARANCES, CONSULTED, FAST_ABORT, FAST_COMMIT, NOT_FAST, OVERLAP, REPLICAS, VOUCH,
+    APPEAL, CLEARANCES, CONSULTED, FAST_ABORT, FAST_COMMIT, OVERLAP, VOUCH,
 };
 
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
-    /// Fast commit votes that are final.
+    /// First votes to commit that are final.
     pub final_commit: usize,
     /// Abort votes that are final.
     pub final_abort: usize,
     /// Commit votes of any kind that justify a commit.
     pub justify_commit: usize,
-    /// Replicas with an abort vote or a slow one that justify an abort, if 2 have an abort vote.
+    /// Abort votes that justify an abort.
     pub justify_abort: usize,
-    /// A first commit vote may be slow.
-    pub slow_votes: bool,
+    /// An inquiry has the log shard repeat its acks. Otherwise only votes that justify a decision do.
+    pub inquiries_start_the_talk: bool,
 
     /// Commit votes that an appeal must show, beside one abort vote.
     pub appeal: usize,
-    pub appeals_count_slow_votes: bool,
     /// A replica that holds an appealed transaction refuses its rivals, and lets none wait.
     pub appeals_end_waits: bool,
     pub late_votes_wait_for_locks: bool,
     pub late_votes_check_versions: bool,
     pub late_votes_take_locks: bool,
-    /// One that voted abort and knows of the commit gives a late vote to anyone.
-    pub knowers_vote_late: bool,
 
     /// Replicas that must have nothing undecided in a closed epoch before one reports on it.
     pub settled_before_report: usize,
@@ -43,10 +40,8 @@ pub struct Rules {
     pub readers_leave_marks: bool,
     pub marks_survive_restarts: bool,
 
-    /// A mistake: slow and late votes count towards a final commit.
+    /// A mistake: late votes count towards a final commit.
     pub all_votes_are_fast: bool,
-    /// A mistake: a fast vote may be cast again as a slow one.
-    pub fast_votes_turn_slow: bool,
     /// A mistake: a replica casts late votes behind its fence.
     pub late_votes_ignore_fence: bool,
     /// A mistake: a reader's mark bars a late vote as it does a first one.
@@ -58,15 +53,13 @@ impl Rules {
         final_commit: FAST_COMMIT,
         final_abort: FAST_ABORT,
         justify_commit: OVERLAP,
-        justify_abort: NOT_FAST,
-        slow_votes: true,
+        justify_abort: VOUCH,
+        inquiries_start_the_talk: true,
         appeal: APPEAL,
-        appeals_count_slow_votes: true,
         appeals_end_waits: true,
         late_votes_wait_for_locks: true,
         late_votes_check_versions: true,
         late_votes_take_locks: true,
-        knowers_vote_late: true,
         settled_before_report: OVERLAP,
         reports_end_late_votes: true,
         seal: OVERLAP,
@@ -77,12 +70,7 @@ impl Rules {
         readers_leave_marks: true,
         marks_survive_restarts: true,
         all_votes_are_fast: false,
-        fast_votes_turn_slow: false,
         late_votes_ignore_fence: false,
         marks_bar_late_votes: false,
     };
-
-    /// The variant that commits in one round only if all vote for it. It has no ties.
-    pub const UNANIMOUS: Rules =
-        Rules { final_commit: REPLICAS, justify_abort: VOUCH, slow_votes: false, ..Rules::BUILT };
 }

@@ -3,7 +3,7 @@
 use ledgerline_protocol::Decision;
 use ledgerline_protocol::quorum::{FAULTS, VOUCH};
 
-use super::{Conflict, Entry, FRAIL, Outage, Rules, State, Step, Vote, Voting};
+use super::{Conflict, Entry, FRAIL, Outage, Rules, State, Step, Voting};
 use crate::{DECISIONS, HONEST};
 
 /// Whose signatures count.
@@ -23,21 +23,17 @@ pub(super) struct Shard<'a> {
 }
 
 impl Entry {
-    pub(super) fn voted(&self, vote: Vote) -> bool {
+    fn voted(&self, vote: Decision) -> bool {
         self.first == Some(vote)
     }
 
-    pub(super) fn first_voted_commit(&self) -> bool {
-        self.voted(Vote::Fast) || self.voted(Vote::Slow)
-    }
-
     fn voted_commit(&self) -> bool {
-        self.first_voted_commit() || self.late
+        self.voted(Decision::Commit) || self.late
     }
 
     /// Whether it has closed the epoch with no lock for the transaction.
     fn can_leave_out(&self) -> bool {
-        self.voted(Vote::Abort) && !self.late && self.outcome.is_none()
+        self.voted(Decision::Abort) && !self.late && self.outcome.is_none()
     }
 }
 
@@ -64,7 +60,6 @@ impl Shard<'_> {
     /// Whether a replica can be expected to act at all.
     pub fn is_up(&self, replica: usize) -> bool {
         match self.model.outage {
-            Outage::Unnoticed | Outage::Noticed => replica != FRAIL,
             Outage::Sudden => replica != FRAIL || self.speakers == Speakers::Anyone,
             Outage::None | Outage::Wipe { .. } => true,
         }
@@ -86,25 +81,22 @@ impl Shard<'_> {
     }
 
     fn aborts(&self, tx: usize) -> usize {
-        self.count(tx, |it| it.voted(Vote::Abort))
+        self.count(tx, |it| it.voted(Decision::Abort))
     }
 
     pub fn is_justified(&self, tx: usize, decision: Decision) -> bool {
         match decision {
             Decision::Commit => self.count(tx, Entry::voted_commit) >= self.rules().justify_commit,
-            Decision::Abort => {
-                let not_fast =
-                    self.count(tx, |it| it.voted(Vote::Abort) || it.voted(Vote::Slow) || it.late);
-                self.aborts(tx) >= VOUCH && not_fast >= self.rules().justify_abort
-            }
+            Decision::Abort => self.aborts(tx) >= self.rules().justify_abort,
         }
     }
 
     /// Whether anyone can prove the outcome without the log shard.
     fn is_proved(&self, tx: usize, decision: Decision) -> bool {
         let rules = self.rules();
-        let is_fast =
-            |it: &Entry| it.voted(Vote::Fast) || rules.all_votes_are_fast && it.voted_commit();
+        let is_fast = |it: &Entry| {
+            it.voted(Decision::Commit) || rules.all_votes_are_fast && it.voted_commit()
+        };
         self.count(tx, |it| it.outcome == Some(decision)) >= VOUCH
             || match decision {
                 Decision::Commit => self.count(tx, is_fast) >= rules.final_commit,
@@ -120,8 +112,15 @@ impl Shard<'_> {
     }
 
     pub fn is_final(&self, tx: usize, decision: Decision) -> bool {
-        self.state.logged[tx] == Some(decision)
+        self.state.logged[tx] == Some(decision) && self.can_read_log(tx)
             || !self.is_forgotten(tx) && self.is_proved(tx, decision)
+    }
+
+    /// The liar's may be one of the four confirmations, so honest replicas have to agree again.
+    fn can_read_log(&self, tx: usize) -> bool {
+        self.speakers == Speakers::Anyone
+            || self.rules().inquiries_start_the_talk
+            || DECISIONS.into_iter().any(|decision| self.is_justified(tx, decision))
     }
 
     /// Whether a replica holds the locks of an undecided transaction.
@@ -134,7 +133,7 @@ impl Shard<'_> {
             let omissions = anyone.count(tx, |it| it.handed_over_without);
             rules.rejoiner_takes_locks && omissions < rules.hand_over
         } else {
-            entry.first_voted_commit() || entry.late && rules.late_votes_take_locks
+            entry.voted(Decision::Commit) || entry.late && rules.late_votes_take_locks
         }
     }
 
@@ -161,15 +160,12 @@ impl Shard<'_> {
     /// Whether this replica can be shown an appeal that it accepts.
     fn is_appealed(&self, replica: usize, tx: usize) -> bool {
         let rules = self.rules();
-        let counts = |it: &Entry| match rules.appeals_count_slow_votes {
-            true => it.voted_commit(),
-            false => it.voted(Vote::Fast),
-        };
         let is_struck = rules.hand_over_strikes_votes
             && self.entry(replica, tx).handed_over_without
             && self.speakers == Speakers::Anyone
-            && counts(self.entry(FRAIL, tx));
-        self.count(tx, counts) - usize::from(is_struck) >= rules.appeal && self.aborts(tx) > 0
+            && self.entry(FRAIL, tx).voted_commit();
+        self.count(tx, Entry::voted_commit) - usize::from(is_struck) >= rules.appeal
+            && self.aborts(tx) > 0
     }
 
     /// Whether a first vote is put off until an earlier rival is decided.
@@ -177,26 +173,21 @@ impl Shard<'_> {
         let held = || self.rivals(tx).filter(|rival| self.holds(replica, *rival));
         let is_turned_away = self.rules().appeals_end_waits
             && held().any(|rival| !self.is_forgotten(rival) && self.is_appealed(replica, rival));
-        // Behind a rival that may wait for a fifth replica, the close of the epoch ends the wait.
-        !is_turned_away && held().any(|rival| rival < tx && !self.may_wait_for_a_fifth(rival))
+        !is_turned_away && held().any(|rival| rival < tx)
     }
 
     fn is_marked(&self, replica: usize, tx: usize) -> bool {
         tx == 0 && self.state.replicas[replica].marked
     }
 
-    fn first_votes(&self, replica: usize, tx: usize) -> impl Iterator<Item = Vote> {
+    fn first_votes(&self, replica: usize, tx: usize) -> impl Iterator<Item = Decision> {
         let is_due = self.entry(replica, tx).first.is_none()
             && (self.speakers == Speakers::Anyone || !self.waits(replica, tx));
         let may_commit = is_due
             && self.is_current(replica, tx)
             && self.is_unlocked(replica, tx)
             && !self.is_marked(replica, tx);
-        let votes = [
-            (Vote::Fast, may_commit && self.model.outage != Outage::Noticed),
-            (Vote::Slow, may_commit && self.rules().slow_votes),
-            (Vote::Abort, is_due),
-        ];
+        let votes = [(Decision::Commit, may_commit), (Decision::Abort, is_due)];
         votes.into_iter().filter_map(|(vote, is_allowed)| is_allowed.then_some(vote))
     }
 
@@ -204,15 +195,13 @@ impl Shard<'_> {
         let (entry, rules) = (self.entry(replica, tx), self.rules());
         let has_standing = match self.is_fenced(replica, tx) {
             true => rules.late_votes_ignore_fence,
-            false => {
-                entry.voted(Vote::Abort) || entry.voted(Vote::Fast) && rules.fast_votes_turn_slow
-            }
+            false => entry.voted(Decision::Abort),
         };
         if entry.late || !has_standing {
             return false;
         }
         if let Some(outcome) = entry.outcome {
-            return outcome == Decision::Commit && rules.knowers_vote_late;
+            return outcome == Decision::Commit;
         }
         self.is_appealed(replica, tx)
             && !(entry.reported_without
@@ -263,7 +252,7 @@ impl Shard<'_> {
 
     /// Reports and hand-overs that leave a transaction out. One that includes it bars nothing.
     fn omit(&self, tx: usize, steps: &mut Vec<Step>) {
-        let has_settled = |it: &Entry| it.voted(Vote::Abort) || it.outcome.is_some();
+        let has_settled = |it: &Entry| it.voted(Decision::Abort) || it.outcome.is_some();
         let may_report =
             self.model.seals && self.count(tx, has_settled) >= self.rules().settled_before_report;
         for replica in self.actors(tx).filter(|it| !self.is_fenced(*it, tx)) {

@@ -24,8 +24,7 @@ pub fn check_locality(packet: &Packet, charter: &Charter) {
 
 fn is_for(shard: ShardId, request: &Request, charter: &Charter) -> bool {
     match request {
-        Request::Prepare { header, part, .. }
-        | Request::DecideRelayed { header, part: Some(part), .. } => header.names(shard, part),
+        Request::Prepare { header, part } => header.names(shard, part),
         Request::Read { query, .. } => query.target.shard(charter) == Ok(shard),
         _ => true,
     }

@@ -140,9 +140,8 @@ impl Run {
 
     fn offer(&mut self, submission: &Submission, voters: &[ReplicaId]) {
         let (header, (_, part)) = (&submission.header, &submission.parts[0]);
-        let slow = self.dice.chance(0.2);
         for voter in voters {
-            let request = Request::Prepare { header: header.clone(), part: part.clone(), slow };
+            let request = Request::Prepare { header: header.clone(), part: part.clone() };
             self.world.send(raw(header.author()), *voter, request);
         }
     }

@@ -4,12 +4,11 @@
 //! it is enough. So a quorum that is one too small is found by being offered one signature too few.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
-    Address, Certificate, Decision, Evidence, Header, LastViews, Mac, Message, Part, Past, Peer,
-    Relayed, ReplicaId, Request, Seal, ShardId, Signed, Stamp, Statement, View,
+    Address, Certificate, Decision, Evidence, Header, LastViews, Mac, Message, Past, Peer, Relayed,
+    ReplicaId, Request, Seal, ShardId, Signed, Stamp, Statement, View,
 };
 
 use super::paths::Path;
@@ -93,9 +92,7 @@ impl Run {
     fn replay_request(&mut self, header: &Header, shard: ShardId) {
         let part = self.world.auditor.case(header).and_then(|case| case.parts.get(&shard));
         let request = match part.cloned().filter(|_| self.dice.chance(0.6)) {
-            Some(part) => {
-                Request::Prepare { header: header.clone(), part, slow: self.dice.chance(0.3) }
-            }
+            Some(part) => Request::Prepare { header: header.clone(), part },
             None => Request::Inquire { header: header.clone() },
         };
         self.tell_some(self.accomplice(header), shard, request);
@@ -191,22 +188,10 @@ impl Run {
         for replica in shard.replicas() {
             if self.dice.chance(share) {
                 let evidence = self.relay(header, statement, replica);
-                let part = self.any_part(header);
-                let request = Request::DecideRelayed { header: header.clone(), evidence, part };
+                let request = Request::DecideRelayed { header: header.clone(), evidence };
                 self.world.send(self.accomplice(header), replica, request);
             }
         }
-    }
-
-    /// None, or a part for any shard, of this transaction or of another.
-    fn any_part(&mut self, header: &Header) -> Option<Arc<Part>> {
-        let owner = match self.dice.within(1..=3) {
-            1 => header.clone(),
-            2 => self.any_header()?,
-            _ => return None,
-        };
-        let shard = self.dice.pick(&owner.shards().collect::<Vec<_>>());
-        self.world.auditor.case(&owner)?.parts.get(&shard).cloned()
     }
 
     fn faulty_replica(&self, shard: ShardId) -> Option<ReplicaId> {

@@ -421,7 +421,7 @@ impl Run {
                 }
             }
             Done::Unknown { header } => {
-                let late = self.plan.is_fair && !self.waits_for_a_fifth(&header);
+                let late = self.plan.is_fair;
                 assert!(!late, "{:?} took over {PROMISED:?} with a quorum up", header.stamp());
                 self.operations[index].unknown = Some(header);
             }

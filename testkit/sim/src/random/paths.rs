@@ -61,8 +61,6 @@ paths! {
     TwoFaultsForGood "fault: two that last, so only safety is checked",
     LastingOutage "fault: a liar and an outage together",
     FourDecided "seen: four decided and sealed everything",
-    TieForGood "seen: a lost disk, and a tie that the liar has sworn to",
-    Tie "seen: four wait on a tie",
     ViewOne "seen: ack in view 1",
     ViewTwo "seen: ack in view 2",
     ViewThree "seen: ack in view 3 or later",

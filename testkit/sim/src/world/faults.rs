@@ -81,21 +81,9 @@ impl World {
         self.crash(replica);
     }
 
-    /// Tells it to stop. It runs on until the script crashes it.
-    pub fn announce_stop(&mut self, replica: ReplicaId) {
-        self.node_mut(replica).process.as_mut().expect("it is running").replica.announce_stop();
-    }
-
     pub fn restart(&mut self, replica: ReplicaId) {
         self.crash(replica);
         self.start(replica);
-    }
-
-    /// Restarts it with its fence waived for all that is past, which makes it its shard's one fault.
-    pub fn waive_fence(&mut self, replica: ReplicaId) {
-        self.corrupt(replica);
-        self.node_mut(replica).waived_before = self.now;
-        self.restart(replica);
     }
 
     pub fn pause(&mut self, replica: ReplicaId) {

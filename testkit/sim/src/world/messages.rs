@@ -78,28 +78,10 @@ impl World {
         submission: &Submission,
         replicas: impl IntoIterator<Item = ReplicaId>,
     ) {
-        self.ask_for_votes(submission, replicas, false);
-    }
-
-    /// The same, asking for slow votes.
-    pub fn prepare_slowly(
-        &mut self,
-        submission: &Submission,
-        replicas: impl IntoIterator<Item = ReplicaId>,
-    ) {
-        self.ask_for_votes(submission, replicas, true);
-    }
-
-    fn ask_for_votes(
-        &mut self,
-        submission: &Submission,
-        replicas: impl IntoIterator<Item = ReplicaId>,
-        slow: bool,
-    ) {
         let header = &submission.header;
         for replica in replicas {
             for (_, part) in submission.parts.iter().filter(|(shard, _)| *shard == replica.shard) {
-                let request = Request::Prepare { header: header.clone(), part: part.clone(), slow };
+                let request = Request::Prepare { header: header.clone(), part: part.clone() };
                 self.send(raw(header.author()), replica, request);
             }
         }
@@ -134,10 +116,7 @@ impl World {
     pub(super) fn overhear(&mut self, to: ReplicaId, message: &Message) {
         let (auditor, now) = (&mut self.auditor, self.now);
         match message {
-            Message::Request(
-                Request::Prepare { header, part, .. }
-                | Request::DecideRelayed { header, part: Some(part), .. },
-            ) => {
+            Message::Request(Request::Prepare { header, part }) => {
                 auditor.learn_part(header, to.shard, part, now);
             }
             Message::Request(request) => {

@@ -1,13 +1,13 @@
 //! An honest replica that goes, or comes back, beside a silent liar.
 
 use ledgerline_protocol::Decision::Commit;
-use ledgerline_protocol::{Draft, MemberId, Phase, ReplicaId, Version, VoteKind, Write};
+use ledgerline_protocol::{Draft, MemberId, ReplicaId, Version, Write};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms};
 
 use crate::script::*;
 
-/// Leaves a transaction with R and two others, so that it is tied if R goes and their votes are fast.
+/// Leaves a transaction with R and two others, so that it stands two against two if R goes.
 fn desert(world: &mut World) {
     let [_, r, a, b, ..] = cast();
     let key = format!("rec/r0/g/{}", world.now().0);
@@ -23,63 +23,16 @@ fn seals_go_on(world: &mut World, at: ReplicaId) -> bool {
 }
 
 #[test]
-fn a_planned_stop_leaves_no_tie_where_a_crash_does() {
-    for is_planned in [false, true] {
-        let mut world = World::new(Setup::default());
-        let [l, r, a, b, ..] = cast();
-        world.isolate(l);
-        (0..10).for_each(|_| desert(&mut world));
-        let told = world.now();
-        if is_planned {
-            world.announce_stop(r);
-            while !world.instance(r).may_stop() {
-                desert(&mut world);
-                assert!(world.now().since(told) < ms(4_000));
-            }
-        }
-        // These two hold it, and the other two will vote abort.
-        let last = world.put(AUTHOR, KEY, "deserted");
-        world.prepare(&last, [a, b]);
-        world.crash(r);
-        assert_eq!(seals_go_on(&mut world, a), is_planned);
-        world.settle();
-    }
-}
-
-#[test]
-fn a_planned_stop_does_not_wait_long_for_seals_that_are_held_up() {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let [_, r, ..] = cast();
-    hold_up_seals(&mut world);
-    world.announce_stop(r);
-    assert!(!world.run_within(ms(3_000), |world| world.instance(r).may_stop()));
-    assert!(world.run_within(ms(3_000), |world| world.instance(r).may_stop()));
-    world.settle();
-}
-
-#[test]
-fn no_one_counts_on_a_replica_that_is_back_until_it_has_the_epochs_that_it_missed() {
+fn a_crash_among_deserted_transactions_does_not_stop_the_seals() {
     let mut world = World::new(Setup::default());
-    let [l, r, a, ..] = cast();
+    let [l, r, a, b, ..] = cast();
     world.isolate(l);
-    let seals = stop_seals(&mut world);
+    (0..10).for_each(|_| desert(&mut world));
+    // These two hold it, and the other two will vote abort.
+    let last = world.put(AUTHOR, KEY, "deserted");
+    world.prepare(&last, [a, b]);
     world.crash(r);
-    world.run_for(ms(1_000));
-    save(&mut world, KEY, "missed");
-    world.run_for(ms(8_000));
-    world.start(r);
-    world.run_until(|world| world.phase(r) == Some(Phase::Serving));
-    let vote_of_a = |world: &mut World| {
-        world.run_for(ms(500));
-        let submission = world.put(AUTHOR, KEY, "saved");
-        world.prepare(&submission, [a]);
-        world.vote_kinds(a, &submission.header)
-    };
-    assert_eq!(vote_of_a(&mut world), [VoteKind::Slow]);
-
-    world.lift(seals);
-    assert!(seals_go_on(&mut world, r));
-    assert_eq!(vote_of_a(&mut world), [VoteKind::Fast]);
+    assert!(seals_go_on(&mut world, a));
     world.settle();
 }
 

@@ -19,8 +19,7 @@ fn aborted_elsewhere(world: &mut World, rounds: usize, at_once: usize) -> Vec<Re
         let (seen, mut headers) = (world.inbox(raw(OTHER)).len(), Vec::new());
         for _ in 0..at_once {
             let Submission { header, mut parts } = world.build_at(OTHER, &denied, world.now());
-            let request =
-                Request::Prepare { header: header.clone(), part: parts.remove(1).1, slow: false };
+            let request = Request::Prepare { header: header.clone(), part: parts.remove(1).1 };
             ShardId(1).replicas().for_each(|to| world.send(raw(OTHER), to, request.clone()));
             headers.push(header);
         }

@@ -52,7 +52,7 @@ fn a_member_pays_for_what_its_questions_bring_back() {
         let reads = [(KEY.into(), Version::Written(header.stamp()))].into();
         let mut submission = world.build(OTHER, &Draft { reads, ..Draft::default() });
         let (header, part) = (submission.header, submission.parts.remove(0).1);
-        world.send(raw(OTHER), a, Request::Prepare { header, part, slow: false });
+        world.send(raw(OTHER), a, Request::Prepare { header, part });
     }
     world.run_for(ms(20));
     for victim in [r, a] {
@@ -71,7 +71,7 @@ fn transactions_that_wait_for_a_dead_shard_leave_finishers_for_the_rest() {
         let writes = [0, 1].map(|it| (format!("rec/r{it}/g/{number}").into(), Write::Delete));
         let mut stuck = world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() });
         let (header, part) = (stuck.header, stuck.parts.remove(0).1);
-        let request = Request::Prepare { header, part, slow: false };
+        let request = Request::Prepare { header, part };
         cast().into_iter().for_each(|replica| world.send(raw(OTHER), replica, request.clone()));
         if number % 20 == 0 {
             world.run_for(ms(10));

@@ -86,7 +86,7 @@ fn attack_11_the_fence_covers_what_a_fast_clock_signed_ahead_of_time() {
         Draft { writes: [(KEY.into(), Write::Put("early".into()))].into(), ..Draft::default() };
     let mut submission = world.build_at(AUTHOR, &draft, world.now() + ms(230));
     let (header, (_, part)) = (submission.header, submission.parts.remove(0));
-    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part, slow: false });
+    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part });
     assert_eq!(world.vote(r, &header), Some(Commit));
 
     world.wipe(r);
@@ -268,7 +268,7 @@ fn prepare_with_most_fields(world: &mut World) -> Request {
         let digests = world.charter().shards().map(|shard| (shard, part.digest())).collect();
         let (consortium, ts) = (world.charter().consortium(), honest.header.ts());
         let header = Header::new((consortium, 1), OTHER, ts, digests, part.shared.digest());
-        Request::Prepare { header, part: Arc::new(part), slow: false }
+        Request::Prepare { header, part: Arc::new(part) }
     };
     let fits = |it: &Request| decode::<Message>(&encode(&Message::Request(it.clone()))).is_ok();
     let counts = Vec::from_iter(0..limits::FRAME_FIELDS / 3);

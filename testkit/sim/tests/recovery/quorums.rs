@@ -1,14 +1,14 @@
-//! The attacks that broke the drafts of the commit on five votes, and of deciding with four replicas.
+//! The attacks that broke the drafts of deciding with four replicas.
 //! `planted/quorums.toml` puts each draft back.
 
-use ledgerline_commit::Goal;
+use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Draft, Evidence, Header, LastViews, Past, Peer, ReplicaId, Request, ShardId, Statement,
     Submission, Version, VoteKind, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Setup, Ticket, World, ms, raw};
 
 use crate::script::*;
 
@@ -41,15 +41,30 @@ fn appeal(world: &mut World, header: &Header, replicas: &[ReplicaId]) {
 }
 
 #[test]
-fn a_liar_and_one_honest_abort_do_not_reverse_a_fast_commit() {
+fn a_liars_abort_does_not_reverse_a_fast_commit() {
+    let mut world = World::new(Setup::default());
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    stop_finishers(&mut world);
+    let header = divided(&mut world, &honest, &[]);
+    assert_eq!(world.outcome(&header), Some(Commit), "its author may hold a proof");
+    log(&mut world, &header, Abort, &honest);
+    assert_eq!(acks(&world, honest[4], &header), []);
+    world.settle();
+}
+
+#[test]
+fn five_votes_make_no_fast_commit() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
     stop_finishers(&mut world);
     let header = divided(&mut world, &[r, a, b, c], &[d]);
-    assert_eq!(world.outcome(&header), Some(Commit), "its author may hold a proof");
-    log(&mut world, &header, Abort, &[r, a, b, c, d]);
-    assert_eq!(acks(&world, d, &header), []);
+
+    let evidence = Evidence::Fast(justification(&world, &header, Commit));
+    world.ask(raw(AUTHOR), r, Request::Decide { header: header.clone(), evidence });
+    log(&mut world, &header, Abort, &[a, b, c, d]);
+    assert_eq!(world.outcome(&header), Some(Abort));
     world.settle();
 }
 
@@ -71,25 +86,15 @@ fn late_votes_make_no_fast_commit() {
 }
 
 #[test]
-fn a_fast_vote_is_never_recast_as_slow() {
-    let mut world = World::new(Setup::default());
-    let [_, r, ..] = cast();
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, cast());
-    world.prepare_slowly(&submission, cast());
-    assert_eq!(world.vote_kinds(r, &submission.header), [VoteKind::Fast]);
-    world.settle();
-}
-
-#[test]
 fn an_appeal_ends_the_wait_of_the_rival_that_keeps_its_late_votes_from_it() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
+    world.crash(d);
     let earlier = world.put(AUTHOR, KEY, "earlier");
     world.prepare(&earlier, [r, a, b]);
     let later = world.put(OTHER, KEY, "later");
-    world.prepare(&later, [r, a, b, c, d]);
+    world.prepare(&later, [r, a, b, c]);
 
     assert_saved(&world.commit(&earlier));
     let took = world.now().since(later.header.ts());
@@ -118,8 +123,9 @@ fn no_one_reports_while_a_late_vote_may_be_needed() {
     let mut world = World::new(Setup::default());
     let [l, r, a, b, c, d] = cast();
     world.take_over(l);
+    world.crash(d);
     let finishers = stop_finishers(&mut world);
-    let header = divided(&mut world, &[r, a, b], &[c, d]);
+    let header = divided(&mut world, &[r, a, b], &[c]);
     world.run_for(ms(6_000));
 
     world.lift(finishers);
@@ -176,6 +182,7 @@ fn a_late_voter_that_lacks_what_was_read_asks_who_wrote_it() {
     cuts.into_iter().for_each(|cut| world.lift(cut));
 
     world.take_over(l);
+    world.crash(d);
     let reads = [(KEY.into(), Version::Absent)].into();
     let reader = world.build(OTHER, &Draft { reads, ..Draft::default() });
     assert_saved(&world.commit(&reader));
@@ -264,23 +271,15 @@ fn four_replicas_whose_acks_are_two_against_two_decide() {
 }
 
 #[test]
-fn two_votes_against_two_wait_for_a_fifth_only_if_cast_before_the_outage_was_noticed() {
-    for is_noticed in [false, true] {
-        let mut world = World::new(Setup::default());
-        let [l, r, a, b, c, d] = cast();
-        world.take_over(l);
-        world.pause(r);
-        world.run_for(ms(if is_noticed { 400 } else { 0 }));
-        let header = divided(&mut world, &[a, b], &[c, d]);
-        world.run_for(ms(5_000));
-        let awaited = world.health(a).stranded.pop().map(|it| it.awaited);
-        assert_eq!(awaited, (!is_noticed).then(|| vec![l, r]));
-
-        world.resume(r);
-        assert!(world.run_within(ms(5_000), |world| are_settled(world, &[a, b])));
-        assert_eq!(world.outcome(&header), Some(Abort));
-        world.settle();
-    }
+fn two_votes_against_two_abort_without_a_fifth() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    world.pause(r);
+    let header = divided(&mut world, &[a, b], &[c, d]);
+    assert!(world.run_within(ms(2_000), |world| are_settled(world, &[a, b])));
+    assert_eq!(world.outcome(&header), Some(Abort));
+    world.settle();
 }
 
 #[test]
@@ -312,24 +311,44 @@ fn the_appeal_of_a_reader_that_has_aborted_keeps_no_writer_out() {
     world.settle();
 }
 
-#[test]
-fn three_votes_wait_for_a_sixth_while_the_objectors_hold_a_rival_whose_log_shard_is_down() {
+/// The other shard is down, and has stranded a rival at the `holders`. An honest member then begins to
+/// write the key, in a transaction that touches only this shard.
+fn write_beside_a_stranded_rival(holders: &[ReplicaId], down: &[ReplicaId]) -> (World, Ticket) {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let [_, r, a, _, c, d] = cast();
-    ShardId(1).replicas().for_each(|replica| world.crash(replica));
-    world.pause(r);
+    world.take_over(cast()[0]);
+    ShardId(1).replicas().for_each(|it| world.crash(it));
+    down.iter().for_each(|it| world.pause(*it));
+    world.run_for(ms(1_000));
     let writes = [KEY, "rec/r1/g/x"].map(|key| (key.into(), Write::Delete));
     let draft = Draft { writes: writes.into(), ..Draft::default() };
     let mut rivals = std::iter::repeat_with(|| world.build(OTHER, &draft));
     let rival = rivals.find(|it| it.header.log_shard() != SHARD).expect("they never end");
-    world.prepare(&rival, [c, d]);
+    world.prepare(&rival, holders.iter().copied());
+    world.run_for(ms(2_000));
+    let write = world.put(AUTHOR, KEY, "honest");
+    let ticket = world.start_commit(&write);
+    (world, ticket)
+}
 
-    let submission = world.put(AUTHOR, KEY, "in a shard that has five");
-    let ticket = world.start_commit(&submission);
+#[test]
+fn five_decide_beside_a_rival_that_another_shard_has_stranded() {
+    let [.., c, d] = cast();
+    let (mut world, ticket) = write_beside_a_stranded_rival(&[c, d], &[]);
+    assert!(world.run_within(ms(2_000), |world| world.done(ticket).is_some()));
+    assert!(matches!(world.done(ticket), Some(Done::Aborted { .. })));
+    world.settle();
+}
+
+/// No rule can decide this one safely, so the threat model lists it.
+#[test]
+fn four_still_wait_beside_a_rival_that_another_shard_has_stranded() {
+    let [l, _, a, _, c, d] = cast();
+    let (mut world, ticket) = write_beside_a_stranded_rival(&[c], &[d]);
     world.run_for(ms(15_000));
-    assert!(world.done(ticket).is_none() && !are_settled(&world, &[a]));
+    assert!(world.done(ticket).is_none());
+    assert_eq!(world.health(a).stranded.pop().map(|it| it.awaited), Some(vec![l, d]));
 
-    world.resume(r);
+    world.resume(d);
     assert!(world.run_within(ms(5_000), |world| world.done(ticket).is_some()));
     world.settle();
 }

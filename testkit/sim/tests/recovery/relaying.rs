@@ -4,7 +4,7 @@ use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Goal};
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
-    Decision, Header, Mac, Message, Peer, Relayed, ReplicaId, Reply, Request, Statement, Submission,
+    Decision, Header, Mac, Message, Peer, Relayed, ReplicaId, Reply, Request, Statement,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw};
@@ -48,11 +48,7 @@ fn is_acked(world: &mut World, header: &Header, to: ReplicaId, votes: Relayed) -
 /// Whether `to` takes the transaction for decided when the author shows it all there is of this.
 fn is_decided(world: &mut World, header: &Header, to: ReplicaId, statement: Statement) -> bool {
     let evidence = world.relayed(header, statement, to);
-    world.ask(
-        raw(AUTHOR),
-        to,
-        Request::DecideRelayed { header: header.clone(), evidence, part: None },
-    );
+    world.ask(raw(AUTHOR), to, Request::DecideRelayed { header: header.clone(), evidence });
     are_settled(world, &[to])
 }
 
@@ -84,9 +80,9 @@ fn one_mac_too_few_justifies_nothing() {
 
 #[test]
 fn one_mac_too_few_decides_nothing() {
-    let [_, _, a, b, c, _] = cast();
-    let (mut world, header) = prepared_at(&[a, b, c]);
-    assert!(!is_decided(&mut world, &header, a, vote(&header, Commit)), "on four votes");
+    let [_, _, a, b, c, d] = cast();
+    let (mut world, header) = prepared_at(&[a, b, c, d]);
+    assert!(!is_decided(&mut world, &header, a, vote(&header, Commit)), "on five votes");
 
     let acks = confirmed_by(&mut world, &header, &[a, b]);
     assert!(!is_decided(&mut world, &header, a, confirmation(&header)), "on three confirmations");
@@ -125,7 +121,7 @@ fn a_liars_confirmation_counts_once_however_often_it_is_relayed() {
     let (mut world, header) = prepared_at(&[a]);
     let mut evidence = world.relayed(&header, confirmation(&header), a);
     evidence.macs = evidence.macs.repeat(6);
-    world.ask(raw(AUTHOR), a, Request::DecideRelayed { header, evidence, part: None });
+    world.ask(raw(AUTHOR), a, Request::DecideRelayed { header, evidence });
     assert!(!are_settled(&world, &[a]));
     world.settle();
 }
@@ -184,10 +180,6 @@ fn an_outcome_that_a_bad_mac_spoils_reaches_every_replica_without_a_finisher() {
     for victims in [1, 5] {
         let mut world = World::new(Setup::default());
         garble(&mut world, l, honest[..victims].to_vec());
-        // So that the liar's vote is one of the five.
-        world.drop_if(move |packet| {
-            packet.is_from(honest[4]) && packet.statement().is_some_and(Statement::is_relayed)
-        });
         save(&mut world, KEY, "saved");
         world.run_for(ms(20));
         assert_eq!(world.count(honest[0], Event::MacsGarbled), 1);
@@ -217,60 +209,10 @@ fn a_liar_with_bad_macs_and_false_complaints_holds_up_no_write_of_a_hot_key() {
     let mut world = World::new(Setup::default());
     let [l, honest @ ..] = cast();
     world.lie(l, LiarKind::BadMacs);
-    // So that the liar's vote is one of the five.
-    world.rule(
-        move |packet| if packet.is_from(honest[4]) { Fate::Delay(ms(1)) } else { Fate::Pass },
-    );
     for number in 0..100 {
         save(&mut world, KEY, &number.to_string());
     }
     assert!(honest.iter().any(|replica| world.count(*replica, Event::MacsGarbled) > 0));
     assert_eq!(honest.map(|replica| world.count(replica, Event::FallbackView1)), [0; 5]);
     world.settle();
-}
-
-#[test]
-fn a_part_that_comes_with_an_outcome_is_kept_only_if_it_is_the_committed_one() {
-    let [_, passed_over, a, b, c, d] = cast();
-    let mut world = World::new(Setup::default());
-    world.take_over(cast()[0]);
-    let (submission, other) = (world.put(AUTHOR, KEY, "saved"), world.put(AUTHOR, KEY, "other"));
-    let header = submission.header.clone();
-    world.prepare(&submission, [a, b, c]);
-    let said = confirmation(&header);
-    let deliver = |world: &mut World, to: ReplicaId, from: &Submission| {
-        let (evidence, part) = (world.relayed(&header, said, to), Some(from.parts[0].1.clone()));
-        world.ask(
-            raw(AUTHOR),
-            to,
-            Request::DecideRelayed { header: header.clone(), evidence, part },
-        );
-        world.count(to, Event::PartDelivered)
-    };
-    let acks = confirmed_by(&mut world, &header, &[a, d]);
-    assert_eq!(deliver(&mut world, passed_over, &submission), 0, "on three confirmations");
-    world.lift(acks);
-    world.run_for(ms(5));
-    assert_eq!(deliver(&mut world, passed_over, &other), 0, "another transaction's");
-    assert_eq!(deliver(&mut world, a, &submission), 1, "its own");
-    world.settle();
-    assert_eq!(world.count(passed_over, Event::PartFetched), 1);
-}
-
-#[test]
-fn a_replica_that_is_passed_over_keeps_up_without_asking_its_peers() {
-    let [_, passed_over, ..] = cast();
-    let mut world = World::new(Setup::default());
-    world.corrupt(passed_over);
-    world.rule(move |packet| match packet.message {
-        Message::Reply(Reply::Signed { .. }) if packet.is_from(passed_over) => Fate::Drop,
-        _ => Fate::Pass,
-    });
-    for round in 0..10 {
-        save(&mut world, KEY, &round.to_string());
-        world.run_for(ms(100));
-    }
-    world.settle();
-    assert_eq!(world.count(passed_over, Event::PartDelivered), 7);
-    assert_eq!(world.count(passed_over, Event::PartFetched), 0);
 }

@@ -55,12 +55,11 @@ pub fn led_by(world: &mut World, leader: ReplicaId) -> Submission {
 }
 
 /// Has everyone vote on a write of [`KEY`], so that both decisions are justified: the `objectors`
-/// have prepared a later write of it first, and vote abort, and the last of the others votes slow.
+/// have prepared a later write of it first, and vote abort.
 pub fn contest(world: &mut World, submission: &Submission, objectors: [ReplicaId; 2]) {
     world.run_for(ms(1));
     let rival = world.put(OTHER, KEY, "rival");
     world.prepare(&rival, objectors);
-    world.prepare_slowly(submission, cast().into_iter().rfind(|it| !objectors.contains(it)));
     world.prepare(submission, cast());
     for objector in objectors {
         assert_eq!(world.vote(objector, &submission.header), Some(Decision::Abort));

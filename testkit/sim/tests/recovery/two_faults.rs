@@ -1,8 +1,8 @@
-//! Two replicas that cannot say how they voted, and the operators' way out.
+//! Two replicas that cannot say how they voted. The other four decide without them.
 
 use ledgerline_protocol::Decision::{Abort, Commit};
-use ledgerline_protocol::{Header, ReplicaId, Request};
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_protocol::{Header, ReplicaId};
+use ledgerline_sim::{Setup, World, ms};
 
 use crate::script::*;
 
@@ -30,7 +30,7 @@ fn in_flight(world: &mut World, lost: [ReplicaId; 2]) -> Vec<Header> {
 }
 
 #[test]
-fn a_waiver_restarts_the_seals_after_two_lost_disks_or_one_beside_a_dead_replica() {
+fn the_seals_go_on_after_two_lost_disks_or_one_beside_a_dead_replica() {
     for other_returns in [true, false] {
         let mut world = World::new(Setup::default());
         let [other, r, a, ..] = cast();
@@ -40,52 +40,11 @@ fn a_waiver_restarts_the_seals_after_two_lost_disks_or_one_beside_a_dead_replica
         if other_returns {
             start_and_await(&mut world, other);
         }
-        world.run_for(ms(20_000));
-        assert!(world.health(a).applied < world.charter().epoch_of(headers[0].ts()));
-
-        world.waive_fence(r);
-        let waived = world.now();
-        assert!(world.run_within(ms(5_000), |world| {
-            world.health(a).applied >= world.charter().epoch_of(waived)
-        }));
+        let present = world.charter().epoch_of(world.now());
+        assert!(world.run_within(ms(5_000), |world| world.health(a).applied >= present));
         assert_eq!(value_at(&mut world, a, "rec/r0/g/4").as_deref(), Some("saved"));
         assert!(!has_reported(&world, r, &headers[0]));
         save(&mut world, KEY, "later");
         world.settle();
     }
-}
-
-#[test]
-fn a_waiver_does_not_cover_a_later_loss() {
-    let mut world = World::new(Setup::default());
-    let [_, r, ..] = cast();
-    world.waive_fence(r);
-    world.run_for(ms(500));
-    stop_finishers(&mut world);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, cast());
-
-    world.wipe(r);
-    start_and_await(&mut world, r);
-    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
-    assert_eq!(said(&world, r, &submission.header).len(), 1);
-    world.settle();
-}
-
-/// As when a start script gives the present time on every start.
-#[test]
-fn nor_a_loss_that_is_found_out_by_the_start_that_it_was_given_to() {
-    let mut world = World::new(Setup::default());
-    let [_, r, ..] = cast();
-    stop_finishers(&mut world);
-    let submission = world.put(AUTHOR, KEY, "saved");
-    world.prepare(&submission, cast());
-    world.run_for(ms(500));
-
-    world.wipe(r);
-    world.waive_fence(r);
-    start_and_await(&mut world, r);
-    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
-    assert_eq!(said(&world, r, &submission.header).len(), 1);
-    world.settle();
 }

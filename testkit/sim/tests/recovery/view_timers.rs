@@ -19,7 +19,7 @@ fn send_a_disputable_reader(world: &mut World) -> Header {
     let mut readers = std::iter::repeat_with(|| world.build_at(OTHER, &reads, past_its_grace));
     let reader = readers.find(|it| it.header.id().leader(1) == liar.seat).expect("they never end");
     let (header, part) = (reader.header, reader.parts[0].1.clone());
-    let prepare = Request::Prepare { header: header.clone(), part, slow: true };
+    let prepare = Request::Prepare { header: header.clone(), part };
     voters.into_iter().for_each(|to| world.send(raw(OTHER), to, prepare.clone()));
     world.send(raw(OTHER), objector, Request::Inquire { header: header.clone() });
     header
@@ -93,7 +93,7 @@ fn what_was_in_flight_is_decided_soon_after_a_fourth_replica_is_back() {
     let mut headers = Vec::new();
     for number in 0..24 {
         let write = world.put(MemberId(number % 6), &format!("rec/r0/g/{number}"), "");
-        world.prepare_slowly(&write, cast());
+        world.prepare(&write, cast());
         headers.push(write.header);
     }
     [gone, returning].into_iter().for_each(|it| world.crash(it));

@@ -32,7 +32,7 @@ fn send_part(world: &mut World, submission: &Submission, shard: u16) {
     let header = &submission.header;
     let (_, part) = submission.parts.iter().find(|(of, _)| *of == ShardId(shard)).unwrap();
     for replica in seats(shard) {
-        let request = Request::Prepare { header: header.clone(), part: part.clone(), slow: false };
+        let request = Request::Prepare { header: header.clone(), part: part.clone() };
         world.send(raw(header.author()), replica, request);
     }
 }

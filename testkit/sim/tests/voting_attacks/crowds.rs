@@ -104,8 +104,8 @@ fn desert_at(world: &mut World, to: ReplicaId, member: u16, reads: &Draft, ts: T
     let (_, part) = parts.into_iter().find(|(shard, _)| *shard == to.shard).unwrap();
     let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
     let evidence = Relayed { slow: Vec::new(), statement, macs: Vec::new() };
-    world.send(raw(member), to, Request::Prepare { slow: false, header: header.clone(), part });
-    world.send(raw(member), to, Request::DecideRelayed { header, evidence, part: None });
+    world.send(raw(member), to, Request::Prepare { header: header.clone(), part });
+    world.send(raw(member), to, Request::DecideRelayed { header, evidence });
 }
 
 /// Each of the crowd deserts `count` reads at each of these replicas.
@@ -254,11 +254,7 @@ fn junk(world: &mut World, author: MemberId, count: usize, ts: Timestamp) -> Req
     let items = vec![Item { key: "".into(), read: None, quote: None, write: None }; count];
     let part = Arc::new(Part::new(Contents { items, ..Contents::clone(&parts[0].1) }));
     let (name, digests) = (world.charter().name_at(ts), vec![(ShardId(0), part.digest())]);
-    Request::Prepare {
-        slow: false,
-        header: Header::new(name, author, ts, digests, header.shared()),
-        part,
-    }
+    Request::Prepare { header: Header::new(name, author, ts, digests, header.shared()), part }
 }
 
 #[test]

@@ -164,10 +164,11 @@ fn besiege(world: &mut World, ticket: Ticket) -> Done {
 fn marks_that_split_the_votes_on_a_write_do_not_bar_its_late_vote() {
     let (mut world, [.., d, e, liar]) = one_shard();
     world.take_over(liar);
+    world.crash(e);
     let write = world.put(HONEST, X, "late");
-    (0..10).for_each(|_| mark(&mut world, &[d, e]));
+    (0..10).for_each(|_| mark(&mut world, &[d]));
     world.save(&write);
-    assert_eq!([d, e].map(|it| world.count(it, Event::BehindReader)), [1, 1]);
+    assert_eq!([Event::BehindReader, Event::VotedLate].map(|it| world.count(d, it)), [1, 1]);
     world.settle();
 }
 

@@ -40,11 +40,7 @@ pub fn draft<const R: usize, const W: usize>(
 
 /// Asks for a vote on a transaction of one shard.
 pub fn prepare(submission: &Submission) -> Request {
-    Request::Prepare {
-        header: submission.header.clone(),
-        part: submission.parts[0].1.clone(),
-        slow: false,
-    }
+    Request::Prepare { header: submission.header.clone(), part: submission.parts[0].1.clone() }
 }
 
 pub fn inquire(header: &Header) -> Request {

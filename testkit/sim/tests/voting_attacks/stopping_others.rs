@@ -20,7 +20,7 @@ fn attack_22_an_honest_header_is_sent_ahead_with_a_garbage_part() {
             world.send(
                 sender,
                 replica,
-                Request::Prepare { header: header.clone(), part: part.clone(), slow: false },
+                Request::Prepare { header: header.clone(), part: part.clone() },
             );
         }
     }

@@ -1,0 +1,254 @@
+//! An honest replica lacks a part, or is late with it, and its shard's liar joins in.
+
+use std::time::Duration;
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::Decision::Abort;
+use ledgerline_protocol::Version::Absent;
+use ledgerline_protocol::{
+    Header, MemberId, Message, Refusal, ReplicaId, Reply, Request, ShardId, Statement, Subject,
+    Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
+
+use crate::script::*;
+
+/// An honest member has come to wait no longer for an honest replica. Returns the liar.
+fn misled() -> (World, ReplicaId) {
+    let (mut world, [victim, .., liar]) = one_shard();
+    world.corrupt(liar);
+    for number in 0..8 {
+        // A later rival, shown to the victim only, makes it vote against what the others commit.
+        let key = format!("rec/r0/g/{number}");
+        let genuine = world.put(HONEST, &key, "genuine");
+        world.run_for(ms(1));
+        let rival = world.put(ATTACKER, &key, "rival");
+        world.prepare(&rival, [victim]);
+        world.save(&genuine);
+        world.decide(&rival.header);
+        world.run_for(ms(60));
+    }
+    (world, liar)
+}
+
+#[test]
+fn a_liar_that_votes_and_never_acks_holds_up_no_one_who_has_given_up_on_another() {
+    let (mut world, liar) = misled();
+    world.drop_if(move |packet| {
+        packet.is_from(liar) && matches!(packet.statement(), Some(Statement::Ack { .. }))
+    });
+    for _ in 0..8 {
+        let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
+        assert!(matches!(world.commit(&genuine), Done::Committed { .. }));
+        assert!(world.now().since(began) < ms(20), "it took {:?}", world.now().since(began));
+        world.run_for(ms(10));
+    }
+    world.settle();
+}
+
+#[test]
+fn a_liar_and_a_replica_whose_part_is_late_do_not_prove_that_a_part_was_withheld() {
+    let (mut world, [late, _, holders @ .., liar]) = one_shard();
+    world.corrupt(liar);
+    world.rule(move |packet| {
+        if let Some(Statement::Vote { stamp, .. }) = packet.statement()
+            && packet.is_from(liar)
+        {
+            let subject = Subject::Transaction(stamp.id);
+            packet.message = Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
+        }
+        match packet.request() {
+            // The author's transaction stalls through no fault of its own.
+            Some(Request::Log { .. } | Request::LogRelayed { .. }) => Fate::Delay(ms(120)),
+            _ if packet.is_from(client(HONEST)) && packet.is_to(late) => Fate::Delay(ms(20)),
+            _ => Fate::Pass,
+        }
+    });
+    let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
+    let ticket = world.start_commit(&genuine);
+    world.run_for(ms(2));
+    // A rival finds it in the way, and costs it another vote.
+    let rival = world.put(ATTACKER, X, "rival");
+    world.prepare(&rival, holders.into_iter().chain([late]));
+    assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+    assert!(world.now().since(began) > ms(100), "it was slow enough to be charged");
+    world.run_for(ms(10));
+    assert_eq!(seats(0).map(|replica| world.count(replica, Event::Stalled)), [0; 6]);
+    world.settle();
+}
+
+/// The second case is a replica that does not get its part within the grace.
+#[test]
+fn attack_27_a_liar_joins_two_replicas_whose_parts_are_a_little_late() {
+    for late_by in [[ms(20), ms(20)], [ms(20), ms(400)]] {
+        let (mut world, [first, second, holders @ .., liar]) = one_shard();
+        world.corrupt(liar);
+        world.rule(move |packet| {
+            if let Some(Statement::Vote { stamp, .. }) = packet.statement()
+                && packet.is_from(liar)
+            {
+                let subject = Subject::Transaction(stamp.id);
+                packet.message =
+                    Message::Reply(Reply::Refused { subject, refusal: Refusal::NotKept });
+            }
+            let late = [first, second].iter().position(|it| packet.is_to(*it));
+            match (packet.request(), late) {
+                (Some(Request::Log { .. } | Request::LogRelayed { .. }), _) => Fate::Delay(ms(250)),
+                (Some(Request::Prepare { .. }), Some(late)) => Fate::Delay(late_by[late]),
+                _ => Fate::Pass,
+            }
+        });
+        let (genuine, began) = (world.put(HONEST, X, "genuine"), world.now());
+        let ticket = world.start_commit(&genuine);
+        world.run_for(ms(2));
+        // It is only there to wait.
+        let rival = world.put(ATTACKER, X, "rival");
+        holders.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&rival)));
+        // Without this vote it needs the log shard, which is slow.
+        world.drop_if(move |packet| {
+            matches!(packet.statement(), Some(Statement::Vote { .. })) && packet.is_from(second)
+        });
+        assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+        assert!(world.now().since(began) > ms(100), "it was slow enough to be charged");
+        world.run_for(ms(10));
+        assert_eq!(holders.map(|replica| world.count(replica, Event::Stalled)), [0; 3]);
+    }
+}
+
+/// The liar asks `lacker` for its vote. If there are then votes enough, it has the abort logged.
+fn abort_with(world: &mut World, header: &Header, lacker: ReplicaId) -> bool {
+    let [honest @ .., liar] = seats(0);
+    world.send(liar, lacker, inquire(header));
+    let justification = world.justification(header, ShardId(0), Abort);
+    let is_justified = justification.verify(header, &mut world.verifier()).is_ok();
+    let log = Request::Log { header: header.clone(), justification };
+    honest.into_iter().filter(|_| is_justified).for_each(|to| world.send(liar, to, log.clone()));
+    is_justified
+}
+
+/// A hostile member reads [`X`], and waits in another shard for the one before it, as in attack 42.
+fn add_reader(world: &mut World, number: u32) {
+    let [own, previous] = [number, number - 1].map(|link| format!("rec/r1/g/{link}"));
+    let reader = draft([(X, Absent), (&own, Absent)], [(&previous, Write::Delete)]);
+    let reader = world.build(MemberId(70 + number as u16 % 30), &reader);
+    world.start_commit(&reader);
+}
+
+/// Among such readers, an honest member that cannot reach one honest replica writes the key again and
+/// again. Returns how many of its writes were saved in 20 s, and the longest that one took in all.
+fn writes_among_readers(liar_aborts: bool) -> (u32, Duration) {
+    let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+    let [.., lacker, liar] = seats(0);
+    world.run_for(ms(4_000));
+    world.set_weather(Weather { latency: ms(8), ..Weather::default() });
+    world.corrupt(liar);
+    world.drop_if(move |packet| {
+        packet.involves(client(HONEST)) && (packet.involves(lacker) || packet.involves(liar))
+    });
+
+    // It deletes the key, so that what the crowd has read stays current.
+    let (write, grace) = (draft([], [(X, Write::Delete)]), world.charter().timing().grace());
+    let (mut saved, mut slowest, mut began) = (0, Duration::ZERO, world.now());
+    let (mut attempt, mut failures, mut retry_at) = (None, 0, world.now() + ms(2_000));
+    for number in 1..4_400 {
+        add_reader(&mut world, number);
+        world.run_for(ms(5));
+        let Some((ticket, header, is_logged)) = &mut attempt else {
+            if world.now() >= retry_at {
+                began = if failures == 0 { world.now() } else { began };
+                let ts = world.aim(HONEST, failures);
+                let submission = world.build_at(HONEST, &write, ts);
+                attempt = Some((world.start_commit(&submission), submission.header, false));
+            }
+            continue;
+        };
+        slowest = slowest.max(world.now().since(began));
+        if liar_aborts && !*is_logged && world.now() > header.ts() + grace {
+            *is_logged = abort_with(&mut world, header, lacker);
+        }
+        match world.done(*ticket) {
+            None => continue,
+            Some(Done::Committed { .. }) => (saved, failures) = (saved + 1, 0),
+            Some(Done::Aborted { .. }) => failures += 1,
+            Some(other) => panic!("{other:?}"),
+        }
+        // The real client pauses for up to twice this.
+        let pause = if failures == 0 { 500 } else { (1 << (failures - 1).min(8)).min(250) };
+        (attempt, retry_at) = (None, world.now() + ms(pause));
+    }
+    (saved, slowest)
+}
+
+#[test]
+fn a_liar_and_one_replica_that_lacks_the_part_do_not_starve_a_waiting_write() {
+    let (saved, slowest) = writes_among_readers(true);
+    assert!(slowest < ms(2_500), "{saved} writes were saved, and the slowest took {slowest:?}");
+}
+
+/// The control.
+#[test]
+fn nor_do_the_readers_alone() {
+    let (saved, slowest) = writes_among_readers(false);
+    assert!(slowest < ms(2_500), "{saved} writes were saved, and the slowest took {slowest:?}");
+}
+
+/// The reader chooses when it lets go, and does so just too late for the write to be logged first.
+#[test]
+fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
+    let (mut world, [reached @ .., lacker, liar]) = one_shard();
+    world.take_over(liar);
+    hold_finishers(&mut world);
+    let read = draft([(X, Absent)], []);
+    let reader = world.build(ATTACKER, &read);
+    world.prepare(&reader, seats(0));
+    let write = world.put(HONEST, X, "genuine");
+    world.prepare(&write, reached);
+    world.run_for(ms(160));
+    world.decide(&reader.header);
+    assert!(reached.iter().all(|it| world.vote(*it, &write.header).is_some_and(|it| it != Abort)));
+
+    world.run_for(ms(10));
+    world.ask(raw(ATTACKER), lacker, inquire(&write.header));
+    let justification = world.justification(&write.header, ShardId(0), Abort);
+    let log = Request::Log { header: write.header.clone(), justification };
+    seats(0).into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    world.run_for(ms(5));
+    assert_eq!(world.decide(&write.header), Abort);
+
+    let next_reader = world.build(ATTACKER, &read);
+    world.prepare(&next_reader, reached);
+    assert_eq!(reached.map(|it| world.vote(it, &next_reader.header)), [Some(Abort); 4]);
+    world.settle();
+}
+
+/// An honest replica has been away, but is sent its part all the same. The author is so far off that
+/// its `Log` arrives after the grace. No member is hostile, no key is contended and no message is lost.
+#[test]
+fn a_liar_alone_cannot_abort_the_writes_of_an_author_that_passes_a_replica_over() {
+    let (mut world, [.., returned, liar]) = one_shard();
+    world.corrupt(liar);
+    let away = world.drop_if(move |it| it.is_to(client(HONEST)) && it.is_from(returned));
+    world.rule(|it| if it.involves(client(HONEST)) { Fate::Delay(ms(105)) } else { Fate::Pass });
+    let put = |world: &mut World, number| {
+        world.get(HONEST, X);
+        world.put(HONEST, &format!("rec/r0/g/{number}"), "")
+    };
+    for number in 0..10 {
+        let write = put(&mut world, number);
+        assert!(matches!(world.commit(&write), Done::Committed { .. }));
+    }
+    world.lift(away);
+    world.run_for(ms(1_000));
+
+    let is_aborted = |number: &u32| {
+        let write = put(&mut world, *number);
+        let (ticket, header) = (world.start_commit(&write), write.header);
+        world.run_for((header.ts() + world.charter().timing().grace()).since(world.now()));
+        world.send(liar, returned, inquire(&header));
+        world.run_for(ms(3));
+        abort_with(&mut world, &header, returned);
+        matches!(world.wait(ticket), Done::Aborted { .. })
+    };
+    assert_eq!((10..42).filter(is_aborted).count(), 0, "of 32 writes were aborted");
+}
