@@ -150,7 +150,7 @@ fn nor_one_that_needs_the_old_keys_of_two_shards() {
 
 /// A successor and two others vote for a transaction that is dated so long after its first moment.
 /// Its clock is behind, within the charter's bound, so that epoch is open when its hand-over ends.
-/// One of the two objectors may then go down, before any finisher has had its vote.
+/// One of the two objectors is never asked for its vote, and may then go down.
 fn appeal_on_a_successors_vote(after_us: u64, loses_an_objector: bool) {
     let mut world = World::new(Setup::default());
     let [_, replaced, b, c, _, e] = cast(0);
@@ -160,7 +160,7 @@ fn appeal_on_a_successors_vote(after_us: u64, loses_an_objector: bool) {
     run_to(&mut world, begins);
     world.run_until(|world| world.is_seated(replaced));
     world.run_for(ms(50));
-    world.drop_if(move |it| loses_an_objector && it.is_to(e) && it.request().is_some());
+    world.drop_if(move |it| it.is_to(e) && it.request().is_some());
     let stalled = deletion(&mut world, &[KEY], Timestamp(begins.0 + after_us));
     world.prepare(&stalled, [b, c]);
     let (header, part) = (stalled.header, stalled.parts[0].1.clone());

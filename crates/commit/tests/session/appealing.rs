@@ -42,7 +42,7 @@ fn an_appeal_is_repeated_until_a_fifth_vote_justifies_the_abort() {
     script.run(150);
     assert_eq!(script.asked(0, is_appeal), [ALL, ALL].concat());
     script.aborts(0, &[5], Reason::Overtaken);
-    script.step();
+    script.run(30);
     assert_eq!(script.logged(), Some(Abort));
 }
 

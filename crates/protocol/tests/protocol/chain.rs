@@ -105,8 +105,8 @@ fn the_time_of_a_statement_says_whose_signature_and_mac_count() {
         let statement = Statement::Vote { stamp: header.stamp(), decision: Decision::Abort };
         let signed = Signer::new(chain.consortium(), seat, &key(name)).sign_one(statement);
         let mac = |keys: &MacKeys| (keys.owner(), keys.macs(&header, &statement)[0]);
-        let others = [recipient, replica(1, 1)].map(|other| mac(mac_keys(other)));
-        let macs = [&others[..], &[mac(&MacKeys::new(chain.clone(), seat, &key(name)))]].concat();
+        let macs =
+            vec![mac(mac_keys(recipient)), mac(&MacKeys::new(chain.clone(), seat, &key(name)))];
         let keys = mac_keys(recipient).following(chain.clone());
         [
             Verifier::new(chain.clone(), [1; 32]).verify(seat, signed).is_ok(),

@@ -221,11 +221,12 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_each_other_in_a_long_chain()
 fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
     let mut world = with_a_crowd(1);
     let (all, mut members) = (seats(0), CROWD.map(MemberId).cycle());
-    let mut appeal = |world: &mut World, holders: &[ReplicaId], other: ReplicaId| {
-        let (member, ts) = (members.next().unwrap(), world.now() - ms(210));
+    // Its abort vote is the one that an appeal needs.
+    world.corrupt(all[5]);
+    let mut appeal = |world: &mut World, holders: &[ReplicaId]| {
+        let (member, ts) = (members.next().unwrap(), world.now());
         let reader = world.build_at(member, &draft([(X, Absent)], []), ts);
         holders.iter().for_each(|to| world.send(raw(member), *to, prepare(&reader)));
-        world.send(raw(member), other, inquire(&reader.header));
         world.run_for(ms(3));
         if holders.iter().all(|it| world.vote(*it, &reader.header) == Some(Decision::Commit)) {
             let request = world.appeal(&reader.header, ShardId(0));
@@ -235,8 +236,8 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
     // The victim tries again only after a pause, as the real client does.
     let mut victim: Option<Victim> = None;
     for tick in 0..80 {
-        appeal(&mut world, &all[..3], all[3]);
-        appeal(&mut world, &all[3..], all[0]);
+        appeal(&mut world, &all[..3]);
+        appeal(&mut world, &all[3..]);
         world.run_for(ms(94));
         if tick >= 5 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
@@ -244,7 +245,10 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
             assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
         }
     }
-    assert!(world.count(all[0], Event::Appealed) > 0);
+    let [appealed, displaced] =
+        [Event::Appealed, Event::Displaced].map(|it| world.count(all[0], it));
+    println!("{appealed} appeals displaced {displaced} writes {:?}", victim.map(|it| it.slowest));
+    assert!(displaced > 0, "none of {appealed} appeals has reached the victim");
     world.settle();
 }
 

@@ -108,8 +108,9 @@ fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended(
 
 #[test]
 fn a_write_gives_way_to_a_reader_that_it_keeps_from_a_late_vote_and_keeps_its_place() {
-    let (mut world, [a, b, c, .., liar]) = one_shard();
+    let (mut world, [a, b, c, _, down, liar]) = one_shard();
     world.lie(liar, LiarKind::Silent);
+    world.crash(down);
     let reads = draft([(X, Absent)], []);
     let reader = world.build(RIVAL, &reads);
     world.prepare(&reader, [a, b, c]);

@@ -51,10 +51,10 @@ fn attack_23_a_colluder_races_the_author_to_the_log_shard_with_an_abort() {
     let genuine = world.put(HONEST, X, "genuine");
     let header = genuine.header.clone();
 
-    // A later rival, shown to two replicas only, draws the two honest abort votes.
+    // A later rival, shown to one replica only, draws the honest abort vote.
     world.run_for(ms(1));
     let rival = world.put(ATTACKER, X, "rival");
-    world.prepare(&rival, honest[..2].to_vec());
+    world.prepare(&rival, [honest[0]]);
     world.prepare(&genuine, honest);
     let justification = world.justification(&header, ShardId(0), Abort);
     assert!(justification.verify(&header, &mut world.verifier()).is_ok());
