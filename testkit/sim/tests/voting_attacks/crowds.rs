@@ -9,8 +9,8 @@ use ledgerline_adversary::Misbehaviour;
 use ledgerline_commit::Done;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Contents, Decision, Draft, Header, Item, MemberId, Part, Peer, Relayed, ReplicaId, Request,
-    ShardId, Statement, Submission, Timestamp, Write, limits,
+    Contents, Decision, Draft, Header, Item, MemberId, Part, Peer, Query, Relayed, ReplicaId,
+    Request, ShardId, Statement, Submission, Target, Timestamp, Write, limits,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
@@ -174,6 +174,7 @@ fn attack_42_a_stream_of_backdated_readers_passes_a_waiting_write() {
         if tick >= 100 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
+            println!("DBG saved {} {:?}", victim.saved, victim.attempt);
             assert!(victim.slowest < ms(250), "{} writes were saved", victim.saved);
         }
     }
@@ -210,36 +211,45 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_each_other_in_a_long_chain()
         if number >= 400 && number % 40 == 0 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
+            println!("DBG saved {} {:?}", victim.saved, victim.attempt);
             assert!(victim.slowest < ms(1_500), "{} writes were saved", victim.saved);
         }
     }
     world.settle();
 }
 
-/// Each reader is prepared at three replicas, gets an abort vote from a fourth, and appeals at the three.
 #[test]
 fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
-    let mut world = with_a_crowd(1);
-    let (all, mut members) = (seats(0), CROWD.map(MemberId).cycle());
+    // Each reader is another member's, or lock time would end the attack before it had begun.
+    let mut world = World::new(Setup { members: 340, ..Setup::default() });
+    let (all, mut members) = (seats(0), (100..340).map(MemberId));
     // Its abort vote is the one that an appeal needs.
     world.corrupt(all[5]);
-    let mut appeal = |world: &mut World, holders: &[ReplicaId]| {
-        let (member, ts) = (members.next().unwrap(), world.now());
-        let reader = world.build_at(member, &draft([(X, Absent)], []), ts);
-        holders.iter().for_each(|to| world.send(raw(member), *to, prepare(&reader)));
-        world.run_for(ms(3));
-        if holders.iter().all(|it| world.vote(*it, &reader.header) == Some(Decision::Commit)) {
-            let request = world.appeal(&reader.header, ShardId(0));
-            holders.iter().for_each(|to| world.send(raw(member), *to, request.clone()));
+    let (holders, others) = all.split_at(3);
+    let query = Query { target: Target::Key(X.into()), at: None };
+    let read = Request::Read { tag: 0, query, full: false };
+    let (mut readers, mut victim) = (Vec::new(), None);
+    for tick in 0..800 {
+        if tick % 10 == 0 {
+            let member = members.next().unwrap();
+            let reader = world.build(member, &draft([(X, Absent)], []));
+            holders.iter().for_each(|to| world.send(raw(member), *to, prepare(&reader)));
+            readers.push(reader.header);
+            // The others have prepared the write. This has them finish it, so that it must give way.
+            others.iter().for_each(|to| world.send(raw(member), *to, read.clone()));
         }
-    };
-    // The victim tries again only after a pause, as the real client does.
-    let mut victim: Option<Victim> = None;
-    for tick in 0..80 {
-        appeal(&mut world, &all[..3]);
-        appeal(&mut world, &all[3..]);
-        world.run_for(ms(94));
-        if tick >= 5 {
+        world.run_for(ms(10));
+        // Each appeals as soon as it has its three votes, however long it has had to wait for them.
+        readers.retain(|header| {
+            let is_held =
+                holders.iter().all(|it| world.vote(*it, header) == Some(Decision::Commit));
+            for to in holders.iter().filter(|_| is_held) {
+                world.send(raw(header.author()), *to, world.appeal(header, ShardId(0)));
+            }
+            !is_held && world.outcome(header).is_none()
+        });
+        // The victim tries again only after a pause, as the real client does.
+        if tick >= 50 && tick % 10 == 5 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
             assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
@@ -247,7 +257,6 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
     }
     let [appealed, displaced] =
         [Event::Appealed, Event::Displaced].map(|it| world.count(all[0], it));
-    println!("{appealed} appeals displaced {displaced} writes {:?}", victim.map(|it| it.slowest));
     assert!(displaced > 0, "none of {appealed} appeals has reached the victim");
     world.settle();
 }

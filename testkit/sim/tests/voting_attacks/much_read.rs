@@ -9,7 +9,7 @@ use ledgerline_protocol::{
     Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, Target, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, Weather, World, ms, raw};
+use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
 
 use crate::script::*;
 
@@ -108,9 +108,10 @@ fn a_key_that_was_reserved_on_a_slow_network_is_free_soon_after_that_has_mended(
 
 #[test]
 fn a_write_gives_way_to_a_reader_that_it_keeps_from_a_late_vote_and_keeps_its_place() {
-    let (mut world, [a, b, c, _, down, liar]) = one_shard();
+    let (mut world, [a, b, c, _, unheard, liar]) = one_shard();
     world.lie(liar, LiarKind::Silent);
-    world.crash(down);
+    // So the reader stands three against one, and two replicas try to finish the write.
+    world.drop_if(move |packet| packet.is_to(client(RIVAL)) && packet.is_from(unheard));
     let reads = draft([(X, Absent)], []);
     let reader = world.build(RIVAL, &reads);
     world.prepare(&reader, [a, b, c]);
