@@ -1,5 +1,7 @@
 # A second fault that lasts, and the replica that comes back
 
+*Ties, and the planned stop that avoided them, [are gone](bugs/37-ties.md).*
+
 **The problem.** [On 96 machines](earlier-fleets.md#faults-by-turns-and-a-power-cut), an honest replica of every shard was killed for 15 s beside a
 silent liar. Seals aged to 18 s. When it came back the rate halved for 2 s, and over 1% went unsaved for 8 s. The benchmark's own faults had never
 shown this, because none lasted over 4 s. `--faults lose-each` now does, and showed it on one shard at the first try:

@@ -44,7 +44,7 @@ One run of 125 s at 30,000 a second under attack, from 46 generators. Each fault
 | silent, and an honest replica was killed 2 s ago or more | 28,709 | 1,567 ms | **16 s** | missed in 3 seconds of 13 |
 | mixed again, and the killed one is restarted | **14,221** | over 1% were not saved, for 8 s | 18 s | missed |
 
-With four replicas commits went on, but some seals waited for the fifth, as [a tie](../docs/threat-model.md#why-two-lost-memories-stop-the-seals) makes them. They had caught up 8 s after its return.
+With four replicas commits went on, but some seals waited for the fifth, as [a tie](bugs/37-ties.md) makes them. They had caught up 8 s after its return.
 The honest replicas were killed, and did not lose power. [The journal](coming-back.md) has the causes.
 
 **Then all 96 lost power**, and were started 2 s later. Saving resumed within 2 s of that and was at the full rate within 5, when the seals were also as fresh as usual.

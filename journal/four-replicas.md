@@ -1,5 +1,7 @@
 # A commit on five votes, and deciding with four replicas
 
+*The commit on five votes [has been undone](bugs/37-ties.md), with slow first votes and the waiver. Four replicas still decide.*
+
 **The problem.** Members expect a liar in every shard at all times. A silent one cost every commit a second round, and
 made every decision wait for all five honest machines. A second fault beside it stopped the shard. Now five votes are
 final, and four replicas decide (f10992e). [The protocol](../docs/protocol.md) has the rules.

@@ -1,5 +1,7 @@
 # Passing over a replica that keeps lapsing
 
+*This [has been removed](bugs/37-ties.md).*
+
 **The problem.** A write to a socket costs the kernel about 14 µs, and [nothing but fewer writes lowers that](cold-connections.md). Under attack a sixth of
 them go to or come from a liar, whose votes are then thrown away, or worse, spoil a batch of signatures or start a fallback. Yet nothing ever needs more than 5 votes.
 

@@ -49,7 +49,7 @@ It costs a client that has missed a change one aborted attempt, and a proof no l
 
 ## Lost disks
 
-We looked for a rule by which four replicas decide without the other two. [There is none](../docs/threat-model.md#why-two-lost-memories-stop-the-seals): three commits and an abort
+We looked for a rule by which four replicas decide without the other two. [There is none](bugs/37-ties.md): three commits and an abort
 fit both a fast commit and a fast abort. Making the fast abort take 5 votes would not be enough, since acks can be split two and two. A rule for the unanimous cases would be a second way
 to decide, which a hostile member could always step around.
 

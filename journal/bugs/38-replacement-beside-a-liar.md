@@ -11,7 +11,7 @@
 late votes had its own comparison, and struck the vote from appeals as forgotten. The second way was a tie, like bug 37.
 
 **Fix.** Both now ask one function, `is_behind`. The fence of a lost disk still covers its own moment, as safety needs.
-The second way went with the ties.
+The second way went with [the ties](37-ties.md).
 
 **Test.** `four_count_a_successors_vote_on_its_very_first_moment` and
 `a_tie_of_the_successors_time_does_not_keep_the_old_keys_time_from_its_seal`, in `testkit/sim/tests/replacing.rs`.

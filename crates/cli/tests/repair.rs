@@ -160,12 +160,17 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
 }
 
 /// Has only the first shard's replicas in `seats` vote on a write of `keys`.
-fn desert(cluster: &TestCluster, keys: &[&str], seats: Range<usize>) -> Header {
+fn desert(
+    cluster: &TestCluster,
+    author: &mut Direct,
+    keys: &[&str],
+    seats: Range<usize>,
+) -> Header {
     let writes = keys.iter().map(|key| ((*key).into(), Write::Put("x".into()))).collect();
     let (draft, now) = (Draft { writes, ..Draft::default() }, SystemTime::now().into());
     let deserted = draft.build(cluster.charter(), MemberId(6), now, [7; 32]).unwrap();
     let is_asked = |it: ReplicaId| it.shard.0 == 0 && seats.contains(&it.seat.index());
-    Direct::connect(cluster, 6).prepare_at(&deserted, is_asked);
+    author.prepare_at(&deserted, is_asked);
     deserted.header
 }
 
@@ -180,7 +185,7 @@ fn lose_disks(cluster: &mut TestCluster, lost: [ReplicaId; 2]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn two_lost_disks_do_not_stop_the_seals_although_the_others_vote_two_against_two() {
     let (mut cluster, load, victim) = start().await;
-    desert(&cluster, &["rec/r0/g/deserted"], 0..2);
+    desert(&cluster, &mut Direct::connect(&cluster, 6), &["rec/r0/g/deserted"], 0..2);
     lose_disks(&mut cluster, [victim, replica(0, 3)]);
     assert_repaired(cluster, load, victim).await;
 }
@@ -190,8 +195,9 @@ fn status_tells_what_has_stopped_the_seals_and_who_has_lost_the_votes_of_that_ti
     let mut cluster = TestCluster::start(&Plan { shards: 2, ..Plan::default() });
     let away = [0, 1, 2, 3, 4, 5].map(|seat| replica(1, seat));
     cluster.wait_until_sealed();
+    let mut author = Direct::connect(&cluster, 6);
     away.iter().for_each(|replica| cluster.pause(*replica).unwrap());
-    let stranded = desert(&cluster, &["rec/r0/g/stranded", "rec/r1/g/stranded"], 0..6);
+    let stranded = desert(&cluster, &mut author, &["rec/r0/g/stranded", "rec/r1/g/stranded"], 0..6);
     lose_disks(&mut cluster, [replica(0, 2), replica(0, 3)]);
 
     let (charter, key) = (cluster.charter_path(), cluster.member_key_path(MemberId(6)));

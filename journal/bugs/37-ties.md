@@ -1,0 +1,45 @@
+# 37. Ties stopped the seals, and the way out could reverse a commit
+
+**How it showed.** Beside a silent liar and members that deserted their transactions, one crash stopped a shard's seals until
+the replica was back. A lost disk stopped them until operators waived its fence, and beside a liar that waiver could reverse a
+saved transaction. One case needed no outage in the shard at all: five replicas waited at three votes to two, beside a rival
+that another shard's outage had stranded. One simulated outage in six ended in a tie.
+
+**Cause.** [A commit was final on five votes](../four-replicas.md). Four replicas that stand two against two then cannot tell
+these histories apart:
+
+| what really happened | who lies now | the author holds |
+|---|---|---|
+| The absent two and three others voted commit | one that says abort | a commit proof |
+| The absent two and three others voted abort | one that says commit | five abort votes, which are final |
+
+**Fix.** A commit is final on six votes, so two aborts justify an abort, and four replicas decide every split. Appeals stay,
+for three against one. All that existed only to avoid ties or to end them is deleted: slow first votes, the planned stop and
+what beacons said of absences, and the waiver. Proofs of five votes are refused, since a liar and an author could now make one
+for a transaction that aborted.
+
+**What failed.** The new quorum by itself let a liar starve honest writers in two ways. Each gave it the one honest abort vote
+that it now needs.
+
+1. A replica that the author cannot reach votes abort after the grace. So the liar could end a write's wait at 200 ms, before
+   its keys were reserved at 400, and among hostile readers no write was saved in 20 s. A write that has had to wait now keeps
+   its place whenever it is aborted after its grace. That includes one which has just been prepared, since readers choose when
+   they let go.
+2. A replica that was [passed over](../passing-over.md) lacked the part too, and at a round trip of 210 ms the liar alone
+   aborted 7 writes of 32. Passing over is deleted.
+
+It also only hid [bug 35](35-lone-witness.md) and half of [bug 38](38-replacement-beside-a-liar.md), which came back with one
+replica down. Those have fixes of their own.
+
+**What is left.** Four replicas wait at three to one, if the one holds a rival that another shard's outage has stranded.
+[No rule decides that safely](../../docs/threat-model.md#an-outage-in-another-shard).
+
+**Test.** `two_votes_against_two_abort_without_a_fifth`, `five_decide_beside_a_rival_that_another_shard_has_stranded` and
+`the_seals_go_on_after_two_lost_disks_or_one_beside_a_dead_replica`, in `testkit/sim/tests/recovery`. The starved writers are
+in `testkit/sim/tests/voting_attacks/missing_parts.rs`. The tests of appeals and late votes now stand three against one.
+
+**Cost.** Beside a liar nearly every commit takes a second round. With the new quorum alone, three alternating runs of
+`bench --rate 10000 --seconds 15 --liars mixed --hostile-percent 6` took the p50 from 45 or 46 ms to between 98 and 108, and the
+p99 from under 90 ms to between 175 and 205. 12,000 a second no longer held. Replicas used about a third more processor time,
+and skewed keys conflicted 5 or 6 points more often. The 60,000 a second on 96 machines was measured with five votes, and is
+not shown for this version.
