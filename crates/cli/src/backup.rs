@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use ledgerline_protocol::{Charter, ReplicaId, Report, Timestamp, Verifier};
+use ledgerline_protocol::{Charter, Report, Timestamp, Verifier};
 use ledgerline_replica::{Checked, Compared, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore, Transfer};
 use ledgerline_transport::read_charter;
@@ -47,16 +47,13 @@ pub enum Arguments {
     },
     /// Export a stopped replica's data folder, with what it has saved since its newest seal.
     Salvage(export::Salvaging),
-    /// Make a data folder from a backup. A replica started on it catches up from its peers.
+    /// Make a data folder from a replica's own backup. Started on it, it catches up from its peers.
     Restore {
         /// One backup, or a folder of them for its newest.
         backup: PathBuf,
         /// The data folder to make.
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
-        /// Make it for another replica of the same shard, such as s1-4 [default: the backup's own]
-        #[arg(long = "for", value_name = "REPLICA")]
-        peer: Option<ReplicaId>,
     },
 }
 
@@ -75,9 +72,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Arguments::Export { backup } => export::export(&backup)?,
         Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
-        Arguments::Restore { backup, data, peer } => {
+        Arguments::Restore { backup, data } => {
             let backup = Backup::open(&backup)?;
-            let owner = backup.restore(&data, peer)?;
+            let owner = backup.restore(&data)?;
             say(format!(
                 "Restored {} to {}, for {owner}.",
                 backup.path().display(),

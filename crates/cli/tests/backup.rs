@@ -1,6 +1,8 @@
 //! `ledgerline backup`, of a replica that is running under load.
 
 mod common;
+#[path = "backup/restoring.rs"]
+mod restoring;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -56,15 +58,10 @@ fn restore(backup: &Path, data: &Path) -> Output {
     ledgerline(["backup", "restore", text(backup), "--data", text(data)])
 }
 
-fn restore_for(replica: ReplicaId, backup: &Path, data: &Path) -> Output {
-    let replica = replica.to_string();
-    ledgerline(["backup", "restore", text(backup), "--data", text(data), "--for", &replica])
-}
-
 fn lose_and_restore(cluster: &mut TestCluster, victim: ReplicaId, backup: &Path) {
     cluster.kill(victim).unwrap();
     fs::remove_dir_all(cluster.data_dir(victim)).unwrap();
-    printed_by(&restore_for(victim, backup, &cluster.data_dir(victim)));
+    printed_by(&restore(backup, &cluster.data_dir(victim)));
 }
 
 fn count(health: &Health, event: &str) -> u64 {
@@ -148,8 +145,6 @@ fn a_backup_goes_only_where_its_owners_data_belongs() {
     assert!(contents_of(&data) == before);
 
     fs::remove_dir_all(&data).unwrap();
-    assert_fails_with(&restore_for(other, &backup, &data), "is of s1-1");
-    assert!(!data.exists());
     printed_by(&restore(&backup, &data));
     cluster.restart(other).unwrap();
     eventually("it has stopped", || cluster.dead() == [other]);
@@ -214,15 +209,20 @@ fn leave_the_last_epoch_unfinished(store: &Path) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_of_restored_replicas_does_not_start_afresh() {
     let (mut cluster, load) = start(&Plan::default()).await;
-    let backup = take(&cluster, replica(0, 0));
-    load.stop().await;
     let replicas = cluster.replicas();
-    replicas.iter().for_each(|victim| lose_and_restore(&mut cluster, *victim, &backup.path));
+    let backups = Vec::from_iter(replicas.iter().map(|victim| take(&cluster, *victim)));
+    load.stop().await;
+    for (victim, backup) in replicas.iter().zip(&backups) {
+        lose_and_restore(&mut cluster, *victim, &backup.path);
+    }
     replicas.iter().for_each(|victim| cluster.restart(*victim).unwrap());
     let started = cluster.wait_for(&replicas, |health| health.phase != Phase::Starting).unwrap();
     let later = started[0].clock + 5 * cluster.charter().timing().epoch();
-    for health in cluster.wait_for(&replicas, |health| health.clock > later).unwrap() {
-        assert_eq!((health.phase, health.applied), (Phase::Rejoining, backup.epoch));
+    let newest = backups.iter().map(|backup| backup.epoch).max().unwrap();
+    let healths = cluster.wait_for(&replicas, |health| health.clock > later).unwrap();
+    for (health, backup) in healths.iter().zip(&backups) {
+        assert_eq!(health.phase, Phase::Rejoining);
+        assert!((backup.epoch..=newest).contains(&health.applied));
     }
 }
 

@@ -26,6 +26,7 @@ fn run(cluster: &TestCluster, flags: &[&str]) -> Output {
 #[test]
 fn a_broken_charter_is_named_and_explained() {
     let cluster = TestCluster::create(&Plan::default());
+    fs::remove_dir_all(cluster.data_dir(replica(0, 0))).unwrap();
     let (path, text) = (cluster.charter_path(), cluster.charter().to_toml());
     let cases = [
         (text[..text.len() - 20].to_owned(), "charter.toml: the charter is not well-formed"),

@@ -50,13 +50,15 @@ impl ClusterStatus {
 }
 
 impl ShardStatus {
+    /// How many replicas serve, and count again after whatever has happened to them.
     pub fn serving(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.is_serving()).count()
     }
 
-    /// Whether enough replicas say that they are serving for transactions to be decided.
+    /// Whether enough replicas say that they vote for transactions to be decided.
     pub fn has_quorum(&self) -> bool {
-        self.serving() >= OVERLAP
+        let healths = self.replicas.iter().filter_map(|replica| replica.health.as_ref());
+        healths.filter(|health| health.phase == Phase::Serving).count() >= OVERLAP
     }
 
     /// How many more replicas may fail or lie, as far as anyone can tell: a liar that has left no
@@ -68,7 +70,7 @@ impl ShardStatus {
 
 impl ReplicaStatus {
     pub fn is_serving(&self) -> bool {
-        self.health.as_ref().is_some_and(|health| health.phase == Phase::Serving)
+        self.health.as_ref().is_some_and(|health| health.phase == Phase::Serving && health.ready)
     }
 
     pub fn is_faulty(&self) -> bool {
@@ -189,6 +191,7 @@ mod tests {
         Health {
             charter: 1,
             phase: Phase::Serving,
+            ready: true,
             clock: Timestamp::default(),
             closed: Epoch(applied),
             applied: Epoch(applied),

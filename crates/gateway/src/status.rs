@@ -140,10 +140,10 @@ fn replica(charter: &Charter, status: &ReplicaStatus) -> Replica {
         name: status.replica.to_string(),
         operator: charter.replica(status.replica).operator.clone(),
         state: health.map_or(Condition::Down, |health| match health.phase {
-            Phase::Serving => Condition::Serving,
+            Phase::Serving if health.ready => Condition::Serving,
             Phase::Starting => Condition::Starting,
             Phase::Rejoining => Condition::Rejoining,
-            Phase::CatchingUp => Condition::CatchingUp,
+            Phase::CatchingUp | Phase::Serving => Condition::CatchingUp,
             Phase::Isolated => Condition::Isolated,
         }),
         commit_votes: events.find(|(name, _)| name == "voted_commit").map(|(_, count)| *count),

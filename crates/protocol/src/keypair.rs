@@ -5,6 +5,7 @@ use std::fmt;
 
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
+use aws_lc_rs::hmac::{self, HMAC_SHA256};
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -104,6 +105,15 @@ impl SecretKey {
         ExchangeKey(public.as_ref().try_into().expect("a key has 32 bytes"))
     }
 
+    pub fn backup_key(&self) -> BackupKey {
+        let secret = Salt::new(HKDF_SHA256, b"ledgerline").extract(self.0.as_flattened());
+        let mut key = BackupKey(Zeroizing::default());
+        let filled =
+            secret.expand(&[b"backup key"], HKDF_SHA256).and_then(|it| it.fill(&mut *key.0));
+        filled.expect("it is as long as a digest");
+        key
+    }
+
     pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
         self.signing_pair().sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes")
     }
@@ -122,6 +132,27 @@ impl SecretKey {
 
     fn exchange_secret(&self) -> agreement::PrivateKey {
         agreement::PrivateKey::from_private_key(&X25519, &self.0[1]).expect("any 32 bytes will do")
+    }
+}
+
+/// Shows a replica that a backup is its own, by HMAC-SHA256. It is good for nothing else.
+pub struct BackupKey(Zeroizing<[u8; 32]>);
+
+impl BackupKey {
+    pub fn from_bytes(bytes: &[u8]) -> Option<BackupKey> {
+        Some(BackupKey(Zeroizing::new(bytes.try_into().ok()?)))
+    }
+
+    pub fn expose(&self) -> &[u8] {
+        &*self.0
+    }
+
+    pub fn mac(&self, message: &[u8]) -> Vec<u8> {
+        hmac::sign(&hmac::Key::new(HMAC_SHA256, self.expose()), message).as_ref().to_vec()
+    }
+
+    pub fn verifies(&self, message: &[u8], mac: &[u8]) -> bool {
+        hmac::verify(&hmac::Key::new(HMAC_SHA256, self.expose()), message, mac).is_ok()
     }
 }
 

@@ -58,12 +58,12 @@ pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};
-pub use keypair::{ExchangeKey, PublicKey, SecretKey};
+pub use keypair::{BackupKey, ExchangeKey, PublicKey, SecretKey};
 pub use message::{
     Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
 };
 pub use part::{Contents, Part, Salt};
-pub use peer::{Beacon, HandOver, Listed, Page, PageQuery, Peer, Selection, Welcome};
+pub use peer::{Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Welcome};
 pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;

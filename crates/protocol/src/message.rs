@@ -311,6 +311,9 @@ pub enum Phase {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
     pub phase: Phase,
+    /// Whether it counts again, so that the shard can take another fault: it serves, is near the
+    /// seals, and has applied all the time for which it is fenced.
+    pub ready: bool,
     pub clock: Timestamp,
     /// The newest version of the charter that it has, which may not govern yet.
     pub charter: u32,

@@ -117,11 +117,21 @@ pub struct Welcome {
     pub clock: Timestamp,
     /// The newest position of the asker's that the sender has witnessed.
     pub position: Option<Signed>,
-    /// A stale sender may have forgotten positions, so its silence about one shows nothing.
-    pub stale: bool,
+    pub memory: Memory,
     /// How long the sender's chain of charters is.
     pub charter: u32,
     pub seal: Option<Seal>,
+}
+
+/// Which of the positions that its seat has witnessed a replica still has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Memory {
+    Whole,
+    /// Its disk is stale, so its silence about a position shows nothing.
+    Lost,
+    /// Its key took the seat at this time, and has yet to rejoin. It has witnessed nothing, and does
+    /// not know what its predecessor did.
+    Since(Timestamp),
 }
 
 /// Sent several times a second, in every phase.

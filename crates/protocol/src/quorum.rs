@@ -36,6 +36,10 @@ pub const WITNESSES: usize = 2 * FAULTS + 1;
 /// Peers that a starting replica must hear from: all that it may wait for.
 pub const CONSULTED: usize = REPLICAS - 1 - FAULTS;
 
+/// Of those, the ones that must remember what they witnessed. They include a witness, and the liar
+/// cannot both be that one and pose as the one that has forgotten.
+pub const REMEMBERING: usize = REPLICAS - WITNESSES;
+
 const _: () = {
     assert!(2 * OVERLAP - REPLICAS > FAULTS, "two quorums share an honest replica");
     assert!(OVERLAP + 2 * FAULTS <= REPLICAS, "a liar and an outage leave a quorum");
@@ -44,4 +48,6 @@ const _: () = {
     assert!(OVERLAP >= APPEAL + VOUCH - 1, "four votes justify an abort or make an appeal");
     assert!(APPEAL + CONSULTED - (REPLICAS - 1) > FAULTS, "a hand-over lists what is appealed");
     assert!(WITNESSES + CONSULTED - (REPLICAS - 1) > FAULTS, "an honest witness is consulted");
+    assert!(WITNESSES + REMEMBERING > REPLICAS - 1, "a witness is among those that remember");
+    assert!(REMEMBERING + 2 * FAULTS < REPLICAS, "two lost disks leave enough that remember");
 };

@@ -45,7 +45,7 @@ mod txn;
 pub use context::{DISK_FORMAT, Screen, Screened};
 pub use io::{
     BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Log, ROW_WORK_BYTES, RowChange,
-    Rows, Scanned, Snapshot, Store, StoreError, Visit, stale_record,
+    Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
 };
 pub use node::{Recovery, Replica};
 pub use policy::Stopwatch;

@@ -23,6 +23,11 @@ pub struct Arguments {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
 
+    /// Only make the folder of a replica that has never run, in a new consortium, and exit. Do this
+    /// once, by hand, and never after a loss.
+    #[arg(long)]
+    found: bool,
+
     /// Where to listen [default: its address in the charter]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
@@ -55,6 +60,9 @@ impl Arguments {
 
     /// Runs an honest replica, until it has been told to stop or cannot go on.
     pub fn run(self) -> anyhow::Result<()> {
+        if self.found {
+            return Ok(crate::disk::found(&self.config()?)?);
+        }
         Ok(crate::run(self.config()?, ())?)
     }
 }

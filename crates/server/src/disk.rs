@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use ledgerline_protocol::Charter;
+use ledgerline_protocol::{Charter, SecretKey, Timestamp};
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
 use ledgerline_transport::FileError;
 
-use crate::ServerError;
+use crate::{Config, ServerError};
 
 /// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many links
 /// the kept one has.
@@ -43,6 +43,17 @@ pub(crate) fn links_of(charter: &Charter) -> usize {
     charter.chain().skip(1).count()
 }
 
+pub(crate) fn found(config: &Config) -> Result<(), ServerError> {
+    let replica = config.replica().ok_or(ServerError::NotAReplica)?;
+    if config.charter.admitted(&config.key.public()) != Some(Timestamp::default()) {
+        return Err(ServerError::NotAFounder);
+    }
+    let owner = Owner { consortium: config.charter.consortium(), replica };
+    DataFolder::found(&config.data_dir, owner)?;
+    tracing::info!(%replica, "founded; from now on start it without --found");
+    Ok(())
+}
+
 /// It is locked across restarts within the process, so that a store being emptied is no one else's.
 pub(crate) struct Disk(DataFolder);
 
@@ -66,6 +77,19 @@ impl Disk {
             self.0.keep_charter_link(link.version(), &link.last_link_to_toml())?;
         }
         Ok(())
+    }
+
+    /// Lets backups be taken in the replica's name, and drops a restored store that was not. That
+    /// would be another member's word, which this replica would then repeat as its own.
+    pub fn vet_restored(&self, key: &SecretKey) -> Result<(), ServerError> {
+        let key = key.backup_key();
+        self.0.keep_backup_key(&key)?;
+        if self.0.holds_foreign_backup(&key)? {
+            self.discard_store(
+                "it was restored from a backup that is not this key's, or has been altered",
+            )?;
+        }
+        Ok(self.0.forget_inventory()?)
     }
 
     /// Opens the store, or an empty one in its place if it is damaged.

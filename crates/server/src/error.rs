@@ -11,6 +11,10 @@ use ledgerline_transport::{FileError, TransportError};
 pub enum ServerError {
     #[error("the key is not that of any replica in the charter")]
     NotAReplica,
+    #[error("this key took its seat by an amendment, and needs no founding: just start it")]
+    NotAFounder,
+    #[error("{0}. The shard may have been founded twice. This replica's data has been kept")]
+    Forked(StoreError),
     #[error("the charter gives {0} another exchange key than the one in its key file")]
     OtherExchangeKey(ReplicaId),
     #[error("this key has been retired: version {0} of the charter gives its seat to another")]

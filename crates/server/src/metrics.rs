@@ -84,7 +84,7 @@ impl Latest {
     }
 
     fn is_ready(&self) -> bool {
-        self.get().is_some_and(|(age, health)| age < SAMPLE_LIFE && health.phase == Phase::Serving)
+        self.get().is_some_and(|(age, health)| age < SAMPLE_LIFE && health.ready)
     }
 
     fn gauges(&self, age: Duration, health: &Health) -> [(&'static str, &'static str, f64); 6] {

@@ -65,6 +65,12 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     let mut network = Network::listen(&config, me, intercept)?;
     let disk = Disk::lock(&config.data_dir, Owner { consortium, replica: me })?;
     disk.keep_charter(&config.charter, kept_links)?;
+    if !disk.has_log() {
+        tracing::warn!(
+            "it has no vote log, and will rejoin as after a loss. A founder needs --found"
+        );
+    }
+    disk.vet_restored(&config.key)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
@@ -145,6 +151,9 @@ impl Server {
                 Ok(Some(ending)) => break ending,
                 Err(ServerError::Store(StoreError::Damaged(damage))) => {
                     break Ending::StoreDamaged(damage);
+                }
+                Err(ServerError::Store(fork @ StoreError::Forked(_))) => {
+                    return Err(ServerError::Forked(fork));
                 }
                 Err(error) => return Err(error),
             }

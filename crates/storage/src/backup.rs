@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use ledgerline_protocol::{Epoch, ReplicaId, Report};
-use ledgerline_replica::{Flaw, Log, SealedCopy, stale_record};
+use ledgerline_replica::{Flaw, SealedCopy};
 
 use crate::{Condition, DataFolder, FolderError, Owner, RocksStore, VoteLog, directory};
 
@@ -41,8 +41,6 @@ pub enum BackupError {
     Missing(PathBuf),
     #[error("{0} is not empty. Restore into a new folder")]
     Occupied(PathBuf),
-    #[error("the backup is of {0}, and {1} is in another shard")]
-    OtherShard(ReplicaId, ReplicaId),
 }
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -76,20 +74,26 @@ impl Backup {
         }
         let frozen = frozen.join("store");
         let taken = freeze_at_seal(&data.store(), &frozen)
-            .and_then(|report| Backup::add(&frozen, series, owner, report.epoch));
+            .and_then(|report| Backup::add(&data, &frozen, series, report.epoch));
         // Until they go, the links keep the space of files that the replica has deleted.
         remove(&frozen)?;
         taken
     }
 
-    fn add(frozen: &Path, series: &Path, owner: Owner, epoch: Epoch) -> Result<(Backup, Transfer)> {
+    fn add(
+        data: &DataFolder,
+        frozen: &Path,
+        series: &Path,
+        epoch: Epoch,
+    ) -> Result<(Backup, Transfer)> {
         let (path, unfinished) = (series.join(format!("{:012}", epoch.0)), series.join(UNFINISHED));
         let mut transfer = Transfer::default();
         if !path.exists() {
             remove(&unfinished)?;
             let earlier = newest_in(series)?.and_then(|path| DataFolder::open(&path).ok());
-            let folder = DataFolder::lock(&unfinished, owner)?;
-            transfer = copy_store(frozen, &folder.store(), earlier.map(|it| it.store()))?;
+            let folder = DataFolder::lock(&unfinished, data.owner()?)?;
+            transfer = copy_store(frozen, &folder.store(), earlier.as_ref().map(|it| it.store()))?;
+            folder.take_inventory(data, frozen, earlier.as_ref())?;
             fs::rename(&unfinished, &path).map_err(at(&path))?;
             directory::sync(series).map_err(at(series))?;
         }
@@ -137,34 +141,26 @@ impl Backup {
         }
     }
 
-    /// Makes a replica's folder that knows itself stale. With an empty log instead, six restored
-    /// replicas would clear each other as on a first start, and seal anew what had been sealed.
-    ///
-    /// The folder is for the backup's owner, or for a `peer` in its shard. Returns which.
-    pub fn restore(&self, data: &Path, peer: Option<ReplicaId>) -> Result<ReplicaId> {
-        let owner = self.0.owner()?;
-        let replica = peer.unwrap_or(owner.replica);
-        if replica.shard != owner.replica.shard {
-            return Err(BackupError::OtherShard(owner.replica, replica));
-        }
+    /// Makes a data folder for the backup's owner, and says who that is. It has no log, so the replica
+    /// will rejoin. It will use the store only if the inventory shows it to be its own.
+    pub fn restore(&self, data: &Path) -> Result<ReplicaId> {
+        let (owner, inventory) = (self.0.owner()?, self.0.inventory());
+        let listed = fs::metadata(&inventory).map_err(at(&inventory))?;
         self.contents()?;
         DirBuilder::new().recursive(true).mode(0o700).create(data).map_err(at(data))?;
-        let folder = DataFolder::lock(data, Owner { replica, ..owner })?;
+        let folder = DataFolder::lock(data, owner)?;
         if folder.holds_data() {
             return Err(BackupError::Occupied(data.to_owned()));
         }
-        let write_log = || {
-            let (mut log, _) = VoteLog::open(folder.log(), |_| {})?;
-            log.append(Epoch(u64::MAX), &stale_record())?;
-            log.sync()
-        };
-        write_log().map_err(at(&folder.log()))?;
+        copy_file(&inventory, &listed, &folder.inventory())
+            .and_then(|_| directory::sync(data))
+            .map_err(at(data))?;
         let unfinished = data.join(UNFINISHED);
         copy_store(&self.0.store(), &unfinished, None)?;
         fs::rename(&unfinished, folder.store())
             .and_then(|()| directory::sync(data))
             .map_err(at(data))?;
-        Ok(replica)
+        Ok(owner.replica)
     }
 }
 

@@ -5,6 +5,7 @@
 //! - `log`, `store`: the vote log, which a backup lacks, and the store.
 //! - `charter.toml`: the chain of charters, once it has been amended.
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
+//! - `backup-key`, `inventory`: see `inventory.rs`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
@@ -12,9 +13,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{ConsortiumId, ReplicaId};
-use ledgerline_replica::DISK_FORMAT;
+use ledgerline_replica::{DISK_FORMAT, Log, founding_record};
 
-use crate::directory;
+use crate::{VoteLog, directory};
 
 const FORMAT_PREFIX: &str = "format-";
 const OWNER_PREFIX: &str = "owner-";
@@ -44,6 +45,10 @@ pub enum FolderError {
          `{OWNER_PREFIX}...`. Nothing in it has been changed"
     )]
     Unowned(PathBuf),
+    #[error(
+        "{0} is in use already, and a replica is founded only once. Nothing in it has been changed"
+    )]
+    Founded(PathBuf),
     #[error("cannot use the folder {0}: {1}")]
     Unusable(PathBuf, io::Error),
 }
@@ -97,6 +102,21 @@ impl DataFolder {
         }
         directory::sync(path).map_err(unusable)?;
         Ok(DataFolder { path: path.to_owned(), owners: vec![owner], _lock: Some(lock) })
+    }
+
+    /// Makes the folder of a founder that has never run. Any other empty folder counts as a lost disk.
+    pub fn found(path: &Path, owner: Owner) -> Result<(), FolderError> {
+        let folder = DataFolder::lock(path, owner)?;
+        if folder.holds_data() {
+            return Err(FolderError::Founded(folder.path));
+        }
+        let write_log = || {
+            let ((mut log, _), (epoch, record)) =
+                (VoteLog::open(folder.log(), |_| {})?, founding_record());
+            log.append(epoch, &record)?;
+            log.sync()
+        };
+        write_log().map_err(|error| FolderError::Unusable(folder.log(), error))
     }
 
     /// Fails unless the folder is `owner`'s, or is no one's and holds no data. It changes nothing.

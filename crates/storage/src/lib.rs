@@ -5,6 +5,7 @@
 mod backup;
 mod data_folder;
 mod directory;
+mod inventory;
 mod log;
 #[cfg(feature = "store")]
 mod store;

@@ -249,7 +249,7 @@ fn stale_welcomes_a_peer_with_its_first_position() {
         nonce: 1,
         clock: NOW,
         position: Some(latest),
-        stale: false,
+        memory: Memory::Whole,
         charter: 1,
         seal: None,
     };

@@ -218,13 +218,34 @@ impl<'a> Monitor<'a> {
         replicas: impl IntoIterator<Item = ReplicaId>,
         epoch: Epoch,
     ) -> Result<()> {
+        let is_there = |health: &Health| health.phase == Phase::Serving && health.applied >= epoch;
+        self.wait_until(replicas, &format!("service, and for seal {epoch}"), is_there).await
+    }
+
+    /// Waits until each of `replicas` counts again, so that the next fault is its shard's only one.
+    pub async fn wait_until_ready(&self, replicas: &[ReplicaId]) -> Result<()> {
+        self.wait_until(replicas.iter().copied(), "readiness", |health| health.ready).await
+    }
+
+    /// A replica cannot know that its store is damaged until it reads the damage, if it ever does.
+    pub async fn wait_for_refill(&self, replica: ReplicaId) {
+        let has_begun = |health: &Health| {
+            health.events.iter().any(|(name, count)| name == "full_copy" && *count > 0)
+        };
+        _ = timeout(PATIENCE / 3, self.wait_until([replica], "a refill", has_begun)).await;
+    }
+
+    async fn wait_until(
+        &self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+        what: &str,
+        is_there: impl Fn(&Health) -> bool,
+    ) -> Result<()> {
         let (start, mut awaited) = (Instant::now(), Vec::from_iter(replicas));
         loop {
             let healths = join_all(awaited.iter().map(|replica| self.health(*replica))).await;
-            let is_there =
-                |health: &Health| health.phase == Phase::Serving && health.applied >= epoch;
             let mut behind: Vec<_> = awaited.into_iter().zip(healths).collect();
-            behind.retain(|(_, health)| !health.as_ref().is_some_and(is_there));
+            behind.retain(|(_, health)| !health.as_ref().is_some_and(&is_there));
             awaited = behind.iter().map(|(replica, _)| *replica).collect();
             if awaited.is_empty() {
                 return Ok(());
@@ -234,7 +255,7 @@ impl<'a> Monitor<'a> {
             }
             if start.elapsed() > PATIENCE {
                 let behind: Vec<String> = behind.iter().map(describe).collect();
-                bail!("gave up waiting for service, and for seal {epoch}: {}", behind.join(", "));
+                bail!("gave up waiting for {what}: {}", behind.join(", "));
             }
             sleep(ASK_EVERY).await;
         }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::quorum::REPLICAS;
 use ledgerline_protocol::{Charter, MemberId, ReplicaId, SecretKey};
+use ledgerline_storage::{DataFolder, Owner};
 use ledgerline_transport::{read_charter, read_key};
 use rustix::process::Signal;
 
@@ -32,7 +33,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Makes keys and a charter in `dir`. It starts nothing.
+    /// Makes keys, a charter and the founders' data folders in `dir`. It starts nothing.
     pub fn create(dir: impl AsRef<Path>, plan: &Plan) -> Result<Cluster> {
         if plan.regions == 0 {
             return Err(ClusterError::TooSmall);
@@ -72,6 +73,10 @@ impl Cluster {
         }
         for (replica, key) in charter.replicas().zip(&replicas) {
             folder.write_key(replica, key)?;
+            DataFolder::found(
+                &folder.data(replica),
+                Owner { consortium: charter.consortium(), replica },
+            )?;
         }
         for liar in liars {
             folder::write(&folder.liar(liar.replica), &liar.kind)?;

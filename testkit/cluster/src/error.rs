@@ -6,6 +6,8 @@ use ledgerline_transport::{FileError, TransportError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ClusterError {
+    #[error(transparent)]
+    Folder(#[from] ledgerline_storage::FolderError),
     #[error("a cluster needs at least 1 shard, 1 region and 6 members")]
     TooSmall,
     #[error("a shard has 6 replicas, and shard {0} is given {1}")]

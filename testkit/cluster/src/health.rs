@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Address, Health, MemberId, Message, Phase, ReplicaId, Reply, Request};
+use ledgerline_protocol::{Address, Health, MemberId, Message, ReplicaId, Reply, Request};
 use ledgerline_transport::{Endpoint, Event};
 
 use crate::Cluster;
@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const ASK_EVERY: Duration = Duration::from_millis(50);
 
 impl Cluster {
-    /// Waits until every honest replica is serving, except those killed or paused on purpose.
+    /// Waits until every honest replica is ready, except those killed or paused on purpose.
     pub fn wait_ready(&self) -> Result<()> {
         let is_awake = |replica: &ReplicaId| {
             self.folder.process(*replica).is_some_and(|process| !process.is_paused())
@@ -26,7 +26,7 @@ impl Cluster {
         if replicas.is_empty() {
             return Err(ClusterError::Stopped(self.dir().to_owned()));
         }
-        self.wait_for(&replicas, |health| health.phase == Phase::Serving).map(drop)
+        self.wait_for(&replicas, |health| health.ready).map(drop)
     }
 
     pub fn health(&self, replica: ReplicaId) -> Result<Health> {

@@ -6,7 +6,7 @@ use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::{
     Answer, Appeal, AuditAnswer, AuditQuery, Beacon, Change, Check, Contents, Digest, Entry, Epoch,
     Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification,
-    KeyRange, LastViews, Listed, Message, Page, PageQuery, Part, Past, Peer, Phase, Place,
+    KeyRange, LastViews, Listed, Memory, Message, Page, PageQuery, Part, Past, Peer, Phase, Place,
     Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed,
     Statement, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Welcome,
 };
@@ -120,6 +120,7 @@ fn replies() -> Named<Reply> {
     let macs = mac_keys(replica(0, 1)).tallies(TS, Digest([6; 32]), Digest([7; 32]));
     let health = Health {
         phase: Phase::Serving,
+        ready: true,
         clock: TS,
         charter: 1,
         closed: Epoch(2),
@@ -218,7 +219,7 @@ fn on_restarts() -> Named<Peer> {
         nonce: 7,
         clock: TS,
         position: Some(position.clone()),
-        stale: false,
+        memory: Memory::Whole,
         charter: 1,
         seal: None,
     };

@@ -8,7 +8,7 @@ use ledgerline_adversary::Liar;
 use ledgerline_protocol::{
     Address, Charter, MacKeys, Message, Party, ReplicaId, Signer, Timestamp, Verifier,
 };
-use ledgerline_replica::{Effects, Event, Recovery, Replica, StoreError};
+use ledgerline_replica::{Effects, Event, Log, Recovery, Replica, StoreError, founding_record};
 
 use crate::dice::Dice;
 use crate::disk::{MemoryLog, MemoryStore};
@@ -98,6 +98,12 @@ impl Node {
             job: hardware.job,
             past_events: BTreeMap::new(),
         }
+    }
+
+    /// What its operator does once, before its first start.
+    pub fn found(&mut self) {
+        let (epoch, record) = founding_record();
+        self.log.append(epoch, &record).and_then(|()| self.log.sync()).expect("the power is on");
     }
 
     /// Takes the key that the newest of the chain gives its seat. It must be down.

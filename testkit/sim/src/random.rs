@@ -230,7 +230,8 @@ impl Run {
         let mut reformed = Vec::new();
         for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
             // A stale disk beside a traitor is two faults, so progress waits for the traitor.
-            if self.disks[usize::from(replica.shard.0)].is_some() || self.lacks_a_voucher(replica) {
+            if self.disks[usize::from(replica.shard.0)].is_some() {
+                self.start_without(replica);
                 self.world.reform(replica);
                 self.world.start(replica);
                 self.world.resume(replica);
@@ -253,6 +254,17 @@ impl Run {
             }
         }
         self.world.auditor.replay();
+    }
+
+    /// Starting and rejoining need no word of the traitor's, unless a third seat is changing hands.
+    fn start_without(&mut self, traitor: ReplicaId) {
+        if self.replacing.iter().any(|seat| seat.shard == traitor.shard && *seat != traitor) {
+            return;
+        }
+        let is_out = |phase| matches!(phase, Some(Phase::Starting | Phase::Rejoining));
+        let are_in = |world: &World| !traitor.peers().any(|peer| is_out(world.phase(peer)));
+        let have_started = self.world.run_within(ms(30_000), are_in);
+        assert!(have_started, "five do not start:{}", self.world.survey());
     }
 
     fn finish_operations(&mut self) {

@@ -126,10 +126,10 @@ fn peer(peer: &Peer) -> String {
             beacon.settled
         ),
         Peer::Welcome(welcome) => format!(
-            "welcome at {}: {:?}, stale {}, seal {:?}",
+            "welcome at {}: {:?}, memory {:?}, seal {:?}",
             time(welcome.clock),
             welcome.position.as_ref().map(|signed| statement(&signed.statement)),
-            welcome.stale,
+            welcome.memory,
             welcome.seal.as_ref().map(|seal| seal.report.epoch.0)
         ),
         Peer::Seal(seal) => format!("seal: {}", statement(&Statement::Report(seal.report))),

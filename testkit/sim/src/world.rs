@@ -79,12 +79,15 @@ impl World {
 
     pub(crate) fn unpowered(setup: &Setup) -> World {
         let charter = Arc::new(setup.charter());
+        let mut nodes =
+            Vec::from_iter(charter.replicas().map(|id| Node::new(id, &charter, &setup.hardware)));
+        nodes.iter_mut().for_each(Node::found);
         World {
             hardware: setup.hardware,
             now: FOUNDED,
             dice: Dice::new(setup.seed).fork(),
             network: Network::default(),
-            nodes: charter.replicas().map(|id| Node::new(id, &charter, &setup.hardware)).collect(),
+            nodes,
             clients: Vec::new(),
             inboxes: BTreeMap::new(),
             finished: Vec::new(),
@@ -215,6 +218,9 @@ impl World {
     /// What the server does about a damaged store.
     fn replace_store(&mut self, index: usize, error: &StoreError) {
         let id = self.nodes[index].id;
+        if matches!(error, StoreError::Forked(_)) && self.auditor.is_faulty(id) {
+            return self.nodes[index].crash(|unsynced| unsynced);
+        }
         assert!(matches!(error, StoreError::Damaged(_)), "{id}: {error}");
         self.note(|| format!("{id} empties its store: {error}"));
         let node = &mut self.nodes[index];

@@ -236,7 +236,7 @@ fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
 }
 
 #[test]
-fn a_retired_replica_answers_no_read_and_vouches_for_no_disk() {
+fn a_retired_replica_answers_no_read_and_witnesses_no_position() {
     let mut world = World::new(Setup::default());
     let [liar, replaced, peer, ..] = cast(0);
     let begins = replace_beside_liars(&mut world);
@@ -252,7 +252,7 @@ fn a_retired_replica_answers_no_read_and_vouches_for_no_disk() {
     });
     world.restart(peer);
     world.run_for(ms(2_000));
-    assert_eq!((world.phase(peer), world.held(witnessing).len()), (Some(Phase::Starting), 0));
+    assert_eq!((world.phase(peer), world.held(witnessing).len()), (Some(Phase::Serving), 0));
     world.start(liar);
     world.settle();
 }
@@ -278,14 +278,48 @@ fn phase_on_a_retired_keys_word(
     world.phase(peer).expect("it is running")
 }
 
+/// Its successor may have been a witness by then. A peer that cannot follow the chain must not take
+/// the old key's word either, once it has heard that there is more of it.
 #[test]
 fn a_retired_key_that_thinks_itself_seated_clears_no_disk() {
-    let word = |peer: &Peer| matches!(peer, Peer::Welcome(_));
-    assert_eq!(phase_on_a_retired_keys_word(word, World::restart), Phase::Starting);
+    for peer_is_informed in [true, false] {
+        let mut world = World::new(Setup::default());
+        let [liar, replaced, peer, ..] = cast(0);
+        world.drop_if(move |packet| {
+            let is_ignorant = packet.is_to(replaced) || (packet.is_to(peer) && !peer_is_informed);
+            is_ignorant && packet.reply().is_some()
+        });
+        if !peer_is_informed {
+            world.crash(peer);
+        }
+        let begins = replace_beside_liars(&mut world);
+        world.start(liar);
+        let seals = stop_seals(&mut world);
+        run_to(&mut world, begins + ms(100));
+        assert_eq!(world.health(replaced).charter, 1);
+
+        let mut lose_answers = |of: fn(bool, bool) -> bool| {
+            world.drop_if(move |packet| {
+                packet.is_to(peer)
+                    && matches!(packet.peer(), Some(Peer::Welcome(_)))
+                    && of(packet.is_from(liar), packet.is_from(replaced))
+            })
+        };
+        lose_answers(|is_liars, _| is_liars);
+        let others = lose_answers(|_, is_old_keys| !is_old_keys);
+        world.restart(peer);
+        world.run_for(ms(500));
+        world.drop_if(move |packet| packet.is_from(replaced) && packet.is_to(peer));
+        world.lift(seals);
+        world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
+        world.lift(others);
+        world.run_for(ms(8_000));
+        assert_eq!(world.phase(peer), Some(Phase::Starting));
+    }
 }
 
 #[test]
-fn nor_does_it_renew_a_lease() {
+fn a_retired_key_that_thinks_itself_seated_renews_no_lease() {
     let word = |peer: &Peer| matches!(peer, Peer::Witnessed(_));
     let lose_a_witness = |world: &mut World, _| world.crash(cast(0)[5]);
     assert_eq!(phase_on_a_retired_keys_word(word, lose_a_witness), Phase::Isolated);

@@ -133,6 +133,7 @@ fn trouble(status: &ReplicaStatus) -> Option<String> {
         Some(Phase::Rejoining) => "is rejoining",
         Some(Phase::CatchingUp) => "is catching up",
         Some(Phase::Isolated) => "is isolated",
+        Some(Phase::Serving) if !status.is_serving() => "votes, but is not ready",
         Some(Phase::Serving) => return None,
     };
     Some(format!("{} {state}", status.replica))

@@ -34,7 +34,7 @@ mod tests {
         let mut hard = HardState::default();
         (hard.position, hard.fence, hard.stale) = (position, TS, true);
         (hard.closed, hard.sealed) = (Epoch(2), Epoch(1));
-        hard.marked_through = TS;
+        (hard.marked_through, hard.seats_from) = (TS, TS);
         let peer = replica(0, 1);
         hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
         hard.reported = Epoch(1);

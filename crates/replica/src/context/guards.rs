@@ -4,11 +4,19 @@ use ledgerline_protocol::{Header, Phase};
 
 use super::Context;
 use crate::io::Store;
-use crate::safety::sign_gate::Stage;
+use crate::safety::sign_gate::{Stage, TOLERATED_LAG_EPOCHS};
 
 impl<S: Store + ?Sized> Context<S> {
     pub fn phase(&self) -> Phase {
         self.gate.phase(self.now, self.ledger.applied())
+    }
+
+    /// See [`Health::ready`](ledgerline_protocol::Health::ready).
+    pub fn is_ready(&self) -> bool {
+        let applied = self.ledger.applied();
+        self.phase() == Phase::Serving
+            && self.sealed() <= applied + TOLERATED_LAG_EPOCHS
+            && !self.gate.is_fenced(self.charter.end_of(applied))
     }
 
     pub fn is_starting(&self) -> bool {

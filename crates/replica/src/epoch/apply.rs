@@ -57,6 +57,20 @@ fn spread(cx: &Context) -> Duration {
     cx.charter.timing().epoch().mul_f64(if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER })
 }
 
+/// Whether a verified seal may go into our store. If it is the next, and is not chained to our last,
+/// then 4 replicas have forgotten a history, and nothing that they say is a reason to change ours.
+pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
+    let is_broken = |ours: &&Seal| {
+        seal.report.epoch == ours.report.epoch + 1 && seal.report.previous != ours.report.digest()
+    };
+    let Some(ours) = cx.ledger.metadata().seal.as_ref().filter(is_broken) else { return true };
+    match ours.clone().verify(&mut cx.verifier) {
+        Ok(_) => cx.ledger.note_fork(),
+        Err(_) => cx.ledger.condemn("its last seal is not a true one"),
+    }
+    false
+}
+
 /// Also says whether it is full of rows, which take far longer to apply than the bytes of documents.
 fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> (Vec<Stamp>, bool) {
     let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
@@ -184,7 +198,7 @@ impl Epochs {
         let store = cx.ledger.metadata();
         let copy_is_ahead =
             store.copying.is_some() || store.frontier > epoch || store.base >= epoch;
-        if copy_is_ahead || !self.seals.contains_key(&epoch) {
+        if copy_is_ahead || !self.seals.get(&epoch).is_some_and(|seal| check_chain(cx, seal)) {
             return;
         }
         let ids = txns.committed_ids(cx);

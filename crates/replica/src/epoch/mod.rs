@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::{Epoch, Seal, Timestamp};
 
 use crate::context::Context;
+pub(crate) use apply::check_chain;
 pub(crate) use archive::{on_find_header, send_header};
 pub(crate) use seal::{SEALS_AHEAD, on_list};
 

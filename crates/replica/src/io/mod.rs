@@ -16,5 +16,5 @@ pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};
 pub use rows::{RowChange, Rows};
 pub(crate) use timers::{Timer, Timers};
-pub use wal_record::stale_record;
+pub use wal_record::founding_record;
 pub(crate) use wal_record::{Name, WalRecord};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use ledgerline_protocol::{Header, Part, Seal, Stamp, encode};
+use ledgerline_protocol::{Epoch, Header, Part, Seal, Stamp, encode};
 
 use crate::safety::sign_gate::HardState;
 use crate::safety::txn_state::Fact;
@@ -20,9 +20,10 @@ pub(crate) enum WalRecord {
     HardState(Box<HardState>),
 }
 
-/// A log that holds only this record is stale whatever its peers say, and vouches for none of them.
-pub fn stale_record() -> Vec<u8> {
-    encode(&WalRecord::HardState(Box::new(HardState { stale: true, ..HardState::default() })))
+/// What a founder's log begins with, and the epoch through which that is needed. It says that the
+/// replica has never signed anything. An empty log says no such thing, and counts as a lost one.
+pub fn founding_record() -> (Epoch, Vec<u8>) {
+    (Epoch(1), encode(&WalRecord::HardState(Box::default())))
 }
 
 /// Which transaction a record is about.

@@ -16,7 +16,7 @@ use super::{Lifecycle, witness};
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::{BySeat, Event};
-use crate::policy::{PASSING_WORK_BYTES, weight};
+use crate::policy::{PASSING_WORK_BYTES, weight, whole_room_bytes};
 use crate::safety::finality::Decided;
 use crate::safety::sign_gate::Stage;
 use crate::state::page_format::{PAGE_BYTES, PAGE_ROWS};
@@ -24,8 +24,11 @@ use crate::txn::{Transaction, Transactions};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
-/// A peer is asked for no more while this much of what it alone listed is still unsettled.
+/// A peer is asked for no more while this much of what it alone listed is still unsettled. That may
+/// wait for another shard, so the cap rises by as much again for each while that it keeps us waiting,
+/// until it is past all that an honest peer has room for.
 const UNSETTLED_BYTES: usize = 48 << 20;
+const RAISE_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Rejoin {
@@ -43,11 +46,27 @@ struct Source {
     seated_at: Timestamp,
     /// A peer hands over the others' positions, and has to tell us its own itself.
     position: Option<Position>,
-    /// What it was the first to list, and the weight of each.
-    unsettled: Vec<(Stamp, usize)>,
+    /// What it alone has listed, and the weight of each.
+    unsettled: BTreeMap<Stamp, usize>,
+    /// What has been added to its cap, and since when it has been at that cap.
+    raised_bytes: usize,
+    full_since: Option<Timestamp>,
 }
 
 impl Source {
+    fn is_full(&self) -> bool {
+        self.unsettled.values().sum::<usize>() >= UNSETTLED_BYTES + self.raised_bytes
+    }
+
+    fn review_cap(&mut self, cx: &Context, txns: &Transactions) {
+        self.unsettled.retain(|stamp, _| txns.unsettled().contains(stamp));
+        self.full_since = self.is_full().then(|| self.full_since.unwrap_or(cx.now));
+        if self.full_since.take_if(|since| cx.now >= *since + RAISE_AFTER).is_some() {
+            let room = whole_room_bytes(cx.charter.terms().members.len());
+            self.raised_bytes = room.min(self.raised_bytes + UNSETTLED_BYTES);
+        }
+    }
+
     /// We may have witnessed its key before our loss, and a predecessor cannot speak for that.
     fn is_complete(&self) -> bool {
         self.listed_all && self.position.is_some_and(|it| it.started >= self.seated_at)
@@ -142,8 +161,8 @@ impl Lifecycle {
                 continue;
             }
             source.ask_at = cx.now + ASK_EVERY;
-            source.unsettled.retain(|(stamp, _)| txns.unsettled().contains(stamp));
-            if source.unsettled.iter().map(|(_, bytes)| bytes).sum::<usize>() < UNSETTLED_BYTES {
+            source.review_cap(cx, txns);
+            if !source.is_full() {
                 cx.effects.tell(peer, Peer::WantHandOver { fence, after: source.after });
             }
         }
@@ -161,11 +180,10 @@ impl Lifecycle {
         let HandOver { fence, after, charter, seal, listed, more, positions } = hand_over;
         let Some(rejoin) = &self.rejoin else { return };
         let source = &rejoin.sources[peer.seat];
-        let unsettled_bytes: usize = source.unsettled.iter().map(|(_, bytes)| bytes).sum();
         let expected = (fence, after) == (cx.gate.hard_state().fence, source.after)
             && charter <= cx.charter.version()
             && !source.listed_all
-            && unsettled_bytes < UNSETTLED_BYTES;
+            && !source.is_full();
         if !expected || !seal.is_none_or(|seal| epochs.offer_seal(cx, txns, seal)) {
             return;
         }
@@ -210,6 +228,10 @@ impl Lifecycle {
             return;
         };
         rejoin.sources[peer].unsettled.extend(is_new.then_some((stamp, bytes)));
+        // What two peers list is held by an honest one, whose own limits bound it.
+        for other in Seat::all().filter(|other| *other != peer) {
+            rejoin.sources[other].unsettled.remove(&stamp);
+        }
         if committed {
             let outcomes = rejoin.said_committed.entry(stamp).or_default();
             outcomes.insert(peer, Decision::Commit);

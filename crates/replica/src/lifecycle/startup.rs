@@ -1,18 +1,25 @@
 //! Finding out, on every start, whether the disk is current.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{CONSULTED, VOUCH};
-use ledgerline_protocol::{Epoch, Peer, Position, ReplicaId, Seal, Tag, Tally, Timestamp, Welcome};
+use ledgerline_protocol::{
+    Charter, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Tag, Tally, Timestamp, Welcome,
+};
 
 use super::Lifecycle;
 use super::witness::{self, position_in};
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
+use crate::safety::clearing::Past;
 use crate::txn::Transactions;
 
 const HELLO_EVERY: Duration = Duration::from_millis(100);
+
+/// How long the last peer is waited for, when it could take the place of one that has lost its disk.
+const PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Startup {
     /// Shows that an answer was given after this start.
@@ -21,22 +28,48 @@ pub(super) struct Startup {
     answers: Tally<Answer>,
     /// The newest position of ours that a peer has shown.
     proven: Position,
-    /// A seal that a peer has shown, if the seats depend on it.
-    pub sealed: Epoch,
+    /// The newest seal that a peer has shown, if the seats depend on it.
+    pub seal: Option<Seal>,
+    /// The seats of the last tick, and so whose keys have sent what arrives in this one.
+    senders: Option<Arc<Charter>>,
+    /// When enough peers had first answered.
+    heard_at: Option<Timestamp>,
     log_is_damaged: bool,
 }
 
 struct Answer {
+    key: PublicKey,
     clock: Timestamp,
-    stale: bool,
+    memory: Memory,
     charter: u32,
+    /// Whether we had all of its chain, and so could tell what its seal means for the seats.
+    is_understood: bool,
     seal: Option<Seal>,
 }
 
 impl Startup {
     pub fn new(nonce: Tag) -> Startup {
-        let (next_hello, answers, proven, sealed, log_is_damaged) = Default::default();
-        Startup { nonce, next_hello, answers, proven, sealed, log_is_damaged }
+        let (next_hello, answers, proven, seal, senders, heard_at, log_is_damaged) =
+            Default::default();
+        Startup { nonce, next_hello, answers, proven, seal, senders, heard_at, log_is_damaged }
+    }
+
+    /// The memories of the peers that are still the only ones to speak for their seats.
+    fn memories(&self, cx: &Context, vouchers: &Charter) -> Tally<Memory> {
+        let counts = |peer, answer: &Answer| {
+            let is_plausible = match answer.memory {
+                Memory::Since(seated_at) => cx.charter.admitted(&answer.key) == Some(seated_at),
+                Memory::Whole | Memory::Lost => true,
+            };
+            let is_voucher = answer.key == vouchers.replica(cx.me.shard.replica(peer)).key;
+            is_plausible && is_voucher && answer.is_understood
+        };
+        let answers = self.answers.iter().filter(|(peer, answer)| counts(*peer, answer));
+        answers.map(|(peer, answer)| (peer, answer.memory)).collect()
+    }
+
+    fn has_waited(&mut self, now: Timestamp) -> bool {
+        self.answers.len() >= CONSULTED && now >= *self.heard_at.get_or_insert(now) + PATIENCE
     }
 }
 
@@ -50,11 +83,19 @@ impl Lifecycle {
             nonce,
             clock: cx.now,
             position: cx.gate.hard_state().witnessed.get(peer.seat).cloned(),
-            stale: self.is_stale(cx) || cx.is_retired(),
+            memory: self.memory(cx),
             charter: cx.charter.version(),
             seal: epochs.newest_seal(cx).cloned(),
         };
         cx.effects.tell(peer, Peer::Welcome(welcome));
+    }
+
+    fn memory(&self, cx: &Context) -> Memory {
+        match (self.is_stale(cx), self.may_have_forgotten(cx)) {
+            (false, _) => Memory::Whole,
+            (true, true) => Memory::Lost,
+            (true, false) => Memory::Since(cx.gate.tenure.seated_at()),
+        }
     }
 
     /// Whether we need a hand-over before we may serve.
@@ -80,26 +121,37 @@ impl Lifecycle {
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, peer: ReplicaId, welcome: Welcome) {
-        let Welcome { nonce, clock, position, stale, charter, seal } = welcome;
+        let Welcome { nonce, clock, position, memory, charter, seal } = welcome;
         seal.iter().for_each(|seal| self.see_seal_while_starting(cx, seal));
         let Some(startup) = &mut self.startup else { return };
-        if nonce != startup.nonce {
+        let Some(senders) = startup.senders.as_ref().filter(|_| nonce == startup.nonce) else {
             return;
-        }
+        };
+        let (key, is_understood) = (senders.replica(peer).key, charter <= cx.charter.version());
         if let Some(Ok(signed)) = position.map(|signed| cx.verifier.verify(cx.me, signed)) {
             let ours = position_in(&signed).filter(|it| it.started >= cx.gate.tenure.seated_at());
             startup.proven = startup.proven.max(ours.unwrap_or_default());
         }
-        startup.answers.insert(peer.seat, Answer { clock, stale, charter, seal });
+        startup
+            .answers
+            .insert(peer.seat, Answer { key, clock, memory, charter, is_understood, seal });
         cx.hear_clock(peer, clock);
     }
 
     pub fn start_up(&mut self, cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs) {
         let (stale, forgot) = (self.is_stale(cx), self.may_have_forgotten(cx));
+        let (seats, vouchers) = (self.seats(cx).clone(), self.vouchers(cx));
+        let past =
+            Past { seats_from: cx.gate.hard_state().seats_from, unsealed: self.unsealed(cx) };
         let Some(startup) = &mut self.startup else { return };
-        // A stale peer's clock is as good as any, but it cannot clear our disk.
-        let counts = |answer: &Answer| forgot || !answer.stale;
-        if startup.answers.count(counts) < CONSULTED {
+        startup.senders = Some(seats);
+        let memories = startup.memories(cx, vouchers);
+        // One that knows of its loss needs only clocks, and any peer's is as good as another's.
+        let has_enough = match forgot {
+            true => startup.answers.len() >= CONSULTED,
+            false => past.is_cleared_by(&memories, startup.has_waited(cx.now)),
+        };
+        if !has_enough {
             if cx.now >= startup.next_hello {
                 startup.next_hello = cx.now + HELLO_EVERY;
                 // Even one that has answered may since have seen a seal that changes the seats.
@@ -110,7 +162,7 @@ impl Lifecycle {
             return cx.wake_by(startup.next_hello);
         }
 
-        let Startup { answers, proven, .. } = *self.startup.take().expect("we are starting");
+        let Startup { answers, proven, seal, .. } = *self.startup.take().expect("we are starting");
         if stale {
             // Of the two latest clocks one is honest. All that we signed before was about a time no
             // later than our own clock then, which was within the skew of the median, and so of it.
@@ -123,11 +175,12 @@ impl Lifecycle {
             let fence = fence.max(cx.gate.tenure.seated_at());
             self.become_stale(cx, txns, epochs, fence);
         } else {
+            past.unvouched_through(&memories).into_iter().for_each(|it| cx.gate.fence_off(it));
             cx.gate.resume();
             txns.resume(cx);
         }
         self.begin_positions(cx, txns, proven, &answers);
-        for seal in answers.words().filter_map(|answer| answer.seal.clone()) {
+        for seal in answers.words().filter_map(|answer| answer.seal.clone()).chain(seal) {
             epochs.offer_seal(cx, txns, seal);
         }
         witness::forget_retired_positions(cx);

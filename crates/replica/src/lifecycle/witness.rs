@@ -4,6 +4,7 @@ use ledgerline_protocol::{Peer, Position, ReplicaId, Seat, Signed, Statement};
 
 use super::Lifecycle;
 use crate::context::Context;
+use crate::safety::sign_gate::Stage;
 
 pub(super) fn position_in(signed: &Signed) -> Option<Position> {
     match signed.statement {
@@ -12,7 +13,12 @@ pub(super) fn position_in(signed: &Signed) -> Option<Position> {
     }
 }
 
+/// A replica that has yet to rejoin may only be on the wrong folder. A position from there would make
+/// its real disk look stale.
 pub(crate) fn publish_position(cx: &mut Context) {
+    if cx.gate.stage() == Stage::Rejoining {
+        return;
+    }
     let position = cx.gate.next_position(cx.now);
     cx.effects.tell_signed(cx.me.peers(), Statement::Position(position), Peer::Position);
 }
@@ -53,7 +59,8 @@ impl Lifecycle {
         witness(cx, signed);
         // Holding a later position proves an old disk old just as well.
         if witnessed(cx, peer.seat) >= Some(position) {
-            if !cx.is_retired() {
+            // `safety/clearing.rs` counts on there being no other witnesses.
+            if !cx.is_retired() && cx.gate.stage() == Stage::Running {
                 cx.effects.tell_after_sync(peer, Peer::Witnessed(position));
             }
             if let Some(rejoin) = &mut self.rejoin {

@@ -107,6 +107,7 @@ impl<S: Store> Replica<S> {
 
         // What may be voted on: which epochs are open, what the store holds, which charter governs.
         let Replica { cx, txns, epochs, syncer, lifecycle, .. } = self;
+        lifecycle.follow_seats(cx);
         epochs.close_due(cx, txns);
         if epochs.apply_for(cx, txns, messages) {
             syncer.cancel_catch_up(cx);
@@ -193,6 +194,7 @@ impl<S: Store> Replica<S> {
         let event = |event: &Event| (event.name().to_owned(), cx.events.count(*event));
         Health {
             phase: cx.phase(),
+            ready: cx.is_ready(),
             clock: cx.now,
             charter: cx.charter.version(),
             closed: cx.closed(),

@@ -82,6 +82,11 @@ pub(super) const ITEM_BYTES: usize = 400;
 pub(super) const OWN_ROOM_BYTES: usize = 4 << 20;
 pub(super) const SHARED_ROOM_BYTES: usize = 480 << 20;
 
+/// The most that so many members can make a replica hold, of what has not committed.
+pub(crate) fn whole_room_bytes(members: usize) -> usize {
+    SHARED_ROOM_BYTES + members * OWN_ROOM_BYTES
+}
+
 /// A part that may never be needed is kept only if it is this small. Others are fetched again.
 pub(crate) const SPARE_PART_BYTES: usize = 16 << 10;
 

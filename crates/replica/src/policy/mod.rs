@@ -42,7 +42,7 @@ use limits::{
 };
 pub(crate) use limits::{
     CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES,
-    STEP_WORK_BYTES, TRANSACTION_BYTES,
+    STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;

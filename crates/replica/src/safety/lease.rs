@@ -2,7 +2,8 @@
 //! last second.**
 //!
 //! A starting replica hears from 4 of its 5 peers, and so from an honest one among those 3. If its disk
-//! has lost more than that second, that peer's witnessed position proves it.
+//! has lost more than that second, that peer's witnessed position proves it. `clearing.rs` has the
+//! rule, and what becomes of it beside a lost disk or a change of keys.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +34,12 @@ impl Lease {
     pub(super) fn note_sent(&mut self, position: Position, now: Timestamp) {
         self.sent.truncate(BEATS_PER_LEASE as usize);
         self.sent.push_front((position, now));
+    }
+
+    pub(super) fn forget(&mut self, peer: Seat) {
+        self.witnessed.remove(peer);
+        let taken = self.witnessed.reached_by(WITNESSES);
+        self.expires = taken.map_or(Timestamp::default(), |taken| taken + LEASE);
     }
 
     /// Says when the position was taken, if it has just renewed the lease.

@@ -12,9 +12,10 @@
 //! | the log shard cannot decide both ways | [`view_change`] |
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
-//! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`] |
+//! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`], [`clearing`] |
 //! | nothing commits under the wrong charter | [`tenure`] |
 
+pub(crate) mod clearing;
 pub(crate) mod finality;
 pub(crate) mod lease;
 pub(crate) mod read_rules;

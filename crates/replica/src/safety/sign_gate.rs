@@ -42,8 +42,10 @@ pub(crate) struct HardState {
     pub fence: Timestamp,
     /// It has cleared no reader at a later time. After a restart this stands in for its marks.
     pub marked_through: Timestamp,
-    /// It has found its disk stale, and has not rejoined yet.
+    /// It has found its disk stale or empty, and has not rejoined yet.
     pub stale: bool,
+    /// Its lease rests on no key whose seat ended at this time, or before.
+    pub seats_from: Timestamp,
     /// Each peer's newest position.
     pub witnessed: Tally<Signed>,
     /// The latest fence for which it has given each peer a hand-over.
@@ -89,7 +91,8 @@ impl Gate {
             lease: Lease::default(),
             tenure: Tenure::new(charter, key),
             stage: Stage::Starting,
-            hard: HardState::default(),
+            // Only a log can say otherwise, so an empty one is a lost one.
+            hard: HardState { stale: true, ..HardState::default() },
             is_unlogged: false,
             resume_at: Epoch(0),
             is_catching_up: false,
@@ -171,6 +174,17 @@ impl Gate {
         self.stage = Stage::Rejoining;
         let hard = self.change();
         (hard.stale, hard.fence) = (true, hard.fence.max(fence));
+    }
+
+    /// Our disk is current for later times. What we said up to `fence` is sealed, whatever it was.
+    pub fn fence_off(&mut self, fence: Timestamp) {
+        self.change().fence = fence.max(self.hard.fence);
+    }
+
+    /// These seats have passed to other keys by the time `from`.
+    pub fn change_seats(&mut self, from: Timestamp, seats: impl Iterator<Item = Seat>) {
+        seats.for_each(|seat| self.lease.forget(seat));
+        self.change().seats_from = from;
     }
 
     /// We have taken over all that we may have voted for behind the fence.
@@ -260,6 +274,7 @@ mod tests {
     /// One whose position has just been witnessed, at `TS`.
     fn witnessed() -> Gate {
         let mut gate = Gate::new(charter(), &charter().replica(replica(0, 0)).key);
+        gate.replay(HardState::default());
         let position = gate.next_position(TS);
         replica(0, 0).peers().for_each(|peer| _ = gate.lease.acknowledge(peer.seat, position));
         gate

@@ -52,7 +52,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// How often the data has been changed other than by applying our own transactions.
     copies: u64,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
-    damage: OnceCell<String>,
+    damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
     store: S,
@@ -207,12 +207,17 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn check(&self) -> Result<(), StoreError> {
         self.store.check()?;
-        self.damage.get().map_or(Ok(()), |damage| Err(StoreError::Damaged(damage.clone())))
+        self.damage.get().map_or(Ok(()), |damage| Err(damage.clone()))
     }
 
     /// Makes [`check`](Self::check) fail, and so gets the store emptied and refilled.
     pub fn condemn(&self, why: &str) {
-        self.damage.get_or_init(|| why.to_owned());
+        self.damage.get_or_init(|| StoreError::Damaged(why.to_owned()));
+    }
+
+    /// Makes [`check`](Self::check) fail, and so gets the replica stopped with its store as it is.
+    pub fn note_fork(&self) {
+        self.damage.get_or_init(|| StoreError::Forked(self.applied()));
     }
 
     pub fn parse<T: BorshDeserialize>(&self, row: &[u8]) -> Option<T> {

@@ -12,14 +12,16 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seat, Selection, Tag, Tally, Timestamp,
+    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally,
+    Timestamp,
 };
 
 use super::Syncer;
 use super::key_ranges::CopyRanges;
 use crate::context::{Context, PAGES_AT_ONCE};
-use crate::epoch::{Epochs, SEALS_AHEAD};
+use crate::epoch::{Epochs, SEALS_AHEAD, check_chain};
 use crate::io::{BySeat, Change, Event};
+use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::page_format;
 use crate::state::schema::{self, History};
 use crate::txn::Transactions;
@@ -30,7 +32,7 @@ const PATIENCE: Duration = Duration::from_millis(300);
 /// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
 const KEYS_AT_ONCE: usize = ledgerline_protocol::lists::PAGE_KEYS;
 
-/// How long the two chosen peers get before every peer is asked, and how long they all get. A page
+/// How long the chosen peers get before every peer is asked, and how long they all get. A page
 /// that times out gets longer next time, in case the network is just that slow.
 const WIDEN_AFTER: Duration = Duration::from_millis(300);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
@@ -38,6 +40,12 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(1);
 /// Both waits are longer by this many times what a first answer usually takes, since asking more
 /// peers whose disks are slow would only slow them further.
 const USUAL_TIMES: u32 = 4;
+
+/// The most that is allowed for a page's own way over a narrow link.
+const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
+
+/// The peers that are asked about a page at first. Two could be a liar and a disk with an altered row.
+const SOURCES: usize = VOUCH + 1;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -55,6 +63,8 @@ pub(super) struct CatchUp {
     replay: Option<Replay>,
     /// Since when this applied epoch has been behind the newest seal.
     stuck: Option<(Epoch, Timestamp)>,
+    /// We go on serving while we copy what was sealed through this epoch.
+    accepted: Epoch,
     /// How long each peer took over its last page.
     delays: BySeat<Duration>,
 }
@@ -74,30 +84,72 @@ struct Replay {
     /// Named by the history so far, and still to be asked for.
     keys: BTreeSet<Key>,
     requests: Vec<PageRequest>,
-    /// How long the quicker of two peers takes over a page, which a liar cannot make longer.
+    /// How long the quickest peer takes to answer, which a liar cannot make longer.
     usual: Duration,
+    /// How long it has lately taken for the page itself to come.
+    transfer: Duration,
     failures: u32,
     retry_at: Timestamp,
+    /// By how many epochs we were behind when it began.
+    first_lag: u64,
+    /// Then we hear all that commits meanwhile, and lack no more however long it takes.
+    began_near: bool,
 }
 
 struct PageRequest {
     tag: Tag,
     query: PageQuery,
     sent_at: Timestamp,
+    /// How many peers were asked at first.
+    asked: usize,
     /// Who has been asked for the page itself.
     asked_in_full: BySeat<bool>,
     widened: bool,
+    /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
+    is_timed: bool,
+    /// Whether 2 peers have shown that they have the page, and how long the first copy took to come.
+    is_under_way: bool,
+    page_took: Option<Duration>,
     /// Each answer's digest, or `None` for a peer that does not have the page.
     answers: Tally<Option<Digest>>,
     pages: BySeat<Option<Page>>,
 }
 
+impl PageRequest {
+    /// The digest that 3 peers give. It may be that only 2 have the page, so those will do once there
+    /// is no one left to wait for, unless 2 others differ.
+    fn vouched_digest(&self, cx: &Context, is_late: bool) -> Option<Digest> {
+        let digests = self.answers.by(|answer| *answer);
+        let is_awaited = |peer: ReplicaId| {
+            cx.peers.applied(peer.seat) >= Some(self.query.at)
+                && self.answers.get(peer.seat).is_none()
+        };
+        let is_unopposed = digests.agreed_by(digests.len()).is_some();
+        let is_over = (is_unopposed && !cx.me.peers().any(is_awaited)) || self.is_over(is_late);
+        let needed = if is_over { VOUCH } else { SOURCES };
+        let digest = *digests.agreed_by(SOURCES).or(digests.agreed_by(needed))?;
+        let others = digests.by(|other| (*other != digest).then_some(*other));
+        let is_contested = others.agreed_by(digests.count(|it| *it == digest)).is_some();
+        (!is_contested).then_some(digest)
+    }
+
+    /// Whether every peer has been asked, and has had its chance.
+    fn is_over(&self, is_late: bool) -> bool {
+        self.widened && (self.answers.len() == REPLICAS - 1 || is_late)
+    }
+}
+
 impl Replay {
     /// When a request is next to be widened, or given up.
     fn deadline(&self, request: &PageRequest) -> Timestamp {
-        let give_up_after = GIVE_UP_AFTER * (1 + self.failures.min(4));
+        let give_up_after = GIVE_UP_AFTER * (1 + self.failures.min(4)) + 2 * self.transfer;
         let patience = if request.widened { give_up_after } else { WIDEN_AFTER };
         request.sent_at + patience + self.usual * USUAL_TIMES
+    }
+
+    /// Pages differ in size, so a long time is forgotten only slowly.
+    fn note_transfer(&mut self, took: Duration) {
+        self.transfer = took.max(self.transfer * 7 / 8).min(LONGEST_TRANSFER);
     }
 
     fn awaits(&self, is_it: impl Fn(&Selection) -> bool) -> bool {
@@ -193,12 +245,18 @@ fn begin_full_copy(cx: &mut Context, replay: &mut Replay, at: Epoch) {
     replay.requests.clear();
 }
 
+fn seals_in(page: &Page) -> impl Iterator<Item = Seal> {
+    page.rows.iter().filter_map(|(key, value)| page_format::seal_in(key, value.as_deref()?))
+}
+
 /// A digest does not cover the signatures on seals. They are verified only once the rest is
 /// vouched for, or a liar could fill a page with all the seals that there have ever been.
 fn seals_hold(cx: &mut Context, page: &Page) -> bool {
-    let mut seals =
-        page.rows.iter().filter_map(|(key, value)| page_format::seal_in(key, value.as_deref()?));
-    seals.all(|seal| seal.verify(&mut cx.verifier).is_ok())
+    seals_in(page).all(|seal| seal.verify(&mut cx.verifier).is_ok())
+}
+
+fn continues_our_chain(cx: &mut Context, page: &Page) -> bool {
+    seals_in(page).all(|seal| check_chain(cx, &seal))
 }
 
 fn widen(cx: &mut Context, request: &mut PageRequest) {
@@ -274,14 +332,26 @@ impl Syncer {
             && replay.requests.is_empty()
             && replay.complete_at >= Some(cx.ledger.metadata().frontier);
         if let (true, Some(epoch)) = (done, replay.complete_at) {
-            cx.gate.set_catching_up(false);
+            self.end_round(cx, &replay, epoch);
             return end_replay(cx, txns, epochs, epoch);
         }
         self.request_pages(cx, epochs, &mut replay);
         let deadlines = replay.requests.iter().map(|request| replay.deadline(request));
         cx.wake_by(deadlines.min().unwrap_or(replay.retry_at));
+        cx.gate.set_catching_up(!replay.began_near);
         self.catch_up.replay = Some(replay);
-        cx.gate.set_catching_up(true);
+    }
+
+    /// One that is still far behind stays out, or it would serve and stop again in a moment. But if its
+    /// rounds gain nothing, it can get near the seals only by hearing what commits meanwhile.
+    fn end_round(&mut self, cx: &mut Context, replay: &Replay, reached: Epoch) {
+        let lag = cx.sealed().0.saturating_sub(reached.0);
+        if !cx.is_listening() && (TOLERATED_LAG_EPOCHS..replay.first_lag).contains(&lag) {
+            cx.gate.resume_at_newest_seal();
+        } else {
+            self.catch_up.accepted = cx.sealed();
+        }
+        cx.gate.set_catching_up(false);
     }
 
     fn begin_replay(&mut self, cx: &mut Context, epochs: &Epochs) -> Option<Replay> {
@@ -313,8 +383,11 @@ impl Syncer {
             keys: BTreeSet::new(),
             requests: Vec::new(),
             usual: Duration::ZERO,
+            transfer: Duration::ZERO,
             failures: 0,
             retry_at: cx.now,
+            first_lag: cx.sealed().0 - applied.0,
+            began_near: cx.sealed() <= applied.max(self.catch_up.accepted) + TOLERATED_LAG_EPOCHS,
         })
     }
 
@@ -348,13 +421,25 @@ impl Syncer {
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
         peers.sort_by_key(|peer| self.catch_up.delays[peer.seat]);
-        for (number, peer) in peers.into_iter().take(VOUCH).enumerate() {
+        let asked = peers.len().clamp(VOUCH, SOURCES);
+        for (number, peer) in peers.into_iter().take(asked).enumerate() {
             asked_in_full[peer.seat] = number == 0;
             self.catch_up.delays[peer.seat] += PENALTY;
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
         }
-        let (widened, answers, pages) = Default::default();
-        PageRequest { tag, query, sent_at: cx.now, asked_in_full, widened, answers, pages }
+        PageRequest {
+            tag,
+            query,
+            sent_at: cx.now,
+            asked,
+            asked_in_full,
+            widened: false,
+            is_timed: false,
+            is_under_way: false,
+            page_took: None,
+            answers: Tally::default(),
+            pages: BySeat::default(),
+        }
     }
 
     pub(super) fn on_copied_page(
@@ -368,7 +453,7 @@ impl Syncer {
         let Some(Replay { requests, usual, .. }) = &mut self.catch_up.replay else { return };
         let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.pages[peer.seat].is_none();
         let Some(request) = requests.iter_mut().find(is_awaited) else { return };
-        if digest.is_some() && !request.widened && request.answers.is_empty() {
+        if digest.is_some() && !std::mem::replace(&mut request.is_timed, true) {
             *usual = (*usual * 3 + cx.now.since(request.sent_at)) / 4;
         }
         let page = page.filter(|page| {
@@ -380,24 +465,33 @@ impl Syncer {
         if digest.is_some() && (page.is_some() || !request.asked_in_full[peer.seat]) {
             self.catch_up.delays[peer.seat] = cx.now.since(request.sent_at);
         }
+        if page.is_some() {
+            request.page_took.get_or_insert(cx.now.since(request.sent_at));
+        }
         request.answers.insert(peer.seat, digest);
         request.pages[peer.seat] = page;
+        request.is_under_way |= request.answers.by(|answer| *answer).agreed_by(VOUCH).is_some();
     }
 
     /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
     fn await_pages(&mut self, cx: &mut Context, replay: &mut Replay) {
         let mut has_failed = false;
         for mut request in std::mem::take(&mut replay.requests) {
-            if let Some(page) = self.take_vouched_page(cx, &mut request) {
-                replay.failures = 0;
-                store_page(cx, replay, request.query, page);
-                continue;
-            }
-            let answers = request.answers.len();
             let is_late = cx.now >= replay.deadline(&request);
-            if request.widened {
-                has_failed |= answers == REPLICAS - 1 || is_late;
-            } else if answers >= VOUCH || is_late {
+            if let Some(page) = self.take_vouched_page(cx, &mut request, is_late) {
+                replay.failures = 0;
+                replay.note_transfer(request.page_took.unwrap_or_default());
+                if continues_our_chain(cx, &page) {
+                    store_page(cx, replay, request.query, page);
+                    continue;
+                }
+            }
+            if request.is_over(is_late) {
+                has_failed = true;
+                if is_late && request.is_under_way && request.page_took.is_none() {
+                    replay.note_transfer(cx.now.since(request.sent_at));
+                }
+            } else if !request.widened && (request.answers.len() >= request.asked || is_late) {
                 widen(cx, &mut request);
             }
             replay.requests.push(request);
@@ -407,8 +501,13 @@ impl Syncer {
         }
     }
 
-    fn take_vouched_page(&mut self, cx: &mut Context, request: &mut PageRequest) -> Option<Page> {
-        let vouched = *request.answers.by(|answer| *answer).agreed_by(VOUCH)?;
+    fn take_vouched_page(
+        &mut self,
+        cx: &mut Context,
+        request: &mut PageRequest,
+        is_late: bool,
+    ) -> Option<Page> {
+        let vouched = request.vouched_digest(cx, is_late)?;
         let agrees = |seat: &Seat| request.answers.get(*seat) == Some(&Some(vouched));
         let mut offers = Seat::all().filter(agrees);
         let page = offers.find_map(|seat| {

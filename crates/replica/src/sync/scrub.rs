@@ -1,6 +1,6 @@
 //! Looking for silent corruption, a page at a time, by comparing the store with the peers'.
 
-use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{
     Digest, Epoch, PageQuery, Party, Peer, Phase, ReplicaId, Selection, Tag, Tally, Timestamp,
 };
@@ -14,8 +14,13 @@ use crate::state::page_format::Cut;
 /// Epochs between pages. At a megabyte a page, a terabyte takes about three weeks.
 const EPOCHS_PER_PAGE: u32 = 2;
 
+/// The peers that must agree against a page. A liar and one altered row are too few.
+const CONDEMNING: usize = VOUCH + 1;
+
 #[derive(Default)]
 pub(super) struct Scrub {
+    /// What the store held when we first served. A later seal shows that peers have the same history.
+    first: Option<Epoch>,
     next_at: Timestamp,
     check: Option<Check>,
 }
@@ -40,6 +45,9 @@ impl Syncer {
         }
         self.scrub.next_at = cx.now + cx.charter.timing().epoch() * EPOCHS_PER_PAGE;
         let at = cx.ledger.applied().min(cx.peers.applied_by(VOUCH + 1).unwrap_or_default());
+        if at <= *self.scrub.first.get_or_insert(cx.ledger.applied()) {
+            return;
+        }
         let oldest = oldest_kept_by_all(cx, at);
         let selection = match cx.ledger.metadata().scrubbing.clone() {
             None => Selection::Data { after: None },
@@ -63,13 +71,13 @@ impl Syncer {
             _ => None,
         };
 
-        // One peer that agrees with us makes two. The rest are asked only if it does not.
+        // The first to agree with us may be the liar. The rest are asked only if those two do not.
         let tag = self.fresh_tag();
         let asked_all = self.scrub.check.is_some();
-        let turn = tag as usize % cx.me.peers().count();
-        for (_, peer) in
-            cx.me.peers().enumerate().filter(|(number, _)| asked_all || *number == turn)
-        {
+        let (turn, count) =
+            (tag as usize % (REPLICAS - 1), if asked_all { REPLICAS - 1 } else { VOUCH });
+        let peers = Vec::from_iter(cx.me.peers());
+        for peer in peers.into_iter().cycle().skip(turn).take(count) {
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: false });
         }
         let (ours, theirs) = (page.digest, Tally::default());
@@ -90,12 +98,12 @@ impl Syncer {
             Some(digest) => check.theirs.insert(peer.seat, digest),
             None => check.theirs.remove(peer.seat),
         };
-        if digest == Some(check.ours) {
+        if check.theirs.count(|theirs| *theirs == check.ours) >= VOUCH {
             cx.events.note(Event::PageScrubbed);
             cx.ledger.set_scrubbing(self.scrub.check.take().and_then(|check| check.next));
-        } else if check.theirs.agreed_by(VOUCH).is_some() {
-            cx.ledger.condemn("two peers agree on a page that differs from ours");
-        } else if !std::mem::replace(&mut check.asked_all, true) {
+        } else if check.theirs.agreed_by(CONDEMNING).is_some() {
+            cx.ledger.condemn("three peers agree on a page that differs from ours");
+        } else if digest != Some(check.ours) && !std::mem::replace(&mut check.asked_all, true) {
             for other in cx.me.peers().filter(|other| *other != peer) {
                 cx.effects
                     .tell(other, Peer::WantPage { tag, query: check.query.clone(), full: false });

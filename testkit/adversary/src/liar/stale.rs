@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use ledgerline_protocol::{
-    Address, Answer, Beacon, Decision, Digest, Entry, Message, Peer, Reply, Request, Seal, Seat,
-    Signed, Statement, Tag, encode,
+    Address, Answer, Beacon, Decision, Digest, Entry, Memory, Message, Peer, Reply, Request, Seal,
+    Seat, Signed, Statement, Tag, encode,
 };
 
 use super::Tactic;
@@ -78,7 +78,7 @@ impl Stale {
             Peer::Welcome(welcome) => {
                 welcome.clock = wire.charter.terms().founded;
                 welcome.position = first_position;
-                welcome.stale = false;
+                welcome.memory = Memory::Whole;
                 welcome.seal = self.oldest_seal(welcome.seal.take());
             }
             Peer::HandOver(hand_over) => {

@@ -264,7 +264,11 @@ impl<'a> Injector<'a> {
             }
             Ok(())
         };
-        tokio::try_join!(serving, service, sealing).map(drop)
+        tokio::try_join!(serving, service, sealing)?;
+        if fault.kind == FaultKind::Corrupt && injected.what.ends_with("store") {
+            self.monitor.wait_for_refill(fault.victims[0]).await;
+        }
+        self.monitor.wait_until_ready(&struck).await
     }
 
     async fn await_service(&self, shard: ShardId) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use ledgerline_adversary::Misbehaviour;
 use ledgerline_protocol::{
-    Draft, Kind, MemberId, MemberTerms, Party, Phase, ReplicaId, ShardId, TableTerms, Terms,
-    Timestamp, Write,
+    Draft, Kind, MemberId, MemberTerms, Party, ReplicaId, ShardId, TableTerms, Terms, Timestamp,
+    Write,
 };
 
 use super::paths::Path;
@@ -62,15 +62,6 @@ impl Run {
 
     fn is_beside_a_traitor(&self, seat: ReplicaId) -> bool {
         self.traitor(seat.shard).is_some_and(|(traitor, _)| traitor != seat)
-    }
-
-    /// Whether an honest replica has restarted in the middle of a healthy peer's replacement. Neither
-    /// key of that seat can vouch for its disk then, so it needs the traitor's word.
-    pub(super) fn lacks_a_voucher(&mut self, traitor: ReplicaId) -> bool {
-        let has_started =
-            |world: &World| traitor.peers().all(|peer| world.phase(peer) != Some(Phase::Starting));
-        self.replacing.iter().any(|seat| seat.shard == traitor.shard && *seat != traitor)
-            && !self.world.run_within(ms(1_000), has_started)
     }
 
     /// Has hostile members leave transactions undecided on both sides of a healthy replica's

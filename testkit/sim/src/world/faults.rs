@@ -36,11 +36,13 @@ impl World {
         self.node_mut(replica).liar = None;
     }
 
-    /// Corrupts `replica`, and starts a second honest instance with its key and an empty disk.
+    /// Corrupts `replica`, and starts a second honest instance with its key and a founder's disk.
     pub fn add_twin(&mut self, replica: ReplicaId) {
         self.note(|| format!("{replica} has a twin"));
         self.corrupt(replica);
-        self.nodes.push(Node::new(replica, &self.charter, &self.hardware));
+        let mut twin = Node::new(replica, &self.charter, &self.hardware);
+        twin.found();
+        self.nodes.push(twin);
         self.start_node(self.nodes.len() - 1);
     }
 

@@ -4,6 +4,7 @@
 //! if two outcomes or two seals could be assembled with the liar's help.
 
 mod absences;
+mod altered_rows;
 mod beacons;
 mod empty_epochs;
 mod evidence;
@@ -17,7 +18,10 @@ mod pages;
 mod quorums;
 mod rejoining;
 mod relaying;
+mod rotating;
 mod script;
 mod sealing;
+mod slow_pages;
+mod starting;
 mod two_faults;
 mod view_timers;

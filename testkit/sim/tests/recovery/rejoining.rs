@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
-use ledgerline_protocol::{Decision, Draft, Listed, Peer, Phase, Write};
+use ledgerline_protocol::{
+    Decision, Draft, Listed, MemberId, Peer, Phase, ReplicaId, Value, Write, limits,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms};
 
@@ -88,6 +90,47 @@ fn a_liars_hand_over_is_limited_by_the_memory_that_it_takes() {
     let undecided = world.health(r).undecided;
     assert!((100..220).contains(&undecided), "{undecided}");
     world.settle();
+}
+
+/// While R's disk is dead and the liar is silent, members leave 16 transactions with values of this
+/// size at `holders`. Only a dead shard could decide them. Then R comes back.
+fn rejoin_beside_ties(value_bytes: usize, holders: &[ReplicaId]) {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [l, r, ..] = cast();
+    hold_up_seals(&mut world);
+    world.wipe(r);
+    world.take_over(l);
+    let value = Value::from(vec![7; value_bytes]);
+    for (author, number) in (0..8).flat_map(|it| (0..2).map(move |n| (MemberId(it), n))) {
+        let write =
+            |key| (format!("rec/r0/{}-{number}/{key}", author.0).into(), Write::Put(value.clone()));
+        let writes = (0..7).map(write).chain([("rec/r1/g/x".into(), Write::Delete)]);
+        let draft = Draft { writes: writes.collect(), ..Draft::default() };
+        // The other shard keeps its decision, so that no abort can be logged here.
+        let mut candidates = std::iter::repeat_with(|| world.build(author, &draft));
+        let submission = candidates.find(|it| it.header.log_shard() != SHARD).unwrap();
+        world.prepare(&submission, holders.iter().copied());
+    }
+    world.run_for(ms(5_000));
+    assert_eq!(world.health(holders[0]).undecided, 17);
+
+    world.start(r);
+    assert_all_serve_within_a_minute(&mut world, &[r]);
+}
+
+#[test]
+fn a_wiped_replica_rejoins_beside_small_ties() {
+    rejoin_beside_ties(1_000, &cast()[2..4]);
+}
+
+#[test]
+fn a_wiped_replica_rejoins_beside_large_ties() {
+    rejoin_beside_ties(limits::VALUE_BYTES, &cast()[2..4]);
+}
+
+#[test]
+fn a_wiped_replica_rejoins_beside_large_transactions_that_only_one_peer_holds() {
+    rejoin_beside_ties(limits::VALUE_BYTES, &cast()[2..3]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Past, Peer, Phase, Query, ReplicaId, Reply, Request, ShardId, Statement, Submission, Target,
     View, Write,
 };
-use ledgerline_sim::{Fate, Rule, World, ms, raw, replica};
+use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw, replica};
 
 pub const SHARD: ShardId = ShardId(0);
 pub const KEY: &str = "rec/r0/g/x";
@@ -187,4 +187,37 @@ pub fn hold_up_seals(world: &mut World) -> Header {
     let submission = world.build(OTHER, &Draft { writes: writes.into(), ..Draft::default() });
     world.prepare(&submission, cast());
     submission.header
+}
+
+pub fn with_a_sealed_record() -> World {
+    let mut world = World::new(Setup::default());
+    let header = save(&mut world, KEY, "saved");
+    world.run_until_sealed(header.ts() + ms(5_000));
+    world
+}
+
+#[track_caller]
+pub fn assert_all_serve_within_a_minute(world: &mut World, replicas: &[ReplicaId]) {
+    let serve = |world: &World| replicas.iter().all(|it| world.phase(*it) == Some(Phase::Serving));
+    let has_recovered = world.run_within(ms(60_000), serve);
+    assert!(has_recovered, "{:?}", cast().map(|it| world.phase(it)));
+}
+
+/// Keeps `peers` from being witnesses of `replica`.
+pub fn drop_positions(world: &mut World, replica: ReplicaId, peers: &[ReplicaId]) -> Rule {
+    let peers = peers.to_vec();
+    world.drop_if(move |packet| {
+        packet.is_from(replica)
+            && peers.iter().any(|peer| packet.is_to(*peer))
+            && matches!(packet.peer(), Some(Peer::Position(_)))
+    })
+}
+
+/// Has the liar tell whoever starts that it has witnessed nothing.
+pub fn deny_positions(world: &mut World, liar: ReplicaId) {
+    rewrite_peer_from(world, liar, |peer| {
+        if let Peer::Welcome(welcome) = peer {
+            welcome.position = None;
+        }
+    });
 }

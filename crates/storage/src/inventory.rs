@@ -1,0 +1,115 @@
+//! How a replica knows that a restored store is its own.
+//!
+//! Seals do not cover values, so a member could lend a backup with a forged one, and the borrower would
+//! be the second replica to vouch for it. The name of a backup's owner is easily changed. So a backup
+//! has an `inventory`: the digest of each of its files, under a MAC. The replica leaves the key for that
+//! in its data folder, as `backup-key`, and checks a restored store before it first opens it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
+
+use crate::{DataFolder, FolderError, directory};
+
+const KEY_FILE: &str = "backup-key";
+const INVENTORY_FILE: &str = "inventory";
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// The digest of each file of a store, by its name.
+type Files = BTreeMap<String, Digest>;
+
+fn digest_of(path: &Path) -> io::Result<Digest> {
+    let (file, mut hasher, mut chunk) = (File::open(path)?, Hasher::new("backup file"), Vec::new());
+    while (&file).take(CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
+        hasher.add(&chunk);
+        chunk.clear();
+    }
+    Ok(hasher.finish())
+}
+
+/// It reads only the files whose digests are not `known`.
+fn list(store: &Path, known: impl Fn(&str) -> Option<Digest>) -> io::Result<Files> {
+    let describe = |entry: io::Result<fs::DirEntry>| {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let digest = known(&name).map_or_else(|| digest_of(&entry.path()), Ok)?;
+        Ok((name, digest))
+    };
+    fs::read_dir(store)?.map(describe).collect()
+}
+
+impl DataFolder {
+    pub fn inventory(&self) -> PathBuf {
+        self.path().join(INVENTORY_FILE)
+    }
+
+    fn unusable(&self) -> impl Fn(io::Error) -> FolderError {
+        |error| FolderError::Unusable(self.path().to_owned(), error)
+    }
+
+    pub fn keep_backup_key(&self, key: &BackupKey) -> Result<(), FolderError> {
+        let path = self.path().join(KEY_FILE);
+        if fs::read(&path).is_ok_and(|kept| kept == key.expose()) {
+            return Ok(());
+        }
+        let mut options = File::options();
+        let file = options.write(true).create(true).truncate(true).mode(0o600).open(path);
+        file.and_then(|mut file| file.write_all(key.expose())).map_err(self.unusable())
+    }
+
+    /// The files of its inventory, if it has one that was made with `key`.
+    fn vouched_files(&self, key: &BackupKey) -> Option<Files> {
+        let (files, mac): (Vec<u8>, Vec<u8>) =
+            borsh::from_slice(&fs::read(self.inventory()).ok()?).ok()?;
+        key.verifies(&files, &mac).then(|| borsh::from_slice(&files).ok())?
+    }
+
+    /// Lists in this backup the `store` that it has copied from `data`. A file that it shares with the
+    /// `earlier` backup is not read again.
+    pub fn take_inventory(
+        &self,
+        data: &DataFolder,
+        store: &Path,
+        earlier: Option<&DataFolder>,
+    ) -> Result<(), FolderError> {
+        let path = data.path().join(KEY_FILE);
+        let key = fs::read(&path).and_then(|it| {
+            BackupKey::from_bytes(&it).ok_or(io::Error::other("it is damaged. Restart the replica"))
+        });
+        let key = key.map_err(|error| FolderError::Unusable(path, error))?;
+        let known = earlier.and_then(|earlier| earlier.vouched_files(&key)).unwrap_or_default();
+        let inode = |folder: &DataFolder, name: &str| {
+            fs::metadata(folder.store().join(name)).map(|it| it.ino()).ok()
+        };
+        let is_shared = |name: &str| earlier.is_some_and(|it| inode(it, name) == inode(self, name));
+        let files = list(store, |name| known.get(name).copied().filter(|_| is_shared(name)));
+        let files = encode(&files.map_err(self.unusable())?);
+        directory::replace_file(self.path(), INVENTORY_FILE, &encode(&(&files, key.mac(&files))))
+            .map_err(self.unusable())
+    }
+
+    /// Whether its store has just been restored, and is not exactly one that was backed up with `key`.
+    pub fn holds_foreign_backup(&self, key: &BackupKey) -> Result<bool, FolderError> {
+        let is_restored = self.inventory().try_exists().map_err(self.unusable())?;
+        if !is_restored || !self.store().exists() {
+            return Ok(false);
+        }
+        let Some(vouched) = self.vouched_files(key) else { return Ok(true) };
+        Ok(list(&self.store(), |_| None).map_err(self.unusable())? != vouched)
+    }
+
+    /// From now on the store is the replica's own, and changes.
+    pub fn forget_inventory(&self) -> Result<(), FolderError> {
+        if !self.inventory().exists() {
+            return Ok(());
+        }
+        fs::remove_file(self.inventory())
+            .and_then(|()| directory::sync(self.path()))
+            .map_err(self.unusable())
+    }
+}

@@ -1,0 +1,22 @@
+# 1. One member could forge a value by lending its backup
+
+**How it showed.** A member altered a value in its store and in a backup, which a peer restored with `--for`. Two replicas
+then agreed, and a client read 999 where 100 was saved. The scrub spread the forgery to all six within 5 s.
+
+**Cause.** A restored store was trusted, though seals do not cover values. The scrub condemned a store on the word of two
+peers, and passed a page on the word of one.
+
+**Fix.** `--for` is gone, and renaming a backup's owner does not bring it back: a backup lists its files under a MAC from
+the replica's key, and the replica empties a restored store that does not match. Its own backup needs no other check. It is
+a copy of what that replica held, so a wrong row in it is the same one fault as a wrong row in its store. The scrub passes
+a page on two peers and condemns on three. A copy wants three digests, and takes two only when no one else answers.
+
+**Test.** `a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it_lent`, in
+`crates/cli/tests/backup/restoring.rs`, and `testkit/sim/tests/recovery/altered_rows.rs`.
+
+**Cost.** A backup hashes its new files, and the first start after a restore hashes them all. Backups from before a rotation
+of the key save no copying. The scrub asks two peers for each page and a copy three, where they asked one and two.
+
+**What failed.** Comparing a restored store with the peers' before serving takes as many round trips as copying it. Always
+demanding three digests would [stop a shard](../../docs/protocol/sealed-data.md#catching-up) that is within the threat model.
+So a liar beside an altered row can still mislead a copier that is cut off from all three others, as it can a client.

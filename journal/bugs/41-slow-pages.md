@@ -1,0 +1,13 @@
+# 41. A replica whose pages took over a second never caught up
+
+**How it showed.** With pages that took 1.1 s it changed snapshot 55 times in two minutes, and never served.
+
+**Cause.** It timed only answers that came within 300 ms, and forgot its longer wait after each success. So every page timed out
+once, and each timeout chose a newer snapshot, with more history to copy.
+
+**Fix.** It times each request's first answer, however late, and apart from that how long the page itself takes. And once its
+rounds no longer gain on the seals, it serves: it then hears what commits, and so has no more to copy.
+
+**Test.** `testkit/sim/tests/recovery/slow_pages.rs`, with pages of up to 7 s.
+
+**Cost.** On such a link a replica votes while it is some seconds behind. It is not [ready](42-ready-too-soon.md) until it is near.

@@ -1,0 +1,164 @@
+//! Restarts and old disks while a healthy replica's key is rotated, beside a liar.
+
+use ledgerline_protocol::{Peer, Phase, ReplicaId, Request, Timestamp};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Rule, Setup, World, ms, raw};
+
+use crate::script::*;
+
+/// The liar, the one that restarts, the one whose key is rotated, and three more.
+fn rotating() -> (World, [ReplicaId; 6], Timestamp) {
+    let mut world = World::new(Setup::default());
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, cast()[2]);
+    let (version, begins) = (terms.version, terms.begins());
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    world.run_until(|world| cast().iter().all(|it| world.health(*it).charter == version));
+    world.corrupt(cast()[0]);
+    (world, cast(), begins)
+}
+
+fn run_to(world: &mut World, time: Timestamp) {
+    world.run_for(time.since(world.now()));
+}
+
+fn await_successor(world: &mut World, phase: Phase) {
+    let [_, _, rotated, ..] = cast();
+    world.run_until(|world| world.is_seated(rotated) && world.phase(rotated) == Some(phase));
+}
+
+fn stop_hand_overs(world: &mut World) -> Rule {
+    drop_peer(world, |peer| matches!(peer, Peer::HandOver(_)))
+}
+
+fn restart_during_a_replacement(awaited: Phase) {
+    let (mut world, [l, r, ..], _) = rotating();
+    world.take_over(l);
+    await_successor(&mut world, awaited);
+    world.restart(r);
+    assert_all_serve_within_a_minute(&mut world, &cast()[1..]);
+    world.settle();
+}
+
+#[test]
+fn a_restart_while_a_successor_rejoins_does_not_stop_the_shard() {
+    restart_during_a_replacement(Phase::Rejoining);
+}
+
+#[test]
+fn nor_does_a_restart_once_it_has_rejoined() {
+    restart_during_a_replacement(Phase::Serving);
+}
+
+#[test]
+fn nor_does_any_outage_of_one_replica_or_of_all_around_the_change() {
+    for victims in [&cast()[1..2], &cast()[1..]] {
+        for (from_ms, for_ms) in (0..8).flat_map(|it| [(it * 500, 10), (it * 500, 6_000)]) {
+            let (mut world, [l, ..], begins) = rotating();
+            world.take_over(l);
+            run_to(&mut world, begins - ms(700) + ms(from_ms));
+            victims.iter().for_each(|replica| world.crash(*replica));
+            world.run_for(ms(for_ms));
+            victims.iter().for_each(|replica| world.start(*replica));
+            await_successor(&mut world, Phase::Serving);
+            world.settle();
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_restart_after_the_old_key_was_turned_away_with_its_time_unsealed() {
+    let (mut world, [l, r, ..], begins) = rotating();
+    world.take_over(l);
+    stop_seals(&mut world);
+    let hand_overs = stop_hand_overs(&mut world);
+    run_to(&mut world, begins + ms(299_000));
+    await_successor(&mut world, Phase::Rejoining);
+    world.restart(r);
+    world.lift(hand_overs);
+    await_successor(&mut world, Phase::Serving);
+    world.settle();
+}
+
+/// R's witnesses are the liar, which denies it, the seat that changes hands, and A, whose answers are
+/// lost. Returns the rules that keep B and C from being witnesses, and A from answering.
+fn hide_rs_positions(world: &mut World) -> [Rule; 2] {
+    let [l, r, _, a, b, c] = cast();
+    deny_positions(world, l);
+    let silence = world.drop_if(move |it| {
+        it.is_from(a) && it.is_to(r) && matches!(it.peer(), Some(Peer::Welcome(_)))
+    });
+    [drop_positions(world, r, &[b, c]), silence]
+}
+
+#[test]
+fn a_retired_key_finds_out_an_old_disk_that_it_has_witnessed() {
+    let (mut world, [_, r, ..], begins) = rotating();
+    hide_rs_positions(&mut world);
+    let image = world.disk_image(r);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    world.roll_back(r, &image);
+    world.start(r);
+    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
+    world.settle();
+}
+
+#[test]
+fn a_successor_clears_an_old_disk_only_for_its_own_time() {
+    let (mut world, [_, r, rotated, ..], begins) = rotating();
+    let [unheard, _] = hide_rs_positions(&mut world);
+    let image = world.disk_image(r);
+    run_to(&mut world, begins - ms(100));
+    world.crash(r);
+    // So the successor has none of what the old key witnessed, and has not rejoined.
+    stop_hand_overs(&mut world);
+    await_successor(&mut world, Phase::Rejoining);
+    world.wipe(rotated);
+    world.start(rotated);
+
+    world.roll_back(r, &image);
+    world.lift(unheard);
+    start_and_await(&mut world, r);
+    assert_eq!(world.count(r, Event::FoundStale), 0, "no one can tell that the disk is old");
+    let health = world.health(r);
+    assert!(health.fence + ms(1) > begins && world.charter().end_of(health.applied) >= begins);
+    world.settle();
+}
+
+#[test]
+fn and_not_at_all_while_the_old_keys_time_is_unsealed() {
+    let (mut world, [_, r, rotated, ..], begins) = rotating();
+    let [_, silence] = hide_rs_positions(&mut world);
+    let image = world.disk_image(r);
+    run_to(&mut world, begins - ms(100));
+    world.roll_back(r, &image);
+    stop_seals(&mut world);
+    stop_hand_overs(&mut world);
+    run_to(&mut world, begins + ms(299_000));
+    await_successor(&mut world, Phase::Rejoining);
+    world.wipe(rotated);
+    world.start(rotated);
+
+    world.start(r);
+    world.run_for(ms(10_000));
+    assert_eq!(world.phase(r), Some(Phase::Starting));
+    world.lift(silence);
+    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
+    world.settle();
+}
+
+#[test]
+fn a_lease_that_rests_on_the_old_key_ends_with_that_keys_time() {
+    let (mut world, [_, r, ..], begins) = rotating();
+    hide_rs_positions(&mut world);
+    run_to(&mut world, begins - ms(5));
+    assert_eq!(world.phase(r), Some(Phase::Serving));
+    run_to(&mut world, begins + ms(5));
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, [r]);
+    world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
+    assert_eq!(said(&world, r, &submission.header), []);
+    world.settle();
+}

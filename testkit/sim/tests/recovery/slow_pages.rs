@@ -1,0 +1,67 @@
+//! Catching up over slow links, while writes go on.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{Draft, Peer, Phase, Write};
+use ledgerline_sim::{Fate, Setup, World, ms};
+
+use crate::script::*;
+
+/// A replica misses 15 s of writes of `bytes` each, and is started while small writes go on. Returns
+/// each phase that it enters in the next 2 minutes, with how many closed epochs it then lacks.
+fn phases_of_a_return(bytes: usize, page_takes: Duration) -> Vec<(Phase, u64)> {
+    phases_beside(bytes, page_takes, page_takes)
+}
+
+fn phases_beside(bytes: usize, page_takes: Duration, digest_takes: Duration) -> Vec<(Phase, u64)> {
+    let mut world = World::new(Setup::default());
+    let [_, returning, ..] = cast();
+    world.rule(move |packet| match packet.peer() {
+        Some(Peer::Page { page: Some(_), .. }) => Fate::Delay(page_takes),
+        Some(Peer::Page { .. }) => Fate::Delay(digest_takes),
+        _ => Fate::Pass,
+    });
+    world.crash(returning);
+    let mut phases = Vec::new();
+    for tick in 0..1_350 {
+        if tick == 150 {
+            world.start(returning);
+        }
+        let value = Write::Put(vec![0; if tick < 120 { bytes } else { 1 }].into());
+        let writes = [(format!("rec/r0/g/{tick}").into(), value)].into();
+        let write = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        world.start_commit(&write);
+        world.run_for(ms(100));
+        if let Some(phase) = world.phase(returning)
+            && phases.last().is_none_or(|(last, _)| *last != phase)
+        {
+            let health = world.health(returning);
+            phases.push((phase, health.closed.0 - health.applied.0));
+        }
+    }
+    phases
+}
+
+#[test]
+fn a_replica_that_says_that_it_serves_again_does_not_go_back_to_catching_up() {
+    let phases = phases_of_a_return(200_000, ms(250));
+    let first = phases.iter().position(|(phase, _)| *phase == Phase::Serving);
+    assert_eq!(first, Some(phases.len() - 1), "{phases:?}");
+}
+
+#[test]
+fn a_replica_catches_up_although_each_page_takes_a_second() {
+    for page_takes in [ms(900), ms(1_100)] {
+        let phases = phases_of_a_return(1, page_takes);
+        assert_eq!(phases.last().map(|(phase, _)| *phase), Some(Phase::Serving), "{page_takes:?}");
+    }
+}
+
+#[test]
+fn and_although_its_link_passes_digests_quickly_and_pages_slowly() {
+    for page_takes in [ms(1_400), ms(3_000), ms(7_000)] {
+        let phases = phases_beside(1, page_takes, ms(1));
+        let first = phases.iter().position(|(phase, _)| *phase == Phase::Serving);
+        assert_eq!(first, Some(phases.len() - 1), "{page_takes:?}: {phases:?}");
+    }
+}

@@ -1,0 +1,161 @@
+//! Restarts at the same time as lost disks, wrong folders and liars. The shard must come back whenever
+//! its data has survived, and an old disk must never pass for current.
+
+use ledgerline_protocol::{Peer, Phase, ReplicaId};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms};
+
+use crate::script::*;
+
+/// No one lies, and nothing is in flight.
+#[test]
+fn a_shard_survives_a_power_cut_that_damages_two_logs() {
+    let mut world = with_a_sealed_record();
+    let [one, other, ..] = cast();
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    [one, other].into_iter().for_each(|replica| world.damage_log(replica));
+    cast().into_iter().for_each(|replica| world.start(replica));
+    assert_all_serve_within_a_minute(&mut world, &cast());
+    assert_eq!(value_at(&mut world, one, KEY).as_deref(), Some("saved"));
+}
+
+/// A refill takes hours at full size, and any crash or upgrade of a third replica in that time will do.
+#[test]
+fn a_shard_survives_a_restart_while_two_replicas_are_rejoining() {
+    let mut world = with_a_sealed_record();
+    let [one, other, third, ..] = cast();
+    for replica in [one, other] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    let rejoins = |world: &World, replica| world.phase(replica) == Some(Phase::Rejoining);
+    world.run_until(|world| rejoins(world, one) && rejoins(world, other));
+    world.restart(third);
+    assert_all_serve_within_a_minute(&mut world, &cast());
+}
+
+#[test]
+fn five_honest_replicas_start_after_a_power_cut_that_damages_one_log() {
+    let mut world = with_a_sealed_record();
+    let [l, honest @ ..] = cast();
+    world.take_over(l);
+    honest.into_iter().for_each(|replica| world.crash(replica));
+    world.damage_log(honest[0]);
+    honest.into_iter().for_each(|replica| world.start(replica));
+    assert_all_serve_within_a_minute(&mut world, &honest);
+}
+
+/// R's only witnesses are L, A and B. L denies it, and the other two cannot be reached.
+#[test]
+fn three_answers_clear_no_disk() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.corrupt(l);
+    drop_positions(&mut world, r, &[c, d]);
+    let image = world.disk_image(r);
+    world.run_for(ms(3_000));
+    world.roll_back(r, &image);
+    deny_positions(&mut world, l);
+    let cuts = [a, b].map(|witness| world.isolate(witness));
+    world.start(r);
+    world.run_for(ms(10_000));
+    assert_eq!(world.phase(r), Some(Phase::Starting));
+
+    world.lift(cuts[0]);
+    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
+    world.settle();
+}
+
+/// Starts replicas on empty disks, as if their volumes were not mounted, and later on their own.
+fn start_hastily(world: &mut World, hasty: &[ReplicaId]) {
+    hasty.iter().for_each(|replica| world.crash(*replica));
+    let volumes = Vec::from_iter(hasty.iter().map(|replica| world.disk_image(*replica)));
+    hasty.iter().for_each(|replica| world.wipe(*replica));
+    hasty.iter().for_each(|replica| world.start(*replica));
+    world.run_for(ms(10_000));
+    assert!(hasty.iter().all(|replica| world.phase(*replica) == Some(Phase::Rejoining)));
+    for (replica, volume) in hasty.iter().zip(&volumes) {
+        world.roll_back(*replica, volume);
+        world.start(*replica);
+    }
+}
+
+#[test]
+fn a_start_on_empty_disks_founds_nothing_and_does_not_make_the_real_ones_stale() {
+    for count in 3..=6 {
+        let mut world = with_a_sealed_record();
+        start_hastily(&mut world, &cast()[..count]);
+        assert_all_serve_within_a_minute(&mut world, &cast());
+        assert_eq!(value_at(&mut world, cast()[0], KEY).as_deref(), Some("saved"));
+        world.settle();
+    }
+}
+
+/// It may go back to a disk that passes for current, and that knows nothing of this.
+#[test]
+fn a_replica_witnesses_nothing_until_it_has_rejoined() {
+    let mut world = with_a_sealed_record();
+    let [_, r, ..] = cast();
+    world.wipe(r);
+    drop_peer(&mut world, |peer| matches!(peer, Peer::HandOver(_)));
+    let witnessing =
+        world.hold_if(move |it| it.is_from(r) && matches!(it.peer(), Some(Peer::Witnessed(_))));
+    world.run_for(ms(100));
+    let before = world.held(witnessing).len();
+    world.start(r);
+    world.run_for(ms(3_000));
+    assert_eq!((world.phase(r), world.held(witnessing).len()), (Some(Phase::Rejoining), before));
+    world.settle();
+}
+
+/// R's vote leaves before any peer has witnessed a position that covers it.
+#[test]
+#[should_panic(expected = "bug 83:")]
+fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let unheard = drop_positions(&mut world, r, &cast());
+    let image = world.disk_image(r);
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, [r]);
+    let has_voted = world.vote(r, &submission.header).is_some();
+
+    world.roll_back(r, &image);
+    world.lift(unheard);
+    start_and_await(&mut world, r);
+    let is_found_out = world.count(r, Event::FoundStale) == 1;
+    assert!(is_found_out || !has_voted, "bug 83: it has forgotten a vote, and passes for current");
+}
+
+/// As if five operators had founded their replicas a second time. A world allows only one history, so
+/// R's disk comes from another.
+#[test]
+fn a_replica_whose_seals_contradict_its_peers_stops_and_keeps_its_data() {
+    let [_, r, ..] = cast();
+    let first = with_a_sealed_record();
+    let (image, row) = (first.disk_image(r), first.stored_row(r, KEY));
+    for ahead in [ms(0), ms(20_000)] {
+        let mut second = World::booting(Setup::default());
+        second.take_over(r);
+        second.run_for(first.now().since(second.now()) + ahead);
+        second.roll_back(r, &image);
+        second.start(r);
+        second.run_until(|world| world.phase(r).is_none());
+        assert_eq!(second.stored_row(r, KEY), row);
+    }
+}
+
+#[test]
+fn a_replica_votes_as_soon_as_it_has_rejoined_and_is_ready_once_its_fence_is_sealed() {
+    let mut world = with_a_sealed_record();
+    let [_, r, ..] = cast();
+    let seals = stop_seals(&mut world);
+    world.wipe(r);
+    start_and_await(&mut world, r);
+    assert!(!world.run_within(ms(5_000), |world| world.health(r).ready));
+    world.lift(seals);
+    world.run_until(|world| world.health(r).ready);
+    let health = world.health(r);
+    assert!(world.charter().end_of(health.applied) > health.fence);
+    world.settle();
+}
