@@ -53,7 +53,10 @@ impl CharterError {
     /// On one line, where TOML's own message would quote the file over several.
     pub fn in_toml(text: &str, error: &toml::de::Error) -> CharterError {
         let before = error.span().and_then(|span| text.get(..span.start));
-        let line = before.map(|before| format!("line {}: ", 1 + before.matches('\n').count()));
+        let line = before.map(|before| {
+            let index = before.matches('\n').count();
+            format!("line {}, `{}`: ", index + 1, text.lines().nth(index).unwrap_or_default())
+        });
         CharterError::Syntax(format!("{}{}", line.unwrap_or_default(), error.message()))
     }
 }
