@@ -7,7 +7,7 @@ that was mended replaced the one after it. An old correction was applied again o
 faults too.
 
 **Fix.** An entry is known by what was sent, and by nothing else. Each that is saved leaves a mark on its claim, and one that is
-still missing is refused if a later one has left a mark: later in the file, or made later, or later to arrive
+still missing is refused if a later one has left a mark: made later, or later in the file, or later to arrive
 (`harbor/src/delivery.rs`). A file's arrival is noted before any of it is saved. It is all in `Bill`, so the shell, the gateway
 and Python share it.
 
@@ -19,7 +19,10 @@ plain model.
 notes in the `request` table where it left one, and a FHIR Claim one or two more for its arrival. The notes have a new format. A
 void that arrives before its original must be exported again.
 
-**What failed.** Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
+**What failed.** The random files found a fault in the first fix: a correction that was mended to say what a later one did took
+that one's place in the file, and so let in what lay between. A mark now also records its entry's rank.
+
+Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
 is sent, and the first is resumed. Noting rejections does not help there either. One case has no fix. A FHIR correction that keeps
 its claim's identifier and has no time, and is edited and sent without what followed it, is byte for byte what a new correction
 would be. And Python's `fhir.read` has no client, so text that it cannot map is ordered only by its times.

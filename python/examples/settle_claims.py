@@ -60,11 +60,17 @@ async def run_hospital(hospital: aio.Client) -> None:
     directory = json.loads((HERE / "directory.json").read_text())
     bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
     statuses = hospital.feed("status", "kept")
+    waiting = set()
     for bill in bills:
-        claim, result = (await hospital.save(bill.submit())).value
-        log(f"hospital: claim {claim.id}: {result}")
+        try:
+            claim, result = (await hospital.save(bill.submit())).value
+        except (Conflict, HarborError) as error:
+            # One claim stops no other, and sending the file again saves only what is missing.
+            log(f"hospital: claim {bill.claim.id}: {error}")
+        else:
+            log(f"hospital: claim {claim.id}: {result}")
+            waiting.add(claim)
 
-    waiting = {bill.claim for bill in bills}
     while waiting:
         changed = ClaimId.from_key((await anext(statuses)).key)
         for claim in [claim for claim in waiting if claim.patient == changed.patient]:

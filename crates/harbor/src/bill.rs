@@ -157,7 +157,7 @@ impl Bill {
                 Note::Claim(self.name).write(transaction, &self.id().id);
                 self.id().clone()
             }
-            _ => self.id().numbered(self.entry.name.id()),
+            _ => self.id().numbered(self.entry.known.name.id()),
         };
         let with = Submit { claim: claim.clone(), ..self.submit.clone() };
         Correct { replaces: latest.id.id, with }.run(transaction).await?;
@@ -259,7 +259,7 @@ impl Operation for Bill {
     async fn run(&self, transaction: &Transaction) -> Result<Billed, Error> {
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
-        let note = Note::Entry(self.entry.name);
+        let note = Note::Entry(self.entry.known.name);
         if let Some(noted) = note.read(transaction).await? {
             return self.repeat(transaction, noted).await;
         }

@@ -30,17 +30,23 @@ fn micros(time: SystemTime) -> Micros {
 /// What came together, in one file or one request. Nothing in it depends on the directory.
 #[derive(Debug, Default)]
 pub struct Delivery {
-    /// Where each entry first comes.
-    places: BTreeMap<Name, usize>,
+    /// Where each entry first comes, and when it says there that it was made.
+    places: BTreeMap<Name, (usize, Made)>,
     /// The sets of an 837, or FHIR's Claims, in order.
     parts: Vec<Name>,
     arrivals: OnceLock<BTreeMap<Name, Micros>>,
 }
 
 impl Delivery {
-    pub(crate) fn add_entry(&mut self, name: Name) {
+    pub(crate) fn add_entry(&mut self, known: Known, made: Made) {
         let place = self.places.len();
-        self.places.entry(name).or_insert(place);
+        for name in [known.name, known.seat] {
+            self.places.entry(name).or_insert((place, made));
+        }
+    }
+
+    fn place_of(&self, entry: &Known) -> Option<(usize, Made)> {
+        self.places.get(&entry.seat).or(self.places.get(&entry.name)).copied()
     }
 
     pub(crate) fn add_part(&mut self, name: Name) {
@@ -94,39 +100,58 @@ async fn note_arrivals(
     Ok(arrivals)
 }
 
-/// When a billing system says that it made an entry. Only times of one kind are compared.
+/// What an entry is known by when it is sent again, whatever the directory then says.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Made {
+pub(crate) struct Known {
+    /// What it says, and how often that has come before it. So a claim can be changed back.
+    pub name: Name,
+    /// What it says, and its `rank`. This stays the same if an earlier entry is mended to say so too.
+    seat: Name,
+    /// How many entries before it have the same `CLM01` or identifier.
+    rank: u32,
+}
+
+/// Counts the entries of an 837's set, or of a FHIR file.
+#[derive(Default)]
+pub(crate) struct Tally(BTreeMap<Name, u32>);
+
+impl Tally {
+    pub fn next(&mut self, content: Name, account: &str, is_original: bool) -> Known {
+        let mut count = |name| *self.0.entry(name).and_modify(|count| *count += 1).or_default();
+        let rank = count(Name::of_all(&account));
+        if is_original {
+            return Known { name: content, seat: content, rank };
+        }
+        let name = Name::of_all(&("name", content, count(content)));
+        Known { name, seat: Name::of_all(&("seat", content, rank)), rank }
+    }
+}
+
+/// When a billing system says that it made an entry. Only times of one kind are compared.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Made {
     /// An 837's set, as `YYYYMMDDHHMM`.
-    Set(u64),
-    /// A Claim's `meta.lastUpdated` or `created`, in milliseconds since 1970.
-    Updated(u64),
-    Created(u64),
-    /// A `created` that has no time, as `YYYYMMDD`.
-    Day(u64),
+    pub set: Option<u64>,
+    /// A Claim's `created`, in milliseconds since 1970, or as `YYYYMMDD` if it has no time.
+    pub created: Option<u64>,
+    pub day: Option<u64>,
+    /// A Claim's `meta.lastUpdated`, in milliseconds since 1970.
+    pub updated: Option<u64>,
 }
 
 impl Made {
-    fn compare(this: Option<Made>, other: Option<Made>) -> Ordering {
-        use Made::{Created, Day, Set, Updated};
-        match this.zip(other) {
-            Some(
-                (Set(a), Set(b))
-                | (Updated(a), Updated(b))
-                | (Created(a), Created(b))
-                | (Day(a), Day(b)),
-            ) => a.cmp(&b),
-            _ => Ordering::Equal,
-        }
+    fn compare(self, other: Made) -> Ordering {
+        let times = |it: Made| [it.set, it.created, it.day, it.updated];
+        let pairs = times(self).into_iter().zip(times(other)).filter_map(|(a, b)| a.zip(b));
+        pairs.map(|(a, b)| a.cmp(&b)).fold(Ordering::Equal, Ordering::then)
     }
 }
 
 /// One original, correction or void, as it was sent.
 #[derive(Clone, Debug, BorshSerialize)]
 pub(crate) struct Entry {
-    /// It is the same whenever the entry is sent again, whatever the directory then says.
-    pub name: Name,
-    pub made: Option<Made>,
+    pub known: Known,
+    pub made: Made,
     pub arrival: Arrival,
     #[borsh(skip)]
     pub delivery: Arc<Delivery>,
@@ -135,9 +160,8 @@ pub(crate) struct Entry {
 /// The part of a delivery whose arrival is an entry's.
 #[derive(Clone, Copy, Debug, BorshSerialize)]
 pub(crate) enum Arrival {
-    /// An 837's set, which stays the same when a claim in it is mended. The `rank` counts the
-    /// earlier entries in it that have the same `CLM01`.
-    InSet { set: Name, rank: u32 },
+    /// An 837's set, which stays the same when a claim in it is mended.
+    InSet(Name),
     /// A Claim. If it is mended, it is known again only by an `identifier` that it is the first to use.
     Alone { identifier: Name },
 }
@@ -146,9 +170,9 @@ pub(crate) enum Arrival {
 /// that version does leaves another.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Mark {
-    entry: Name,
-    made: Option<Made>,
-    arrived: (Micros, u32),
+    entry: Known,
+    made: Made,
+    arrived: Micros,
 }
 
 impl Mark {
@@ -188,39 +212,46 @@ impl Trail {
 impl Entry {
     /// Its delivery must have been noted.
     pub fn mark(&self, has_new_identifier: bool) -> Mark {
-        let (part, rank) = match self.arrival {
-            Arrival::InSet { set, rank } => (set, rank),
-            Arrival::Alone { identifier } if has_new_identifier => (identifier, 0),
-            Arrival::Alone { .. } => (self.name, 0),
+        let part = match self.arrival {
+            Arrival::InSet(set) => set,
+            Arrival::Alone { identifier } if has_new_identifier => identifier,
+            Arrival::Alone { .. } => self.known.name,
         };
         let arrivals = self.delivery.arrivals.get().expect("a bill notes its delivery first");
-        Mark { entry: self.name, made: self.made, arrived: (arrivals[&part], rank) }
+        Mark { entry: self.known, made: self.made, arrived: arrivals[&part] }
     }
 
-    /// Whether an entry that comes later in its own file has been saved.
+    /// Whether a later entry of its own file has been saved.
     pub fn is_overtaken(&self, trail: &Trail) -> bool {
-        let place = |entry| self.delivery.places.get(entry);
-        trail.makers.iter().chain(&trail.last).any(|it| place(&it.entry) > place(&self.name))
+        let (place, made) = self.delivery.places[&self.known.seat];
+        let marks = trail.makers.iter().chain(&trail.last);
+        let mut saved = marks.filter_map(|mark| self.delivery.place_of(&mark.entry));
+        saved.any(|(other, then)| other > place && then.compare(made).is_ge())
     }
 
-    /// Whether any later entry has been saved: later in the file, or else made later, or else
-    /// later to arrive. A correction that has only arrived before its original has waited for it.
+    /// Whether any later entry has been saved: made later, or else later in the file, or else later
+    /// to arrive. A correction that has only arrived before its original has waited for it.
     pub fn is_superseded(&self, mine: &Mark, trail: &Trail, is_correction: bool) -> bool {
         if self.is_overtaken(trail) {
             return true;
         }
         let has_waited = is_correction && trail.is_original;
         let Some(last) = &trail.last else {
-            return !has_waited && trail.latest_at > mine.arrived.0;
+            return !has_waited && trail.latest_at > mine.arrived;
         };
-        let is_in_this_file = self.delivery.places.contains_key(&last.entry);
-        match (Made::compare(mine.made, last.made), self.arrival) {
+        let is_in_this_file = self.delivery.place_of(&last.entry).is_some();
+        match (mine.made.compare(last.made), self.arrival) {
+            // Its original may have been touched or exported since.
+            _ if has_waited && is_in_this_file => false,
             (Ordering::Less, _) => true,
             (Ordering::Greater, _) => false,
             _ if has_waited => false,
             // The Claim before it seems to have arrived later, if that one has been mended.
             (_, Arrival::Alone { .. }) if is_in_this_file => false,
-            _ if is_in_this_file => last.arrived.0 > mine.arrived.0,
+            // What followed it in its set may have been cut out.
+            (_, Arrival::InSet(_)) if !is_in_this_file && last.arrived == mine.arrived => {
+                last.entry.rank > mine.entry.rank
+            }
             _ => last.arrived > mine.arrived,
         }
     }

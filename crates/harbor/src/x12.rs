@@ -5,13 +5,12 @@
 mod decisions;
 mod remitting;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ledgerline_x12::{Claim, Fault, Found, Frequency, Interchange, Party, Service, Set};
 
 use crate::bill::{Earlier, Purpose};
-use crate::delivery::{Arrival, Entry, Made};
+use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
 use crate::{Bill, ClaimId, Delivery, Directory, Line, Patient, Submit, Units};
 
@@ -33,7 +32,7 @@ pub enum Unmapped {
 /// The claims of an 837 file, in their order.
 pub struct File<'a> {
     delivery: Arc<Delivery>,
-    claims: Vec<(&'a Set, &'a Found, Name, u32)>,
+    claims: Vec<(&'a Set, &'a Found, Known)>,
 }
 
 impl<'a> File<'a> {
@@ -41,17 +40,16 @@ impl<'a> File<'a> {
         let (mut delivery, mut claims) = (Delivery::default(), Vec::new());
         for set in interchanges.iter().flat_map(Interchange::sets) {
             delivery.add_part(Name::of(&set.batch));
-            let (mut accounts, mut texts) = (BTreeMap::new(), BTreeMap::new());
+            let mut tally = Tally::default();
             for found in &set.claims {
                 let claim = found.claim.as_ref().ok();
-                let text = claim.map_or("", |claim| &claim.text);
-                let name = match claim.map(|claim| claim.frequency) {
-                    Some(Frequency::Original) => Name::of(text),
-                    // With where it comes, so that a claim can be changed back to what it once was.
-                    _ => Name::of_all(&(text, &set.batch, count(&mut texts, text))),
-                };
-                delivery.add_entry(name);
-                claims.push((set, found, name, count(&mut accounts, &found.account)));
+                let is_original = claim.is_some_and(|it| it.frequency == Frequency::Original);
+                // An original is the same in whatever file, but a new export of a correction is not.
+                let batch = (!is_original).then_some(&set.batch);
+                let content = Name::of_all(&(claim.map(|claim| &claim.text), batch));
+                let known = tally.next(content, &found.account, is_original);
+                delivery.add_entry(known, made(set));
+                claims.push((set, found, known));
             }
         }
         File { delivery: delivery.into(), claims }
@@ -65,19 +63,17 @@ impl<'a> File<'a> {
         &self,
         directory: &Directory,
     ) -> impl ExactSizeIterator<Item = (&'a Found, Result<Bill, Unmapped>)> {
-        self.claims.iter().map(move |&(set, found, name, rank)| {
-            let arrival = Arrival::InSet { set: Name::of(&set.batch), rank };
-            let (made, delivery) = (set.made.map(Made::Set), self.delivery.clone());
-            let entry = Entry { name, made, arrival, delivery };
+        self.claims.iter().map(move |&(set, found, known)| {
+            let arrival = Arrival::InSet(Name::of(&set.batch));
+            let entry = Entry { known, made: made(set), arrival, delivery: self.delivery.clone() };
             let claim = found.claim.as_ref().map_err(|fault| Unmapped::Malformed(fault.clone()));
             (found, claim.and_then(|claim| bill(claim, entry, directory)))
         })
     }
 }
 
-/// How many times it has been counted before.
-fn count<'a>(counts: &mut BTreeMap<&'a str, u32>, text: &'a str) -> u32 {
-    *counts.entry(text).and_modify(|count| *count += 1).or_default()
+fn made(set: &Set) -> Made {
+    Made { set: set.made, ..Made::default() }
 }
 
 fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unmapped> {

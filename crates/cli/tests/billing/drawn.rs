@@ -21,7 +21,7 @@ const SENDINGS: usize = 14;
 /// The hospital's own code for a scan, which has no fee unless the directory lists it.
 const OWN_CODE: &str = "SCAN";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Original,
     Correction,
@@ -170,7 +170,7 @@ impl Draw {
         claim.to_string().replace("73721", if entry.is_spoilt { "00000" } else { code(entry) })
     }
 
-    /// As far as a sending has got when it is killed.
+    /// What the shell does with a file before it saves any of it.
     async fn bills(&self, text: &str, directory: &Directory, client: &Client) -> Vec<Option<Bill>> {
         if !self.is_x12 {
             let file = fhir::File::new(text);
@@ -251,13 +251,18 @@ impl Trial<'_> {
 
     async fn send(&mut self, place: usize, interrupted_at: Option<usize>) {
         let (text, entries) = (self.draw.text(place), &self.draw.files[place]);
-        let results = match interrupted_at {
+        let mut results = match interrupted_at {
             Some(count) => self.interrupt(&text, count).await,
             None => self.submit(&text),
         };
         let tried = entries.iter().take(interrupted_at.unwrap_or(usize::MAX));
         let words = tried.map(|entry| (entry, self.model.send(entry, self.draw.is_x12)));
-        let (entries, words): (Vec<_>, Vec<_>) = words.filter(|it| it.1 != "rejected").unzip();
+        // Of two entries that say just the same, either may be the one that is called a repeat.
+        let says = |it: &Entry| (it.claim.clone(), it.kind, it.dollars, it.has_own_code);
+        let has_twins = BTreeSet::from_iter(entries.iter().map(says)).len() < entries.len();
+        let counts = |word: &str| word != "rejected" && !(has_twins && word == "repeated");
+        results.retain(|(word, _)| counts(word));
+        let (entries, words): (Vec<_>, Vec<_>) = words.filter(|it| counts(it.1)).unzip();
         let context = format!("seed {}, file {place}: {:#?}", self.draw.seed, self.draw.files);
         assert_eq!(Vec::from_iter(results.iter().map(|it| &*it.0)), words, "{context}");
         for (entry, (_, id)) in entries.into_iter().zip(results) {

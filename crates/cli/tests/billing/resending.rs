@@ -260,3 +260,30 @@ fn fhir_a_claim_that_is_not_saved_stops_no_other() {
     assert_eq!((said.matches("submitted").count(), errors.matches("error: ").count()), (1, 2));
     assert!(!output.status.success());
 }
+
+#[test]
+fn fhir_claims_that_say_when_they_were_made_may_come_newest_first() {
+    let desk = Desk::open();
+    let created = |mut claim: Value, time: &str| {
+        claim["created"] = format!("2027-01-05T{time}").into();
+        claim.to_string()
+    };
+    let text = created(replacing("A", resource("A", 500)), "07:00:00-05:00")
+        + &created(replacing("A", resource("A", 1100)), "13:00:00.5+02:00")
+        + &created(resource("A", 1000), "10:00:00Z");
+    let claim = desk.bill("fhir", &text);
+    assert_eq!(words(&desk.submit("fhir", &text)), ["corrected", "repeated"]);
+    assert_eq!(desk.latest(&claim)["billed_cents"], 50_000);
+}
+
+#[test]
+fn a_correction_that_is_mended_to_say_what_a_later_one_does_undoes_nothing() {
+    let desk = Desk::open();
+    let [low, high] = [500, 1100].map(|dollars| scan("A", 7, "A", dollars));
+    let [bad_low, bad_high] = [&low, &high].map(|it| it.replace("***11:", "0***11:"));
+    let original = scan("A", 1, "", 1000);
+    let results = desk.submit("x12", file("B1", &[&original, &bad_low, &bad_high, &low]));
+    desk.settle(results[3]["claim"].as_str().unwrap());
+    let again = desk.submit("x12", file("B1", &[&original, &low, &high, &low]));
+    assert_eq!(desk.balance(), 50_000, "{again:?}");
+}

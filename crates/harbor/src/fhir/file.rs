@@ -1,6 +1,5 @@
 //! The Claims in a file or a request, and what each is known by when it comes again.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -11,7 +10,7 @@ use super::Flaw;
 use super::bill::{ENTRIES, map};
 use super::bundle::Entries;
 use super::resource::{REPLACING, Reference, name_of};
-use crate::delivery::{Arrival, Entry, Made};
+use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
 use crate::{Bill, Delivery, Directory};
 
@@ -29,17 +28,17 @@ pub struct File<'a> {
     /// Each with the offset at which it starts.
     resources: Vec<(usize, &'a str)>,
     /// One for each Claim.
-    entries: Vec<(Name, Arrival)>,
+    entries: Vec<(Known, Arrival)>,
 }
 
 impl<'a> File<'a> {
     pub fn new(text: &'a str) -> File<'a> {
         let (resources, mut entries) = (split(text), Vec::new());
-        let (mut delivery, mut counts) = (Delivery::default(), BTreeMap::new());
+        let (mut delivery, mut tally) = (Delivery::default(), Tally::default());
         for value in resources.iter().flat_map(|(_, text)| serde_json::from_str(text)) {
             let (beside, claims) = claims_in(&value);
             for (_, claim) in claims {
-                entries.push(enter(claim, beside, &mut delivery, &mut counts));
+                entries.push(enter(claim, beside, &mut delivery, &mut tally));
             }
         }
         File { text, delivery: delivery.into(), resources, entries }
@@ -78,8 +77,9 @@ impl<'a> File<'a> {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }
         for (place, claim) in claims {
-            let (name, arrival) = self.entries[bills.len()];
-            let entry = Entry { name, made: made(claim), arrival, delivery: self.delivery.clone() };
+            let (known, arrival) = self.entries[bills.len()];
+            let entry =
+                Entry { known, made: made(claim), arrival, delivery: self.delivery.clone() };
             let bill = map(claim, (!is_bundle).then_some(text), beside, entry, directory);
             bills.push(bill.map_err(|flaw| in_entry(place, flaw))?);
         }
@@ -128,8 +128,8 @@ fn enter(
     claim: &Value,
     beside: Entries,
     delivery: &mut Delivery,
-    counts: &mut BTreeMap<Name, u32>,
-) -> (Name, Arrival) {
+    tally: &mut Tally,
+) -> (Known, Arrival) {
     let own = name_of(Reference::identifiers_of(claim).first(), claim["id"].as_str());
     let is_void = claim["status"] == "cancelled";
     let is_original = !is_void && !replaces_another(claim);
@@ -138,17 +138,16 @@ fn enter(
     // A void says little else by which it could be told from an earlier one that was rejected.
     let edition = is_void.then(|| format!("{} {}", claim["id"], claim["meta"]));
     let content = Name::of_all(&(&own, content_of(said), edition));
-    // With how often it has come, so that a file can change a claim back to what it once was.
-    let count = counts.entry(content).and_modify(|it| *it += u32::from(!is_original)).or_default();
-    let (name, identifier) = (Name::of_all(&(content, *count)), Name::of_all(&(own, is_original)));
-    delivery.add_entry(name);
+    let known = tally.next(content, own.as_deref().unwrap_or_default(), is_original);
+    let identifier = Name::of_all(&(own, is_original));
+    delivery.add_entry(known, made(claim));
     if !is_void {
         delivery.add_part(identifier);
     }
     if !is_original {
-        delivery.add_part(name);
+        delivery.add_part(known.name);
     }
-    (name, Arrival::Alone { identifier })
+    (known, Arrival::Alone { identifier })
 }
 
 fn replaces_another(claim: &Value) -> bool {
@@ -178,12 +177,15 @@ fn respell_numbers(value: &mut Value) {
 }
 
 /// A cancelled Claim keeps the `created` of whichever version it was made from.
-fn made(claim: &Value) -> Option<Made> {
-    let updated = claim["meta"]["lastUpdated"].as_str().and_then(milliseconds).map(Made::Updated);
+fn made(claim: &Value) -> Made {
     let created = claim["created"].as_str().filter(|_| claim["status"] != "cancelled");
-    let day =
-        created.filter(|it| crate::is_date(it)).and_then(|it| it.replace('-', "").parse().ok());
-    updated.or(created.and_then(milliseconds).map(Made::Created)).or(day.map(Made::Day))
+    let day = created.filter(|it| crate::is_date(it));
+    Made {
+        set: None,
+        created: created.and_then(milliseconds),
+        day: day.and_then(|day| day.replace('-', "").parse().ok()),
+        updated: claim["meta"]["lastUpdated"].as_str().and_then(milliseconds),
+    }
 }
 
 /// Since 1970, of a time such as `2030-01-31T09:30:00-05:00`.

@@ -121,7 +121,7 @@ fn a_bundle_supplies_the_parties_and_its_urns_do_not_count_as_content() {
     };
     let [first, again] = ["urn:uuid:1", "urn:uuid:2"].map(|urn| bill(&bundle(urn)).unwrap());
     assert_eq!((&*first.id().patient, &*first.id().payer), ("bob", "m0"));
-    assert_eq!(first.entry.name, again.entry.name);
+    assert_eq!(first.entry.known.name, again.entry.known.name);
     assert!(is_claim(&first.submit.document));
 }
 
