@@ -16,4 +16,5 @@ of a correction.
 18 bytes with each enrolment. New terms do not reach claims that were already submitted.
 
 **What failed.** Comparing the claim with the timestamp of the coverage alone is not enough. Ending the plan again moves
-that time, and beginning it anew forgets the gap.
+that time, and beginning it anew forgets the gap. Nor can a period begin at that timestamp: a shard that is loaded again
+has new ones, and its claims fell into the period before. So a beginning is noted in the record.

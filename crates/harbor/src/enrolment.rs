@@ -35,11 +35,20 @@ impl Operation for Enrol {
             Ok(None) | Err(Error::Malformed(_)) => Vec::new(),
             Err(error) => return Err(error),
         };
-        transaction.put(id.coverage_key(), coverage.to_value());
+        let value = coverage.to_value();
+        let has_ended = periods.last().is_some_and(|period| !period.active);
+        if has_ended && transaction.get(id.coverage_key()).await?.as_ref() == Some(&value) {
+            // Its coverage keeps the timestamp of the first ending.
+            Plan { id: id.clone(), periods }.save(transaction);
+            return Ok(());
+        }
+        transaction.put(id.coverage_key(), value);
         let kept = periods.last().map(|period| period.deductible.clone());
         if let Some(deductible) = if coverage.active { Some(deductible.clone()) } else { kept } {
             periods.iter_mut().for_each(|period| period.deductible.details.clear());
-            write(transaction, id, &deductible, &periods);
+            let since = micros(transaction.client().now().date());
+            periods.push(Period { since, active: coverage.active, deductible });
+            Plan { id: id.clone(), periods }.save(transaction);
         }
         Ok(())
     }
@@ -47,18 +56,10 @@ impl Operation for Enrol {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Period {
-    /// The timestamp of the enrolment that began it, in microseconds.
+    /// In microseconds.
     since: u64,
     active: bool,
     deductible: Deductible,
-}
-
-/// The record of the deductible holds the latest period's, and then any earlier periods. The rest
-/// of the latest is in the record of the coverage, whose timestamp is not known until it is saved.
-fn write(transaction: &Transaction, id: &CoverageId, latest: &Deductible, earlier: &[Period]) {
-    let mut value = latest.to_value().to_vec();
-    earlier.iter().for_each(|it| it.serialize(&mut value).expect("memory takes anything"));
-    transaction.put(id.deductible_key(), value);
 }
 
 fn micros(time: SystemTime) -> u64 {
@@ -80,18 +81,28 @@ impl Plan {
         let Some((Dated { at, record }, terms)) = coverage.zip(terms) else { return Ok(None) };
         let active = Coverage::from_value(&record).ok_or(Error::Malformed(Coverage::NAME))?.active;
         let malformed = |_| Error::Malformed(Deductible::NAME);
-        let (mut rest, mut periods) = (&terms[..], Vec::new());
+        let mut rest = &terms[..];
         let deductible = Deductible::deserialize(&mut rest).map_err(malformed)?;
-        while !rest.is_empty() {
-            periods.push(Period::deserialize(&mut rest).map_err(malformed)?);
-        }
-        periods.push(Period { since: micros(at), active, deductible });
+        let (noted, mut periods): (u64, Vec<Period>) = if rest.is_empty() {
+            (0, Vec::new())
+        } else {
+            borsh::from_slice(rest).map_err(malformed)?
+        };
+        // A plan ends just after its record's timestamp, so that no claim which found it active is
+        // denied. It begins when it was noted to, since a record that is loaded again has a new one.
+        let since = if active { noted.min(micros(at)) } else { micros(at) + 1 };
+        periods.push(Period { since, active, deductible });
         Ok(Some(Plan { id: id.clone(), periods }))
     }
 
+    /// The record holds the latest deductible. If there are earlier periods, its time and those follow.
     pub fn save(&self, transaction: &Transaction) {
         let (latest, earlier) = self.periods.split_last().expect("a plan has a period");
-        write(transaction, &self.id, &latest.deductible, earlier);
+        let mut value = latest.deductible.to_value().to_vec();
+        if !earlier.is_empty() {
+            (latest.since, earlier).serialize(&mut value).expect("memory takes anything");
+        }
+        transaction.put(self.id.deductible_key(), value);
     }
 
     fn place_of(&self, time: SystemTime) -> Option<usize> {

@@ -2,6 +2,8 @@
 
 use serde_json::json;
 
+use crate::common::exchange::write;
+use crate::common::patiently;
 use crate::desk::{CLAIM, Desk};
 
 const SECOND: &str = "claim/r0/W1001/m7/m0/2";
@@ -105,4 +107,18 @@ fn each_enrolment_keeps_its_own_deductible_through_rulings_corrections_and_rever
     assert_eq!(patient_owes(3), 30_000, "all of the first deductible, and a tenth of the rest");
     bill(4, 1200);
     assert_eq!(patient_owes(4), 50_000, "the second deductible is as it was given");
+}
+
+/// As it is when a lost shard is loaded again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_keeps_its_enrolment_when_the_coverage_is_written_again_as_it_stands() {
+    let desk = Desk::open();
+    end_the_plan(&desk);
+    desk.said("claim enrol r0 W1001 --deductible 200");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=1200 --as m7"));
+    let (insurer, key) = (desk.cluster.client(0).await, "coverage/r0/W1001/m0");
+    let coverage = patiently(|| insurer.get(key)).await.unwrap().unwrap();
+    write(&insurer, |transaction| transaction.put(key, coverage.clone())).await.unwrap();
+    desk.settle(CLAIM);
+    assert_eq!(desk.balance(), 100_000);
 }
