@@ -212,7 +212,7 @@ impl Inspection<'_> {
         };
         let mut inspection =
             Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
-        check.reads.iter().for_each(|(key, version)| inspection.key(key, *version));
+        cx.ledger.look_at_each(&check.reads, Reach::USUAL, |(key, seen)| inspection.key(key, *seen))?;
         check.scans.iter().try_for_each(|scan| inspection.range(scan))?;
         check.counters.iter().for_each(|key| inspection.weigh_writes(key, Sight::Open));
         Ok(inspection)

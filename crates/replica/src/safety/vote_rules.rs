@@ -88,14 +88,14 @@ pub(crate) fn obstacle(mine: Stamp, other: Stamp, lock: Lock) -> Option<Obstacle
 }
 
 /// How a read compares with the newest committed version, from best to worst.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Freshness {
     Current,
     /// It read a record that is newer than ours, and so written by this transaction.
     Ahead(Stamp),
     /// A counter, a range or an absence differs. A transaction that is prepared may yet explain it.
     Different,
-    /// The scan of a range was cut short.
+    /// It was too much work to find out.
     Unknown,
     Stale,
 }

@@ -15,6 +15,7 @@ use ledgerline_protocol::{
 use super::bloom::Bloom;
 use super::conflicts::Locks;
 use super::debits::Debits;
+use super::ranges::{CutShort, Reach};
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use crate::io::{Change, Store, StoreError};
@@ -55,6 +56,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
+    /// All the rows that the cache has lacked.
+    loaded_bytes: Cell<usize>,
     store: S,
 }
 
@@ -74,6 +77,7 @@ impl<S: Store> Ledger<S> {
             snapshots: VecDeque::new(),
             damage: OnceCell::new(),
             work_bytes: Cell::new(0),
+            loaded_bytes: Cell::new(0),
             store,
         };
         ledger.metadata = ledger.get(None, &schema::start(schema::METADATA)).unwrap_or_default();
@@ -329,6 +333,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
         // An absent key is not worth keeping: most are about to be created.
         let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
+        self.loaded_bytes.update(|bytes| bytes + row.len());
         self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(need.of(&row)));
         look(&row)
     }
@@ -498,6 +503,20 @@ impl<S: Store + ?Sized> Ledger<S> {
         let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
         self.note_work(keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES);
         writes.into_iter().map(|(stamp, _)| stamp).collect()
+    }
+
+    /// Goes through a request's keys, unless the store has to load too much for them. A record's version
+    /// lies beside its document, but stays in the cache without it, so the next attempt gets further.
+    pub fn look_at_each<T>(
+        &self,
+        keys: impl IntoIterator<Item = T>,
+        reach: Reach,
+        mut look: impl FnMut(T),
+    ) -> Result<(), CutShort> {
+        let until_bytes = self.loaded_bytes.get().saturating_add(reach.loaded_bytes());
+        keys.into_iter().try_for_each(|key| {
+            (self.loaded_bytes.get() <= until_bytes).then(|| look(key)).ok_or(CutShort)
+        })
     }
 
     pub(super) fn note_work(&self, bytes: usize) {

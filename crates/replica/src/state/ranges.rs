@@ -21,6 +21,9 @@ const RANGE_WORK_BYTES: usize = 24 << 20;
 /// The locks that all the ranges of one request may hold.
 const LOCKS_IN_RANGES: usize = 32_768;
 
+/// The documents that may be loaded for the versions of one request's keys.
+const LOADED_BYTES: usize = 128 << 20;
+
 /// A scan looks so many rows ahead at a time, or until it has loaded so much.
 const STRIDE_ROWS: usize = 128;
 const STRIDE_BYTES: usize = 256 << 10;
@@ -34,6 +37,10 @@ impl Reach {
 
     pub fn doubled(self) -> Reach {
         Reach(self.0.saturating_mul(2))
+    }
+
+    pub(super) fn loaded_bytes(self) -> usize {
+        self.0.saturating_mul(LOADED_BYTES)
     }
 
     pub(super) fn locks(self) -> usize {

@@ -27,15 +27,18 @@ const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
 pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
-    let keys = part.items.iter().filter_map(|item| {
-        let (read, (ours, is_misquoted)) = (item.read?, cx.ledger.version_for(item));
-        Some(if read == ours && is_misquoted {
-            Freshness::Stale
-        } else {
-            vote_rules::freshness(read, ours)
-        })
+    let mut worst = Freshness::Current;
+    let reads = part.items.iter().filter_map(|item| Some((item, item.read?)));
+    let looked = cx.ledger.look_at_each(reads, reach, |(item, read)| {
+        let found = match cx.ledger.version_for(item) {
+            (ours, true) if read == ours => Freshness::Stale,
+            (ours, _) => vote_rules::freshness(read, ours),
+        };
+        worst = worst.max(found);
     });
-    let mut worst = keys.max().unwrap_or(Freshness::Current);
+    if let Err(CutShort) = looked {
+        return worst.max(Freshness::Unknown);
+    }
     for scan in &part.scans {
         match cx.ledger.still_holds(scan, reach) {
             Ok(true) => {}

@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Digest, Draft, Header, KeyRange, MemberId, Peer, Request, Scan, ShardId, Submission,
+ Query, Reply, Target,    Decision, Digest, Draft, Header, KeyRange, MemberId, Peer, Request, Scan, ShardId, Submission,
     Value, Version, VoteKind, Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
@@ -285,4 +285,30 @@ fn a_late_vote_is_not_given_up_because_its_scans_were_cut_short() {
     assert_eq!(world.count(b, Event::ScanCutShort), 2);
     assert_eq!(world.vote_kinds(b, &scanner.header), [VoteKind::Abort, VoteKind::Slow]);
     world.settle();
+}
+
+/// What a replica reads from its store for one balance, after so many payments since the last seal.
+fn bytes_for_a_balance(payments: usize) -> usize {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
+    let ([_, r, ..], [payer, payee]) = (cast(), [AUTHOR, OTHER].map(|it| world.account(it, SHARD)));
+    let writes = [(payer, Write::Add(-1)), (payee.clone(), Write::Add(1))].into();
+    let payment = Draft { writes, ..Draft::default() };
+    for _ in 0..payments {
+        let submission = world.build(AUTHOR, &payment);
+        assert_saved(&world.commit(&submission));
+    }
+    world.run_until(|world| world.health(r).transactions == 1);
+    let read = Request::Read { tag: 0, query: Query { target: Target::Key(payee), at: None }, full: true };
+    world.ask(raw(OTHER), r, read.clone());
+    let before = world.instance(r).store().scanned_bytes();
+    assert!(matches!(world.ask(raw(OTHER), r, read)[..], [Reply::Answer { .. }]));
+    world.instance(r).store().scanned_bytes() - before
+}
+
+#[test]
+fn reading_a_counter_again_does_not_go_through_every_add_that_was_spilled() {
+    let (few, many) = (bytes_for_a_balance(100), bytes_for_a_balance(2_000));
+    assert!(many <= 2 * few, "{many} bytes, against {few}");
 }

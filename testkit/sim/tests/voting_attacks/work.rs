@@ -277,3 +277,35 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
         world.settle();
     }
 }
+
+/// A restart has emptied the cache, and the version of each record lies beside its document.
+#[test]
+fn one_part_or_check_has_only_so_many_documents_loaded_and_the_next_gets_further() {
+    let (mut world, [victim, ..]) = one_shard();
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    let mut reader = Draft::default();
+    for key in (0..150).map(key) {
+        let writer = world.run(ATTACKER, writing([key.clone()].into_iter(), &large));
+        reader.reads.insert(key, written_by(&writer));
+        world.run_for(ms(20));
+    }
+    world.run_until_sealed(world.now());
+    world.run_for(ms(3_000));
+    for is_part in [false, true] {
+        world.restart(victim);
+        world.run_for(ms(2_000));
+        for is_first in [true, false] {
+            let check = Arc::new(Check::new(world.now(), reader.reads.clone(), Vec::new()));
+            let request = match is_part {
+                true => prepare(&world.build(RIVAL, &reader)),
+                false => Request::Check { tag: 0, round: 0, check },
+            };
+            match &flood(&mut world, vec![(RIVAL, request)])[..] {
+                [reply] if is_first => assert!(is_throttled(reply), "{reply:?}"),
+                [Reply::Checked { finding: Finding::Clear, .. } | Reply::Signed { reason: None, .. }] => {}
+                replies => panic!("{replies:?}"),
+            }
+            world.run_for(ms(1_500));
+        }
+    }
+}
