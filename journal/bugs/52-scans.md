@@ -10,12 +10,13 @@ skipped deleted rows unseen. And every key that was merely read was passed, in e
 returns an error, from which no page and no commit vote can be made. A late vote tries again with twice the reach. Only keys that are written are kept in order, and
 over 131,072 keys they always are, since sorting a million at once would itself make a tick long.
 
-A vote or a check on 1,000 records of 1 MiB was a twin of this, and is cut short at 128 MiB in the same way.
+A vote or a check on 1,000 records of 1 MiB was a twin of this, and is cut short at 128 MiB in the same way. A check could also name one busy counter
+1,000 times, and may no longer name any key twice.
 
 Refusing would have ended honest listings for good, so the store surveys in the background a range in which a scan has met many deleted rows, and remembers the gaps.
 Writes split them. Later scans jump them, in the newest state and in every later snapshot.
 
-**Test.** Five in `voting_attacks::work`, among them `a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_nothing`;
+**Test.** Six in `voting_attacks::work`, among them `a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_nothing`;
 `a_late_vote_is_not_given_up_because_its_scans_were_cut_short`; `deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them` and
 `scans_that_jump_deleted_rows_miss_nothing_in_any_state` in `storage::store`; and three on real replicas, in `hostile_work`.
 

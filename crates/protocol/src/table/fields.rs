@@ -123,15 +123,19 @@ pub(crate) fn prices(text: &str) -> impl Iterator<Item = Option<(&str, i128)>> {
 /// The price of `code` in a list that [`fits`](FieldType::fits).
 pub(crate) fn price(list: &str, code: &str, steps: &Steps) -> Option<i128> {
     // With a comma in it, a code would match across entries.
-    if !(steps.search(list) && steps.search(code) && is_word(code)) {
+    if !(steps.pass(list) && steps.search(code) && is_word(code)) {
         return None;
     }
-    let mut label = SmallVec::<[u8; 32]>::from_slice(code.as_bytes());
-    label.push(b':');
-    memchr::memmem::find_iter(list.as_bytes(), &label)
-        .take_while(|_| steps.take(2))
-        .filter(|start| *start == 0 || list.as_bytes()[start - 1] == b',')
-        .find_map(|start| number(list[start + label.len()..].split(',').next()?))
+    // A search for two bytes stops only where it has found them, so all its work can be counted.
+    let end = [*code.as_bytes().last()?, b':'];
+    let finder = memchr::memmem::Finder::new(&end);
+    let next = |from: usize| Some(from + finder.find(&list.as_bytes()[from..])? + 1);
+    let colons = std::iter::successors(next(0), |colon| next(*colon));
+    colons.take_while(|_| steps.pass(code)).find_map(|colon| {
+        let before = list[..colon].strip_suffix(code)?;
+        let begins_entry = before.is_empty() || before.ends_with(',');
+        begins_entry.then(|| number(list[colon + 1..].split(',').next()?))?
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -219,6 +223,7 @@ mod tests {
     #[test]
     fn a_price_is_found_only_under_its_whole_code() {
         let list = "17:1,7:x:2,71:3,7:4";
+        assert_eq!(price("a:::5", "a::", &Steps::up_to(100)), Some(5));
         assert_eq!(
             ["7", "7:x", "17", "1"].map(|code| price(list, code, &Steps::up_to(100))),
             [Some(4), Some(2), Some(1), None]

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use crate::Violation;
 
-/// So many bytes make a step if they are only copied or compared, or if they are searched.
-const COMPARED_BYTES: usize = 64;
+/// So many bytes make a step if they are passed many at a time, or if each is looked at.
+const PASSED_BYTES: usize = 64;
 const SEARCHED_BYTES: usize = 16;
 
 /// What it takes to parse an entry of a list, and to sort it among the others.
@@ -41,7 +41,7 @@ impl Steps {
     }
 
     pub(crate) fn pass(&self, text: &str) -> bool {
-        self.take(1 + text.len() / COMPARED_BYTES)
+        self.take(1 + text.len() / PASSED_BYTES)
     }
 
     pub(crate) fn search(&self, text: &str) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use ledgerline_protocol::{
     Address, Check, Finding, Key, MemberId, Pause, Phase, Query, Refusal, Reply, Scan, Stamp,
     Subject, Tag, Target, Timestamp, Version,
@@ -163,7 +164,8 @@ fn admit(cx: &mut Context, from: Address, check: &Check) -> Result<MemberId, Ref
     if cx.phase() != Phase::Serving {
         return Err(Refusal::NotReady);
     }
-    if !check.is_small() {
+    // A busy key that was named a thousand times would have all its locks gone through as often.
+    if !check.is_small() || HashSet::from_iter(check.keys()).len() < check.key_count() {
         return Err(Refusal::Invalid);
     }
     cx.require_work_budget(from)?;
@@ -212,9 +214,13 @@ impl Inspection<'_> {
         };
         let mut inspection =
             Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
-        cx.ledger.look_at_each(&check.reads, Reach::USUAL, |(key, seen)| inspection.key(key, *seen))?;
+        let reads = check.reads.iter().map(|(key, version)| (key, Some(*version)));
+        let keys = reads.chain(check.counters.iter().map(|key| (key, None)));
+        cx.ledger.look_at_each(keys, Reach::USUAL, |key, seen| match seen {
+            Some(version) => inspection.key(key, version),
+            None => inspection.weigh_writes(key, Sight::Open),
+        })?;
         check.scans.iter().try_for_each(|scan| inspection.range(scan))?;
-        check.counters.iter().for_each(|key| inspection.weigh_writes(key, Sight::Open));
         Ok(inspection)
     }
 

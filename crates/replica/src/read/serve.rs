@@ -341,6 +341,14 @@ impl Reads {
         {
             return Err(Refusal::Throttled);
         }
+        let unsealed = match target {
+            Target::Counter { key, at: time } => Some((key, *time)),
+            Target::Key(key) | Target::Turn { key, .. } => Some((key, Timestamp::NEVER)),
+            Target::Range { .. } | Target::Changes(_) => None,
+        };
+        if let Some((key, time)) = unsealed.filter(|_| at.is_none()) {
+            cx.ledger.add_up(key, time).map_err(|CutShort| refuse_scan(cx, read.from))?;
+        }
         let answer = match target {
             Target::Counter { key, at: time } if at.is_none() => {
                 Answer::Entry(cx.ledger.counter_at(key, *time))

@@ -18,6 +18,7 @@ use super::debits::Debits;
 use super::ranges::{CutShort, Reach};
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
+use super::subtotals::Subtotals;
 use crate::io::{Change, Store, StoreError};
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
@@ -50,15 +51,20 @@ pub(crate) struct Ledger<S: ?Sized> {
     spilled_through: Option<Epoch>,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
     spilled_keys: Bloom,
+    subtotals: RefCell<Subtotals>,
     /// How often the data has been changed other than by applying our own transactions.
     copies: u64,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
-    /// All the rows that the cache has lacked.
+    /// All the rows that the cache has lacked, and the spilled adds that were gone through.
     loaded_bytes: Cell<usize>,
     store: S,
+}
+
+pub(super) fn first_after(time: Timestamp) -> Stamp {
+    Stamp { ts: Timestamp(time.0.saturating_add(1)), ..Stamp::default() }
 }
 
 impl<S: Store> Ledger<S> {
@@ -73,6 +79,7 @@ impl<S: Store> Ledger<S> {
             fetching: HashSet::default(),
             spilled_through: None,
             spilled_keys: Bloom::default(),
+            subtotals: RefCell::default(),
             copies: 0,
             snapshots: VecDeque::new(),
             damage: OnceCell::new(),
@@ -159,8 +166,14 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Stores rows that were copied from the snapshot `at` an epoch.
     pub fn write_copied(&mut self, at: Epoch, rows: Vec<Change>) {
         self.metadata.frontier = at;
-        self.copies += 1;
+        self.note_copy();
         self.write(rows);
+    }
+
+    /// Rows from peers may hold adds that we never had.
+    fn note_copy(&mut self) {
+        self.copies += 1;
+        self.subtotals.get_mut().clear();
     }
 
     /// Where a full copy goes on after a restart. It is stored with the next write.
@@ -197,6 +210,19 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Notes that a spilled transaction wrote `key`.
     pub fn note_spilled_write(&mut self, key: &Key) {
         self.spilled_keys.insert(key);
+    }
+
+    pub(super) fn may_have_spilled(&self, key: &Key) -> bool {
+        self.spilled_keys.may_hold(key)
+    }
+
+    pub(super) fn subtotals(&self) -> &RefCell<Subtotals> {
+        &self.subtotals
+    }
+
+    /// Notes a commit that is news to us.
+    pub fn note_commit(&mut self, stamp: Stamp, part: &Part) {
+        self.subtotals.get_mut().note_commit(stamp, part);
     }
 
     /// Stores the rows of spilled transactions, none of which is after the epoch `through`.
@@ -260,8 +286,9 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     pub fn clear_spill(&mut self) {
-        (self.spilled_through, self.spilled_keys) = Default::default();
-        let spaces = [schema::SPILLED, schema::SPILLED_WRITES, schema::SPILLED_READS];
+        (self.spilled_through, self.spilled_keys, self.subtotals) = Default::default();
+        let spaces =
+            [schema::SPILLED, schema::SPILLED_ADDS, schema::SPILLED_WRITES, schema::SPILLED_READS];
         self.store.write(spaces.map(schema::clear).into());
     }
 
@@ -307,7 +334,7 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.unpin_oldest();
         }
         let copying = Some(Selection::Data { after: None });
-        self.copies += 1;
+        self.note_copy();
         self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
         self.write(vec![schema::clear(schema::DATA), schema::clear(schema::HISTORY)]);
         // What was durable is being destroyed, and the store must stop claiming it.
@@ -333,7 +360,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
         // An absent key is not worth keeping: most are about to be created.
         let row = self.store.get(None, &schema::keyed(schema::DATA, key.as_str()))?;
-        self.loaded_bytes.update(|bytes| bytes + row.len());
+        self.note_load(row.len());
         self.cache.borrow_mut().put(key.as_str().as_bytes(), Some(need.of(&row)));
         look(&row)
     }
@@ -372,8 +399,26 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.meter(self.replay(key, time)).map_or(Entry::Absent, Entry::from)
     }
 
+    /// What the adds in memory are to be applied to. [`add_up`](Self::add_up) has made that quick.
+    fn under_memory(&self, key: &Key, before: Stamp) -> Option<Stored> {
+        self.with_spilled_adds(key, before, usize::MAX).expect("it may take as long as it needs")
+    }
+
+    /// Goes through the spilled adds to `key` up to `time`, if it has any, so that a look at it is quick.
+    pub fn add_up(&self, key: &Key, time: Timestamp) -> Result<(), CutShort> {
+        self.add_up_within(key, time, Reach::USUAL.loaded_bytes())
+    }
+
+    fn add_up_within(&self, key: &Key, time: Timestamp, most_bytes: usize) -> Result<(), CutShort> {
+        // A record with a spilled write needs nothing of the store's data, which may be a document.
+        if self.may_have_spilled(key) && self.has_spilled_add(key) {
+            self.with_spilled_adds(key, first_after(time), most_bytes)?;
+        }
+        Ok(())
+    }
+
     fn replay(&self, key: &Key, time: Timestamp) -> (Option<Stored>, usize) {
-        let stored = self.stored(key);
+        let stored = self.under_memory(key, first_after(time));
         match self.locks.unsealed(key) {
             Some(unsealed) if !self.spilled_keys.may_hold(key) => {
                 unsealed.replay(stored, self.copies, time)
@@ -427,18 +472,19 @@ impl<S: Store + ?Sized> Ledger<S> {
             // In the middle of a catch-up the two counters may be of different seals.
             Cover::Balance { debits, debited, account, balance } => {
                 self.metadata.frontier == self.metadata.base
-                    && self.total_before(debits, stamp) >= *debited
-                    && self.total_before(account, stamp) >= *balance
+                    && self.total_before(debits, stamp).is_ok_and(|total| total >= *debited)
+                    && self.total_before(account, stamp).is_ok_and(|total| total >= *balance)
             }
         }
     }
 
-    fn total_before(&self, counter: &Key, before: Stamp) -> i128 {
+    fn total_before(&self, counter: &Key, before: Stamp) -> Result<i128, CutShort> {
+        let stored = self.with_spilled_adds(counter, before, Reach::USUAL.loaded_bytes())?;
         let adds = self.unsealed_writes(counter);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + adds.len() * WRITE_WORK_BYTES);
         let earlier = adds.iter().take_while(|(stamp, _)| *stamp < before);
         let add = |stored, (stamp, write): &(Stamp, Write)| Stored::after(stored, *stamp, write);
-        Stored::total(earlier.fold(self.stored(counter), add).as_ref())
+        Ok(Stored::total(earlier.fold(stored, add).as_ref()))
     }
 
     /// What entries, versions and scans have cost since the last call, so that someone pays for it.
@@ -469,11 +515,15 @@ impl<S: Store + ?Sized> Ledger<S> {
         let writes = self.unsealed_writes(key);
         let overwritten = matches!(writes.last(), Some((_, Write::Put(_) | Write::Delete)));
         let exact = self.metadata.frontier == self.metadata.base;
-        let stored = if overwritten && exact { None } else { self.stored(key) };
+        let stored = if overwritten && exact {
+            None
+        } else {
+            self.under_memory(key, first_after(Timestamp::NEVER))
+        };
         (Stored::after_all(stored, &writes), writes.len())
     }
 
-    /// In serial order: all of a counter's adds, but only the last of a record's writes.
+    /// In serial order: all of a counter's adds that are in memory, but only the last of a record's writes.
     fn unsealed_writes(&self, key: &Key) -> Vec<(Stamp, Write)> {
         let mut writes = Vec::new();
         let mut take = |stamp: Stamp, write: Write| {
@@ -502,21 +552,29 @@ impl<S: Store + ?Sized> Ledger<S> {
         part.scans.iter().for_each(|scan| keys.extend(self.unsealed_keys(&scan.range)));
         let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
         self.note_work(keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES);
-        writes.into_iter().map(|(stamp, _)| stamp).collect()
+        let adds = keys.iter().filter(|key| self.may_have_spilled(key));
+        writes.into_iter().map(|(stamp, _)| stamp).chain(self.spilled_adders(adds)).collect()
     }
 
-    /// Goes through a request's keys, unless the store has to load too much for them. A record's version
-    /// lies beside its document, but stays in the cache without it, so the next attempt gets further.
-    pub fn look_at_each<T>(
+    /// Goes through a request's keys, unless the store has to load too much for them. The next attempt
+    /// gets further: a record's version stays in the cache without its document, and adds are added up.
+    pub fn look_at_each<'a, T>(
         &self,
-        keys: impl IntoIterator<Item = T>,
+        keys: impl IntoIterator<Item = (&'a Key, T)>,
         reach: Reach,
-        mut look: impl FnMut(T),
+        mut look: impl FnMut(&'a Key, T),
     ) -> Result<(), CutShort> {
         let until_bytes = self.loaded_bytes.get().saturating_add(reach.loaded_bytes());
-        keys.into_iter().try_for_each(|key| {
-            (self.loaded_bytes.get() <= until_bytes).then(|| look(key)).ok_or(CutShort)
-        })
+        for (key, about) in keys {
+            let bytes_left = until_bytes.checked_sub(self.loaded_bytes.get()).ok_or(CutShort)?;
+            self.add_up_within(key, Timestamp::NEVER, bytes_left)?;
+            look(key, about);
+        }
+        Ok(())
+    }
+
+    pub(super) fn note_load(&self, bytes: usize) {
+        self.loaded_bytes.update(|loaded| loaded + bytes);
     }
 
     pub(super) fn note_work(&self, bytes: usize) {

@@ -10,6 +10,7 @@ pub(crate) mod page_format;
 mod ranges;
 mod row_cache;
 pub(crate) mod schema;
+mod subtotals;
 mod unsealed;
 
 pub(crate) use conflicts::Locks;

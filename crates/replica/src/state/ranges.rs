@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::ops::{Bound, ControlFlow, Range};
 
 use ledgerline_protocol::{
-    Access, Entry, Epoch, Item, Key, KeyRange, Part, Row, Scan, Stamp, limits, scan_version,
+    Access, Entry, Epoch, Item, Key, KeyRange, Part, Row, Scan, Stamp, Timestamp, Write, limits,
+    scan_version,
 };
 
-use super::ledger::{Ledger, SEEK_WORK_BYTES};
+use super::ledger::{Ledger, SEEK_WORK_BYTES, first_after};
 use super::schema;
 use crate::io::{ROW_WORK_BYTES, Store, Visit};
 
@@ -144,29 +145,33 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
         std::iter::from_fn(move || next().transpose())
     }
 
-    /// Whether a row of `space` for this key, or this prefix, is stamped after `stamp` and `conflicts`.
-    fn has_later(
+    /// Whether any of the `rows` `conflicts`.
+    fn has_any(
         &self,
-        (space, name): (u8, &str),
-        stamp: Stamp,
+        rows: Range<Vec<u8>>,
         mut conflicts: impl FnMut(&[u8]) -> bool,
     ) -> Result<bool, CutShort> {
         let mut has_one = false;
         self.ledger.note_work(SEEK_WORK_BYTES);
-        self.visit(&schema::stamped_after(space, name, stamp), &mut |_, row| {
+        self.visit(&rows, &mut |_, row| {
             has_one = conflicts(row);
             if has_one { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         Ok(has_one)
     }
 
+    fn is_written_after(&self, stamp: Stamp, key: &Key) -> Result<bool, CutShort> {
+        let records = schema::stamped_after(schema::SPILLED_WRITES, key.as_str(), stamp);
+        let adds = schema::spilled_adds(key, Some(stamp), first_after(Timestamp::NEVER));
+        Ok(self.ledger.may_have_spilled(key)
+            && (self.has_any(records, |_| true)? || self.has_any(adds, |_| true)?))
+    }
+
     /// Whether a spilled commit that is stamped after `stamp` conflicts with one item.
     fn is_overtaken(&self, stamp: Stamp, item: &Item) -> Result<bool, CutShort> {
         let (key, access) = (item.key.as_str(), item.access());
         // A counter is written by adds alone, and those conflict only with its readers.
-        if access != Access::Add
-            && self.has_later((schema::SPILLED_WRITES, key), stamp, |_| true)?
-        {
+        if access != Access::Add && self.is_written_after(stamp, &item.key)? {
             return Ok(true);
         }
         let holds_key = |row: &[u8]| {
@@ -174,7 +179,7 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
             range.is_none_or(|range| range.contains(key))
         };
         for name in item.key.prefixes().chain([key]).filter(|_| access != Access::Read) {
-            if self.has_later((schema::SPILLED_READS, name), stamp, holds_key)? {
+            if self.has_any(schema::stamped_after(schema::SPILLED_READS, name, stamp), holds_key)? {
                 return Ok(true);
             }
         }
@@ -222,6 +227,20 @@ impl<S: Store + ?Sized> Ledger<S> {
         walk.keys(range, &[schema::SPILLED_WRITES]).map_while(Result::ok).collect()
     }
 
+    /// The transactions whose adds to these keys are spilled, as far as the usual reach.
+    pub(super) fn spilled_adders<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Stamp> {
+        let (walk, mut adders) = (self.walk(None, Reach::USUAL), Vec::new());
+        let mut rows =
+            keys.map(|key| schema::spilled_adds(key, None, first_after(Timestamp::NEVER)));
+        let _ = rows.try_for_each(|rows| {
+            walk.visit(&rows, &mut |_, row| {
+                adders.extend(self.parse::<(Stamp, Write)>(row).map(|(stamp, _)| stamp));
+                ControlFlow::Continue(())
+            })
+        });
+        adders
+    }
+
     /// Rule 4, for the commits whose locks went when they were spilled.
     pub fn is_overtaken_by_spilled(
         &self,
@@ -240,7 +259,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
         for scan in &part.scans {
             for key in walk.keys(&scan.range, &[schema::SPILLED_WRITES]) {
-                if walk.has_later((schema::SPILLED_WRITES, key?.as_str()), stamp, |_| true)? {
+                if walk.is_written_after(stamp, &key?)? {
                     return Ok(true);
                 }
             }

@@ -25,7 +25,9 @@ pub(crate) const METADATA: u8 = b'm';
 pub(crate) const CONTRADICTIONS: u8 = b'c';
 /// A spilled transaction, by whether it has committed and then by its stamp.
 pub(crate) const SPILLED: u8 = b't';
-/// A spilled transaction's write, by its key and then newest first.
+/// A spilled transaction's add, by its key and then oldest first.
+pub(crate) const SPILLED_ADDS: u8 = b'a';
+/// Any other of its writes, by its key and then newest first.
 pub(crate) const SPILLED_WRITES: u8 = b'w';
 /// The same for a key that it only read, and by its prefix for a range: an `Option<KeyRange>`.
 pub(crate) const SPILLED_READS: u8 = b'r';
@@ -110,6 +112,15 @@ pub(crate) fn stamped(space: u8, name: &str, stamp: Stamp) -> Vec<u8> {
 /// All such rows for `name` that are newer than `stamp`.
 pub(crate) fn stamped_after(space: u8, name: &str, stamp: Stamp) -> Range<Vec<u8>> {
     keyed(space, name)..stamped(space, name, stamp)
+}
+
+pub(crate) fn spilled_add(key: &Key, stamp: Stamp) -> Vec<u8> {
+    keyed(SPILLED_ADDS, key.as_str()).into_iter().chain([0]).chain(sortable(stamp)).collect()
+}
+
+/// The rows of the adds to `key` that lie between two stamps.
+pub(crate) fn spilled_adds(key: &Key, after: Option<Stamp>, before: Stamp) -> Range<Vec<u8>> {
+    spilled_add(key, after.map_or_else(Stamp::default, Stamp::next))..spilled_add(key, before)
 }
 
 /// A transaction can scan several ranges under one prefix.

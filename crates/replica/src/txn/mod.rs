@@ -232,7 +232,8 @@ impl Transactions {
         let stamp = header.stamp();
         let transaction = self.load_or_add(cx, header);
         transaction.state.absorb(fact);
-        if fact.is_commit() && transaction.part.is_some() {
+        if let Some(part) = transaction.part.as_ref().filter(|_| fact.is_commit()) {
+            cx.ledger.note_commit(stamp, part);
             transaction.weigh(cx);
         }
         let lock = transaction.due_lock();

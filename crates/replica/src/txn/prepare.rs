@@ -28,8 +28,8 @@ const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 /// The worst among all of a part's reads.
 pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
     let mut worst = Freshness::Current;
-    let reads = part.items.iter().filter_map(|item| Some((item, item.read?)));
-    let looked = cx.ledger.look_at_each(reads, reach, |(item, read)| {
+    let reads = part.items.iter().filter_map(|item| Some((&item.key, (item, item.read?))));
+    let looked = cx.ledger.look_at_each(reads, reach, |_, (item, read)| {
         let found = match cx.ledger.version_for(item) {
             (ours, true) if read == ours => Freshness::Stale,
             (ours, _) => vote_rules::freshness(read, ours),

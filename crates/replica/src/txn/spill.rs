@@ -79,7 +79,11 @@ fn write_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
     let stamp = transaction.header.stamp();
     let writes = transaction.committed_part().into_iter().flat_map(|part| part.writes());
     writes.map(move |(key, write)| {
-        schema::put(schema::stamped(schema::SPILLED_WRITES, key.as_str(), stamp), &(stamp, write))
+        let row = match write {
+            Write::Add(_) => schema::spilled_add(key, stamp),
+            _ => schema::stamped(schema::SPILLED_WRITES, key.as_str(), stamp),
+        };
+        schema::put(row, &(stamp, write))
     })
 }
 

@@ -2,8 +2,9 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
- Query, Reply, Target,    Decision, Digest, Draft, Header, KeyRange, MemberId, Peer, Request, Scan, ShardId, Submission,
-    Value, Version, VoteKind, Write, limits, scan_version,
+    Answer, Decision, Digest, Draft, Entry, Header, KeyRange, MemberId, Peer, Query, Reply,
+    Request, Scan, ShardId, Submission, Target, Value, Version, VoteKind, Write, limits,
+    scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
@@ -300,7 +301,8 @@ fn bytes_for_a_balance(payments: usize) -> usize {
         assert_saved(&world.commit(&submission));
     }
     world.run_until(|world| world.health(r).transactions == 1);
-    let read = Request::Read { tag: 0, query: Query { target: Target::Key(payee), at: None }, full: true };
+    let read =
+        Request::Read { tag: 0, query: Query { target: Target::Key(payee), at: None }, full: true };
     world.ask(raw(OTHER), r, read.clone());
     let before = world.instance(r).store().scanned_bytes();
     assert!(matches!(world.ask(raw(OTHER), r, read)[..], [Reply::Answer { .. }]));
@@ -311,4 +313,38 @@ fn bytes_for_a_balance(payments: usize) -> usize {
 fn reading_a_counter_again_does_not_go_through_every_add_that_was_spilled() {
     let (few, many) = (bytes_for_a_balance(100), bytes_for_a_balance(2_000));
     assert!(many <= 2 * few, "{many} bytes, against {few}");
+}
+
+#[test]
+fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let ([_, r, ..], [payer, payee]) = (cast(), [AUTHOR, OTHER].map(|it| world.account(it, SHARD)));
+    let payment = |amount: i64| Draft {
+        writes: [(payer.clone(), Write::Add(-amount)), (payee.clone(), Write::Add(amount))].into(),
+        ..Draft::default()
+    };
+    hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
+    let (stopped, late) = (stop_finishers(&mut world), world.build(AUTHOR, &payment(100)));
+    world.prepare(&late, cast());
+    for _ in 0..3 {
+        let later = world.build(AUTHOR, &payment(1));
+        assert_saved(&world.commit(&later));
+    }
+    world.run_until(|world| world.health(r).transactions == 2);
+    let total = |world: &mut World| {
+        let query = Query { target: Target::Key(payee.clone()), at: None };
+        match &world.ask(raw(OTHER), r, Request::Read { tag: 0, query, full: true })[..] {
+            [Reply::Answer { answer: Some(Answer::Entry(Entry::Counter { total, .. })), .. }] => {
+                *total
+            }
+            replies => panic!("{replies:?}"),
+        }
+    };
+    assert_eq!(total(&mut world), 3);
+    assert_saved(&world.commit(&late));
+    world.run_for(ms(10));
+    assert_eq!(total(&mut world), 103);
+    world.lift(stopped);
+    world.settle();
 }

@@ -115,7 +115,7 @@ fn bills(count: usize, lines: usize, entry: &str) -> Draft {
 #[test]
 fn a_part_whose_rules_take_too_many_steps_is_denied() {
     let mut world = world_with_tariffs();
-    for (lines, entry) in [(8, "a:,"), (8, "a,"), (9, "b:1,"), (8_000, "b")] {
+    for (lines, entry) in [(8, "a:,"), (9, "b:1,"), (8_000, "b")] {
         let mut check = |count| world.build(ATTACKER, &bills(count, lines, entry));
         let (few, many) = (check(10), check(500));
         assert_eq!(few.check(world.charter()), Ok(()), "{lines} lines in `{entry}`");
@@ -128,7 +128,7 @@ fn a_part_whose_rules_take_too_many_steps_is_denied() {
 #[test]
 fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_slow() {
     for authors in [vec![ATTACKER; 40], (8..110).map(MemberId).collect()] {
-        let (mut world, slow) = (world_with_tariffs(), bills(100, 8, "a:,"));
+        let (mut world, slow) = (world_with_tariffs(), bills(200, 8, "a:,"));
         let parts = authors.iter().map(|it| (*it, prepare(&world.build(*it, &slow)))).collect();
         let replies = flood(&mut world, parts);
         let is_denied =
@@ -302,10 +302,22 @@ fn one_part_or_check_has_only_so_many_documents_loaded_and_the_next_gets_further
             };
             match &flood(&mut world, vec![(RIVAL, request)])[..] {
                 [reply] if is_first => assert!(is_throttled(reply), "{reply:?}"),
-                [Reply::Checked { finding: Finding::Clear, .. } | Reply::Signed { reason: None, .. }] => {}
+                [
+                    Reply::Checked { finding: Finding::Clear, .. }
+                    | Reply::Signed { reason: None, .. },
+                ] => {}
                 replies => panic!("{replies:?}"),
             }
             world.run_for(ms(1_500));
         }
     }
+}
+
+#[test]
+fn a_check_may_not_name_a_key_twice() {
+    let (mut world, [victim, ..]) = one_shard();
+    let counters = vec![world.account(ATTACKER, victim.shard); limits::PART_KEYS];
+    let check = Arc::new(Check { at: world.now(), counters, ..Check::default() });
+    let replies = world.ask(raw(ATTACKER), victim, Request::Check { tag: 0, round: 0, check });
+    assert_eq!(refusal(&replies), Some(Refusal::Invalid));
 }
