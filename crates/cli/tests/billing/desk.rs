@@ -1,7 +1,5 @@
 //! A billing office and its insurer, who work through the shell and the gateway.
 
-#![allow(dead_code)]
-
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Output, Stdio};
