@@ -16,4 +16,8 @@ so it does this again. See [following the chain](../../docs/protocol/charter.md#
 
 **Cost.** A first call takes one more round trip, and dials every replica where it dialled one shard. It waits 250 ms more if
 the shard has two replicas out, or a liar claims a link. While no shard has a quorum, a new client cannot even read a
-snapshot, and `watch` does not start. Opening a Python feed can then block for 5 s, where it was 1 s.
+snapshot, or open a feed from `now` or `kept`. In Python, opening one then blocks for 5 s, where it was 1 s.
+
+**What failed.** At first no feed could be opened in an outage, and an independent check lost a follower that restarted in
+one. A feed that resumes now leaves the charter to its first page:
+`a_feed_that_is_resumed_in_an_outage_waits_for_the_charter_and_loses_nothing`.

@@ -101,7 +101,7 @@ pub struct Feed {
     state: Arc<Mutex<State>>,
 }
 
-/// Opening either kind asks no one, unless the client has yet to learn the charter or check its clock.
+/// Opening either kind asks no one, unless it needs the time or a table that the client has yet to learn.
 /// So it holds up an event loop for a few round trips at most, or in an outage for five seconds.
 impl Feed {
     pub fn of_changes(client: &Client, prefix: &str, start: rust::Start) -> Result<Feed, Failure> {

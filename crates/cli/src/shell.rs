@@ -84,7 +84,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::List(invocation) => invocation.run(list::run),
         Command::Put(invocation) => invocation.run(write::put),
         Command::Txn(invocation) => invocation.run(write::transaction),
-        Command::Watch(invocation) => invocation.run(watch::run),
+        Command::Watch(invocation) => invocation.run_at_once(watch::run),
         Command::Import(invocation) => invocation.run_at_once(import::run),
         Command::Export(invocation) => invocation.run(export::run),
         Command::Claim(invocation) => invocation.run(claim::run),

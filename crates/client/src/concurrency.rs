@@ -34,18 +34,20 @@ const HEADROOM: f64 = 8.0;
 /// The lowest that the limit on all attempts goes. A shard's goes down to 1.
 const WHOLE_FLOOR: f64 = 3.0;
 
-/// A burst or a hiccup is waited out. But once something has had to be shed, a long line would only
-/// make everything late and outlast the overload. So until the shedding stops, the wait is short.
+/// A burst or a hiccup is waited out, for this long. Once something has had to be shed, a long line would
+/// make everything late, so the newest go first until the shedding stops. None is shed any sooner for
+/// that: if the cause was an outage, it may be just about to end.
 const LONG_WAIT: Duration = Duration::from_secs(2);
-const SHORT_WAIT: Duration = Duration::from_millis(200);
 
 /// An attempt that is this old gives up its slots. It may be stuck in one shard, or in its closure,
 /// and must not close the others.
 const SLOT_LASTS: Duration = Duration::from_secs(1);
 
-/// An attempt is sent only with time for so many round trips as slow as the slowest of late. But no
-/// more is asked for than half of a call's usual time, and that fades by so much in each second.
+/// An attempt is sent only with time for so many round trips, or whole attempts, as slow as the slowest
+/// of late. But no more is asked for than half of a call's usual time, and that fades by so much in
+/// each second.
 const RESERVED_ROUND_TRIPS: u32 = 8;
+const RESERVED_OUTCOMES: u32 = 2;
 const LONGEST_RESERVE: Duration = Duration::from_millis(2_500);
 const RESERVE_FADES_BY: u32 = 4;
 
@@ -146,7 +148,18 @@ impl ConcurrencyLimit {
         self.lock().observe(scope, took, Instant::now());
     }
 
-    /// How long an attempt that is sent now may take to be decided, for all that the queues show.
+    /// Notes how long an attempt was under way, however it ended. Even one that waited for a key, and so
+    /// says nothing of the load, shows how long the next may need.
+    pub fn observe_outcome(&self, took: Duration) {
+        self.lock().raise_reserve(took * RESERVED_OUTCOMES, Instant::now());
+    }
+
+    /// Whether round trips are slow now, and did not merely use to be.
+    pub fn is_slow(&self) -> bool {
+        self.lock().gate(Scope::Whole).slow_at.is_some_and(|at| at.elapsed() < SLOT_LASTS)
+    }
+
+    /// How long an attempt that is sent now may take to be decided, for all that others have shown.
     pub fn reserve(&self) -> Duration {
         self.lock().reserve(Instant::now())
     }
@@ -226,9 +239,12 @@ impl State {
     fn observe(&mut self, scope: Scope, took: Duration, now: Instant) {
         let queued = self.gate(scope).observe(took, now);
         if scope == Scope::Whole {
-            let needed = (queued * RESERVED_ROUND_TRIPS).min(LONGEST_RESERVE);
-            self.reserve = (self.reserve(now).max(needed), now);
+            self.raise_reserve(queued * RESERVED_ROUND_TRIPS, now);
         }
+    }
+
+    fn raise_reserve(&mut self, needed: Duration, now: Instant) {
+        self.reserve = (self.reserve(now).max(needed.min(LONGEST_RESERVE)), now);
     }
 
     fn gate(&mut self, scope: Scope) -> &mut Gate {
@@ -331,15 +347,18 @@ impl Gate {
     /// Sheds the new work that has waited too long, and takes the next attempt that there is room for.
     fn next_in_line(&mut self, now: Instant) -> Option<Waiter> {
         while let Some(first) = self.lines[Rank::New as usize].front()
-            && now - first.since
-                >= if is_recent(self.shed_at, now) { SHORT_WAIT } else { LONG_WAIT }
+            && now - first.since >= LONG_WAIT
         {
             self.lines[Rank::New as usize].pop_front();
             self.shed_at = Some(now);
         }
         [Rank::Begun, Rank::New].into_iter().find_map(|rank| {
             let has_room = (self.in_use as f64) < self.room(rank);
-            self.lines[rank as usize].pop_front_if(|_| has_room)
+            let line = &mut self.lines[rank as usize];
+            match rank {
+                Rank::New if is_recent(self.shed_at, now) => line.pop_back_if(|_| has_room),
+                _ => line.pop_front_if(|_| has_room),
+            }
         })
     }
 
@@ -425,16 +444,34 @@ mod tests {
     }
 
     #[test]
-    fn stuck_attempts_make_way_and_a_standing_line_is_cut_short() {
+    fn stuck_attempts_make_way_and_in_a_standing_line_the_newest_goes_first() {
         let start = Instant::now();
         let (mut state, _) = overloaded(start);
         let mut first = line(&mut state, 2, start);
-        let mut later = line(&mut state, 1, start + SLOT_LASTS);
+        let mut later = line(&mut state, 2, start + SLOT_LASTS);
         assert!(first[0].try_recv().is_ok());
         assert_eq!(first[1].try_recv(), Err(Empty));
 
         state.lapse(start + LONG_WAIT);
-        assert_eq!((first[1].try_recv(), later[0].try_recv()), (Err(Closed), Err(Closed)));
+        assert_eq!((first[1].try_recv(), later[0].try_recv()), (Err(Closed), Err(Empty)));
+        assert!(later[1].try_recv().is_ok());
+        state.lapse(start + SLOT_LASTS + LONG_WAIT);
+        assert_eq!(later[0].try_recv(), Err(Closed));
+    }
+
+    #[test]
+    fn whoever_is_in_line_when_an_outage_ends_is_served_although_others_have_been_shed() {
+        let start = Instant::now();
+        let (mut state, _) = overloaded(start);
+        let mut shed = line(&mut state, 1, start);
+        let mut ticket = state.join(NEW, &[A], start + LONG_WAIT).unwrap();
+        assert_eq!(shed[0].try_recv(), Err(Closed));
+
+        let mut waiting = line(&mut state, 3, start + LONG_WAIT);
+        for turn in waiting.iter_mut().rev() {
+            state.release(ticket, start + LONG_WAIT + ms(900));
+            ticket = turn.try_recv().unwrap();
+        }
     }
 
     /// The limit after many round trips, with a caller that would use every slot.

@@ -81,7 +81,11 @@ impl Client {
     /// one key. It yields only what this member may read, however much else is there.
     pub async fn feed(&self, prefix: &str, start: Start) -> Result<Feed, Error> {
         let called_at = now();
-        self.learn_charter(TIMEOUT).await?;
+        // No change to the charter moves a table. So a feed that needs no clock can be opened in an
+        // outage, and leaves the charter to its first page.
+        if matches!(start, Start::Now | Start::Kept) || self.charter().scope(prefix).is_err() {
+            self.learn_charter(TIMEOUT).await?;
+        }
         let charter = self.charter();
         let scope = charter.scope(prefix)?;
         let feed = (charter.consortium(), self.name(), scope.prefix);

@@ -75,9 +75,17 @@ impl Client {
     }
 
     /// A conflict says nothing of the load. An abort for lateness says that some shard is behind.
-    fn adjust_limits(&self, submission: &Submission, done: &Result<Done, Error>, took: Duration) {
+    pub(crate) fn adjust_limits(
+        &self,
+        submission: &Submission,
+        done: &Result<Done, Error>,
+        took: Duration,
+    ) {
         use Reason::{Abandoned, Closed, Throttled};
         let observe = |(shard, took)| self.concurrency().observe(Scope::Shard(shard), took);
+        if !matches!(done, Ok(Done::Committed { held_up: false, .. })) {
+            self.concurrency().observe_outcome(took);
+        }
         match done {
             Ok(Done::Committed { waits, held_up, .. }) => {
                 waits.iter().copied().for_each(observe);

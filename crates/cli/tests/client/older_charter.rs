@@ -162,3 +162,15 @@ async fn without_any_quorum_a_client_does_not_fall_back_on_its_file() {
     let status = client.status(Duration::from_secs(5)).await;
     assert_eq!(status.replicas().filter(|it| it.health.is_some()).count(), 3);
 }
+
+#[tokio::test]
+async fn a_feed_that_is_resumed_in_an_outage_waits_for_the_charter_and_loses_nothing() {
+    let mut cluster = start(1);
+    put(&cluster.client(0).await, "rec/r0/g/x", "").await;
+    cluster.kill_all().unwrap();
+    let mut feed = cluster.client(0).await.feed("rec", Start::Oldest).await.unwrap();
+    assert_eq!(feed.next().await, Err(Outage::TimedOut.into()));
+    cluster.replicas().into_iter().for_each(|replica| cluster.restart(replica).unwrap());
+    let change = until("it is back", async || feed.next().await.ok()).await;
+    assert_eq!(change.key.as_str(), "rec/r0/g/x");
+}

@@ -1,5 +1,6 @@
 //! What the concurrency limit holds back, and what it sheds.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -48,7 +49,7 @@ async fn what_is_sent_to_a_slow_shard_is_finished_and_what_is_shed_has_no_effect
     let replicas = Vec::from_iter((0..6).map(|seat| replica(0, seat)));
     replicas.iter().for_each(|replica| cluster.pause(*replica).unwrap());
 
-    let thawed = std::cell::Cell::new(false);
+    let thawed = Cell::new(false);
     let call = async |number| {
         let options = Options { timeout: Duration::from_secs(120), ..patient() };
         let result = write(client, options, |it| it.put(key(number), "written")).await;
@@ -97,4 +98,49 @@ async fn a_call_with_less_time_than_commits_have_lately_taken_is_not_sent() {
     })
     .await;
     put(client, &key(1), "one with time enough is sent").await;
+}
+
+/// Calls come at 100 a second, and have lately been shed. Those that begin just before the outage ends
+/// have nearly all of their time left.
+#[tokio::test]
+#[ignore = "it needs replicas that answer soon after an outage"]
+async fn a_client_does_not_go_on_shedding_once_an_outage_is_over() {
+    const RESUMED_AT: usize = 400;
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    put(&client, "rec/r0/g/first", "so that the shard is known to be up").await;
+    cluster.replicas().iter().for_each(|replica| cluster.pause(*replica).unwrap());
+    let (mut calls, mut pace) = (Vec::new(), tokio::time::interval(Duration::from_millis(10)));
+    for number in 0..2 * RESUMED_AT {
+        pace.tick().await;
+        if number == RESUMED_AT {
+            cluster.replicas().iter().for_each(|replica| cluster.resume(*replica).unwrap());
+        }
+        let client = client.clone();
+        let update = move |transaction: Transaction| async move {
+            transaction.get(key(number)).await?;
+            transaction.put(key(number), "written");
+            Ok::<_, Error>(())
+        };
+        calls.push(tokio::spawn(async move { client.transact(update).await }));
+    }
+    let results = join_all(calls.drain(RESUMED_AT - 50..)).await;
+    let errors = Vec::from_iter(results.into_iter().filter_map(|result| result.unwrap().err()));
+    assert_eq!(errors, []);
+}
+
+#[tokio::test]
+async fn one_slow_commit_does_not_have_brief_calls_shed_for_long() {
+    let cluster = start(1);
+    let client = &cluster.client(0).await;
+    put(client, "rec/r0/g/first", "so that the distance is known").await;
+    let mut slow = Box::pin(put(client, "rec/r0/g/slow", "its caller hears of it late"));
+    assert!(futures::poll!(&mut slow).is_pending());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    slow.await;
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    let (brief, has_run) =
+        (Options { timeout: Duration::from_secs(1), ..patient() }, Cell::new(false));
+    _ = write(client, brief, |_| has_run.set(true)).await;
+    assert!(has_run.get());
 }

@@ -6,6 +6,7 @@ mod retry;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use ledgerline_commit::{Breadth, Session};
 use ledgerline_protocol::{Draft, Entry, Key, Tag, Timestamp, Write};
@@ -27,6 +28,7 @@ use crate::{Client, Commit, Error, Options, Outage, Transaction};
 /// What the attempts at one transaction have in common.
 pub(crate) struct Run<'a> {
     client: &'a Client,
+    timeout: Duration,
     deadlines: Deadlines,
     checks_rules: bool,
     proves: bool,
@@ -70,6 +72,7 @@ impl<'a> Run<'a> {
     pub fn new(client: &'a Client, options: &Options) -> Run<'a> {
         Run {
             client,
+            timeout: options.timeout,
             deadlines: Deadlines::within(options.timeout),
             checks_rules: !options.skip_local_checks,
             proves: options.prove,
@@ -126,7 +129,10 @@ impl<'a> Run<'a> {
         (self.attempts, self.began) = (self.attempts + 1, now());
         self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
-        self.deadlines.keep(self.client.concurrency().reserve());
+        let limit = self.client.concurrency();
+        // Only present slowness may leave a call no time at all. One that is shed shows nothing new.
+        let most = if limit.is_slow() { Duration::MAX } else { self.timeout / 2 };
+        self.deadlines.keep(limit.reserve().min(most));
         if had_time && self.began >= self.deadlines.sending {
             let was_opposed = self.conflicts > 0 && !self.met_outage;
             return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });

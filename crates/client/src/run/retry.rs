@@ -31,6 +31,7 @@ pub(super) struct Deadlines {
     pub sending: Timestamp,
     /// What that is put off to while a shard lacks its quorum, so that a short outage is waited out.
     sending_after_outage: Timestamp,
+    sending_as_usual: Timestamp,
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
     /// if its thread is busy with the backlog of an outage.
     pub outcome: Timestamp,
@@ -45,6 +46,7 @@ impl Deadlines {
         Deadlines {
             sending: after(0.6),
             sending_after_outage: after(0.8),
+            sending_as_usual: after(0.6),
             outcome: after(0.9),
             most_reserved: USUAL_RESERVE.max(timeout / 2),
         }
@@ -53,6 +55,14 @@ impl Deadlines {
     /// Stops sending sooner if need be, so that `reserve` is left for the outcome.
     pub fn keep(&mut self, reserve: Duration) {
         self.sending = self.sending.min(self.outcome - reserve.min(self.most_reserved));
+    }
+
+    /// A shard has shown that it has its quorum. Unless only the time for outages is left, that is taken
+    /// back: what is sent in it may well end unknown.
+    fn end_outage(&mut self) {
+        if now() < self.sending_as_usual {
+            self.sending = self.sending.min(self.sending_as_usual);
+        }
     }
 
     /// Those of a batch that this call has joined. It has a little longer to be sent, or a call that
@@ -161,6 +171,7 @@ impl Run<'_> {
         let aborted = source == Source::Votes;
         (self.conflicts, self.reads_widely) = (self.conflicts + 1, true);
         self.met_outage = false;
+        self.deadlines.end_outage();
         for ticket in &mut self.tickets {
             if let Some(read) = rw_set.seen.get(ticket.key()) {
                 ticket.lost(read.version());
@@ -257,7 +268,9 @@ impl Run<'_> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_samples::{charter, key};
+    use ledgerline_commit::Done;
+    use ledgerline_protocol::ShardId;
+    use ledgerline_samples::{charter, key, payment};
 
     use super::*;
     use crate::{Client, Options};
@@ -274,6 +287,29 @@ mod tests {
             let ended = run.recover(timed_out.clone().into(), &ReadWriteSet::default()).await;
             assert_eq!(ended, Err(expected));
         }
+    }
+
+    #[tokio::test]
+    async fn a_call_that_has_come_through_a_brief_outage_keeps_the_usual_time_for_its_outcome() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        let mut run =
+            Run::new(&client, &Options { timeout: Duration::from_secs(600), ..Options::default() });
+        let usual = run.deadlines.sending;
+        for error in [Outage::NoQuorum(ShardId(0)).into(), Error::Conflict] {
+            run.begin().unwrap();
+            run.recover(error.into(), &ReadWriteSet::default()).await.unwrap();
+        }
+        assert_eq!(run.deadlines.sending, usual);
+    }
+
+    #[tokio::test]
+    async fn an_attempt_that_was_slow_to_abort_leaves_the_next_more_time_for_its_outcome() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        let aborted = Ok(Done::Aborted { reason: Some(Reason::Overtaken), refusal: None });
+        let mut run = Run::new(&client, &Options::default());
+        client.adjust_limits(&payment(), &aborted, Duration::from_secs(2));
+        _ = run.begin();
+        assert!(run.deadlines.outcome.since(run.deadlines.sending) > USUAL_RESERVE);
     }
 
     #[test]

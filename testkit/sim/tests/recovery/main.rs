@@ -22,6 +22,7 @@ mod rotating;
 mod script;
 mod sealing;
 mod slow_pages;
+mod snapshots;
 mod starting;
 mod two_faults;
 mod view_timers;

@@ -1,0 +1,23 @@
+# 66. Calls were refused, or ended as unknown, beside five working replicas
+
+**How it showed.** For up to 5 s after an outage, clients at 70 calls a second shed calls on keys of their own as overloaded.
+On busy machines a few calls ended as unknown. One was traced: it was sent with 1.5 s left, just as a replica lost its
+processor.
+
+**Cause.** An outage fills a client's slots with attempts that are stuck, and they stay so until it has dialled again. Having
+shed once, the client shed whatever had waited 200 ms, and each such call prolonged that. One commit across the outage also
+had brief calls shed for up to 10 s. As for the unknowns, only commits that met no trouble added to the time that is kept for
+an outcome. And a call that had once found no quorum went on sending until it had half a second left, though the quorum was
+back.
+
+**Fix.** No call is shed before it has waited 2 s. While there is shedding, the newest in line go first, which keeps those
+that are served quick. A brief call is shed outright only within a second of a slow round trip. Every slow attempt adds to
+the time kept, however it ended, and a conflict takes back the time that was granted for an outage. That time is still a
+forecast: if replicas or the client then stall for longer than the call has left, it ends as unknown, as it must.
+
+**Test.** `whoever_is_in_line_when_an_outage_ends_is_served_although_others_have_been_shed`,
+`one_slow_commit_does_not_have_brief_calls_shed_for_long`, the two tests of the time kept in `run/retry.rs`, and the slow
+`a_client_does_not_go_on_shedding_once_an_outage_is_over`.
+
+**Cost.** In a real overload a call learns that it is shed after 2 s, where it was 200 ms. For some seconds after a slow
+attempt, calls try again for 2 s of their 5, and not 3.
