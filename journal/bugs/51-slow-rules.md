@@ -7,7 +7,8 @@ Each took 0.8 s to check, and was charged as 25 ms.
 
 **Fix.** The rules count their steps as they go: terms, entries, fields passed, and bytes searched or compared. A part that takes over 4,000,000 is denied,
 which every replica finds alike, and its author pays for what it did take. A tick that is already long, and the thread that screens, give a part only as
-many steps as it has bytes. A late vote uses the verdict that is kept, where it checked the part anew on every appeal.
+many steps as it has bytes. A late vote uses the verdict that is kept, where it checked the part anew on every appeal. A page of a hand-over is
+checked only as far as 2,000,000 steps, and the rest is asked for again.
 
 **Test.** `a_part_whose_rules_take_too_many_steps_is_denied` and `a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_slow`
 in `voting_attacks::work`, and on real replicas `a_member_cannot_stop_a_shard_with_parts_whose_rules_are_slow_to_check`.

@@ -16,13 +16,17 @@ use super::{Lifecycle, witness};
 use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::{BySeat, Event};
-use crate::policy::{PASSING_WORK_BYTES, weight, whole_room_bytes};
+use crate::policy::{PASSING_WORK_BYTES, verdict_work_bytes, weight, whole_room_bytes};
 use crate::safety::finality::Decided;
 use crate::safety::sign_gate::Stage;
+use crate::safety::vote_rules::Verdict;
 use crate::state::page_format::{PAGE_BYTES, PAGE_ROWS};
 use crate::txn::{Transaction, Transactions};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
+
+/// We go on with one page until checking its parts has cost so much, in bytes of reading.
+const CHECKED_BYTES: usize = 16 << 20;
 
 /// A peer is asked for no more while this much of what it alone listed is still unsettled. That may
 /// wait for another shard, so the cap rises by as much again for each while that it keeps us waiting,
@@ -194,10 +198,15 @@ impl Lifecycle {
         if after.is_some() {
             cx.events.note(Event::HandOverContinued);
         }
-        let last = listed.last().map(|listed| listed.header.stamp());
-        for listed in listed.into_iter().take(PAGE_ROWS) {
-            self.take_over(cx, txns, peer.seat, listed);
+        // What is left of a page that is slow to check is asked for again.
+        let (mut rest, mut last, mut work_bytes) = (listed.into_iter(), None, 0);
+        while work_bytes < CHECKED_BYTES
+            && let Some(listed) = rest.next()
+        {
+            last = Some(listed.header.stamp());
+            work_bytes += self.take_over(cx, txns, peer.seat, listed);
         }
+        let more = more || rest.len() > 0;
         if let Some(rejoin) = &mut self.rejoin {
             let source = &mut rejoin.sources[peer.seat];
             (source.after, source.listed_all, source.ask_at) = (last.or(after), !more, cx.now);
@@ -206,22 +215,38 @@ impl Lifecycle {
         }
     }
 
+    /// Says what it cost to check the part, in bytes of reading.
     fn take_over(
+        &mut self,
+        cx: &mut Context,
+        txns: &mut Transactions,
+        peer: Seat,
+        listed: Listed,
+    ) -> usize {
+        let (Listed { header, part, .. }, shard) = (&listed, cx.me.shard);
+        let plausible = cx.may_learn_of(header)
+            && cx.epoch_of(header.stamp()) > cx.sealed()
+            && cx.gate.is_fenced(header.ts())
+            && header.names(shard, part);
+        if !plausible {
+            return 0;
+        }
+        let verdict = Verdict::of(&cx.charter, shard, header, part);
+        let work_bytes = verdict_work_bytes(&verdict, part);
+        if verdict.is_valid() {
+            self.hold(cx, txns, peer, listed);
+        }
+        work_bytes
+    }
+
+    fn hold(
         &mut self,
         cx: &mut Context,
         txns: &mut Transactions,
         peer: Seat,
         Listed { header, part, committed }: Listed,
     ) {
-        let (stamp, shard) = (header.stamp(), cx.me.shard);
-        let plausible = cx.may_learn_of(&header)
-            && cx.epoch_of(stamp) > cx.sealed()
-            && cx.gate.is_fenced(header.ts())
-            && header.names(shard, &part)
-            && part.check(&cx.charter, &header, shard).is_ok();
-        if !plausible {
-            return;
-        }
+        let stamp = header.stamp();
         let bytes = weight(Some(&part));
         let (Some(is_new), Some(rejoin)) = (txns.take_over(cx, &header, part), &mut self.rejoin)
         else {

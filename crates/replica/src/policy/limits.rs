@@ -151,10 +151,10 @@ pub(super) const LOCKS_MET: usize = 16_384;
 pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
 
 /// What it costs to check a change to the charter, in bytes of reading.
-pub(crate) const CHANGE_WORK_BYTES: usize = 4 << 20;
+pub(super) const CHANGE_WORK_BYTES: usize = 4 << 20;
 
 /// The same, for one step of a table's rules. The most that a part may take is about a whole burst.
-pub(crate) const STEP_WORK_BYTES: usize = 8;
+pub(super) const STEP_WORK_BYTES: usize = 8;
 
 /// The same, to pass one transaction on the way to those that a peer has asked for. Anyone can make
 /// up aborted ones.

@@ -33,20 +33,25 @@ use ledgerline_protocol::{
 };
 
 use crate::safety::lease::LEASE;
-use crate::safety::vote_rules::Vote;
+use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LOCKS_MET,
-    PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS,
-    URGENT_STAGGER, WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, IDLE_GRACES,
+    IDLE_STAGGER, LOCKS_MET, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES,
+    STEP_WORK_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
-    CHANGE_WORK_BYTES, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES,
-    STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
+    FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, TRANSACTION_BYTES,
+    whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
 pub use rota::Stopwatch;
+
+/// What rule 1 has cost, in bytes of reading.
+pub(crate) fn verdict_work_bytes(verdict: &Verdict, part: &Part) -> usize {
+    part.charter_record().map_or(verdict.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES)
+}
 
 /// All that the policy can do to a vote. There is no way to ask for a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -14,8 +14,7 @@ use super::waiting::{Rivals, keep_place};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{
-    CHANGE_WORK_BYTES, Objection, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, Work,
-    weight,
+    Objection, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, verdict_work_bytes, weight,
 };
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
@@ -388,8 +387,7 @@ impl Transactions {
             return verdict;
         }
         let verdict = Verdict::of(&cx.charter, cx.me.shard, header, part);
-        let work_bytes =
-            part.charter_record().map_or(verdict.steps() * STEP_WORK_BYTES, |_| CHANGE_WORK_BYTES);
+        let work_bytes = verdict_work_bytes(&verdict, part);
         cx.policy.spend(Party::Member(header.author()), Work::Checking, work_bytes, cx.now);
         *kept.insert(verdict)
     }

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, Finding, Key, KeyRange, MemberId, Query, Reason, Refusal, Reply,
-    Request, Scan, Stamp, TableTerms, Target, Value, Version, Violation, Write, limits,
-    scan_version,
+    Answer, Check, Draft, Entry, Finding, Key, KeyRange, Listed, MemberId, Message, Peer, Query,
+    Reason, Refusal, Reply, Request, Scan, Stamp, TableTerms, Target, Value, Version, Violation,
+    Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Hardware, Setup, World, ms, raw};
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -137,6 +137,35 @@ fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_s
         assert!((1..5).contains(&checked), "{checked} of {}", authors.len());
         world.run(HONEST, draft([], [(X, put("honest"))]));
     }
+}
+
+#[test]
+fn a_hand_over_whose_rules_are_slow_is_checked_a_part_at_a_time_and_all_taken() {
+    let (mut world, [rejoiner, silent, .., liar]) = (world_with_tariffs(), seats(0));
+    world.corrupt(liar);
+    world.drop_if(|packet| matches!(packet.peer(), Some(Peer::Report(_))));
+    hold_finishers(&mut world);
+    let make_up = |later_ms| {
+        let mut fake = world.build_at(ATTACKER, &bills(120, 9, "b:1,"), world.now() + ms(later_ms));
+        Listed { header: fake.header, part: fake.parts.remove(0).1, committed: false }
+    };
+    let fakes = Vec::from_iter((0..6).map(make_up));
+    world.rule(move |packet| {
+        let (is_liars, is_lost) = (packet.is_from(liar), packet.is_from(silent));
+        let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+        let Peer::HandOver(hand_over) = &mut **peer else { return Fate::Pass };
+        if is_liars {
+            let rest = fakes.iter().filter(|fake| Some(fake.header.stamp()) > hand_over.after);
+            hand_over.listed = rest.cloned().collect();
+        }
+        if is_lost { Fate::Drop } else { Fate::Pass }
+    });
+    world.run_for(ms(100));
+    world.wipe(rejoiner);
+    world.start(rejoiner);
+    world.run_for(ms(6_000));
+    assert_eq!(world.count(rejoiner, Event::HandedOver), 6);
+    assert_eq!(world.count(rejoiner, Event::HandOverContinued), 5);
 }
 
 fn first_row() -> Request {
