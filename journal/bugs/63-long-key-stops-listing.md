@@ -4,7 +4,7 @@
 
 **Cause.** A listing puts its last place behind every shard's number, and the number of shard 10 is a byte longer.
 
-**Fix.** A bound may be longer than a key by as much as shard numbers can differ. Cutting it short in the client could have
+**Fix.** A bound on an index may be longer than a key by as much as shard numbers can differ. Cutting it short in the client could have
 split a character.
 
 **Test.** `a_listing_can_be_paged_past_the_longest_key_that_a_member_can_write`.

@@ -4,7 +4,7 @@ use super::Charter;
 use crate::table::{Location, Origin, Segments, Table};
 use crate::{Hasher, Key, KeyRange, Scope, ShardId, TableId, Violation, limits};
 
-/// How much longer than a key a bound may be: a listing puts a place from one shard's index behind
+/// How much longer than a key a bound on an index may be: a listing puts a place from one shard's index behind
 /// every other shard's number.
 const SHARD_DIGITS: usize = u16::MAX.ilog10() as usize;
 
@@ -33,10 +33,11 @@ impl Charter {
         let location = self.locate_prefix(prefix, None).map_err(|violation| {
             if violation == Violation::BadKey { Violation::BadRange } else { violation }
         })?;
+        let slack = if location.table.origin == Origin::Index { SHARD_DIGITS } else { 0 };
         let mut bounds = range.after.iter().chain(&range.through);
         let valid = location.segments.count() < location.table.segments()
             && !location.kind().is_counter()
-            && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES + SHARD_DIGITS);
+            && bounds.all(|bound| bound.as_str().len() <= limits::KEY_BYTES + slack);
         valid.then_some(location).ok_or(Violation::BadRange)
     }
 
