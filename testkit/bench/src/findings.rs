@@ -42,7 +42,6 @@ pub(crate) struct Findings {
     /// Only a cluster on this machine can be given any.
     #[borsh(skip)]
     pub faults: Vec<Injected>,
-    pub liars_reformed: bool,
     /// The replicas that were caught contradicting themselves.
     pub caught: BTreeSet<ReplicaId>,
     /// The epoch by which everything was decided, if it was and everything was then read back.

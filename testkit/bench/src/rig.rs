@@ -157,16 +157,6 @@ impl Rig {
         Ok(cluster.start(&self.binary)?)
     }
 
-    /// Restarts the liars as honest replicas, and says whether there were any.
-    pub fn reform_liars(&self) -> Result<bool> {
-        let mut cluster = self.cluster.borrow_mut();
-        for replica in self.liars.keys() {
-            cluster.set_subcommand(*replica, vec!["replica".into()]);
-            cluster.restart(*replica)?;
-        }
-        Ok(!self.liars.is_empty())
-    }
-
     pub fn is_liar(&self, replica: ReplicaId) -> bool {
         self.liars.contains_key(&replica) || self.lying.contains(&replica)
     }

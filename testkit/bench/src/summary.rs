@@ -31,9 +31,8 @@ impl Report {
         let cluster = format!("{shards} shards, {members} members in {generators} generators");
         let mut rows = vec![("run", format!("{seconds:.1} s, seed {seed}, {cluster}"))];
         if *liars > 0 {
-            let end = if self.liars_reformed { "; made honest at the end, to seal" } else { "" };
             let caught = format!("{liars_caught} caught contradicting themselves");
-            rows.push(("liars", format!("{liars}, {caught}{end}")));
+            rows.push(("liars", format!("{liars}, {caught}")));
         }
         if self.hostile_members > 0 {
             let Report { hostile_members: members, hostile_transactions: sent, .. } = self;

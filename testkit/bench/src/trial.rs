@@ -29,10 +29,6 @@ const RATE_PER_GENERATOR: f64 = 300.0;
 /// Time enough for every generator to hear when the start is.
 const COUNTDOWN: Duration = Duration::from_millis(200);
 
-/// A stale disk beside a silent liar is two faults, and can leave a transaction undecided for as
-/// long as the liar stays silent. If the seals are held up this long, the lying is ended too.
-const REFORM_LIARS_AFTER: Duration = Duration::from_secs(15);
-
 /// By this long after the last arrival, the generators on other hosts have ended too, even if they
 /// are well behind. The merge checks that they had.
 const OTHER_HOSTS_END_WITHIN: Duration = Duration::from_secs(15);
@@ -62,17 +58,14 @@ impl Trial<'_> {
         let accused_before = self.monitor.accused();
         self.progress.counting("running", arrivals);
         let clock = self.clock()?;
-        let (ended, liars_reformed) = (Cell::new(None), Cell::new(false));
+        let ended = Cell::new(None);
         let under_load = async {
             let measured = self.measure(&mut pool, clock).await?;
             ended.set(Some(Instant::now()));
             anyhow::Ok((measured, self.settle(&mut pool).await))
         };
-        let all = async { tokio::try_join!(under_load, async { Ok(self.inject(clock).await) }) };
-        let (((totals, seal_lag), decided), faults) = tokio::select! {
-            all = all => all?,
-            Err(error) = self.reform_liars_if_stuck(&ended, &liars_reformed) => return Err(error),
-        };
+        let (((totals, seal_lag), decided), faults) =
+            tokio::try_join!(under_load, async { Ok(self.inject(clock).await) })?;
 
         let read_back = async { self.read_back(&mut pool, decided?).await }.await;
         self.progress.doing("auditing");
@@ -84,7 +77,6 @@ impl Trial<'_> {
         Ok(Findings {
             troubles: self.troubles(&read_back, &faults),
             read_back: read_back.ok(),
-            liars_reformed: liars_reformed.get(),
             slice: self.slice,
             seal_lag_s: seal_lag.as_secs_f64(),
             reference_verify_us: self.reference_verify_us,
@@ -230,21 +222,6 @@ impl Trial<'_> {
         let charter = &self.rig.charter;
         let last = charter.epoch_of(wall_clock() + charter.timing().horizon());
         self.monitor.wait_for(self.rig.honest(), last).await.map(|()| last)
-    }
-
-    /// Returns only if it fails.
-    async fn reform_liars_if_stuck(
-        &self,
-        load_ended: &Cell<Option<Instant>>,
-        reformed: &Cell<bool>,
-    ) -> Result<()> {
-        loop {
-            sleep(Duration::from_secs(1)).await;
-            let stuck = load_ended.get().is_some_and(|ended| ended.elapsed() > REFORM_LIARS_AFTER);
-            if stuck && !self.options.faults.is_empty() && !reformed.get() {
-                reformed.set(self.rig.reform_liars()?);
-            }
-        }
     }
 
     async fn read_back(&self, pool: &mut Pool, decided: Epoch) -> Result<Epoch> {

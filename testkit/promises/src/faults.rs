@@ -62,8 +62,6 @@ pub enum Fault {
 }
 
 pub struct Saboteur {
-    /// Whether liars go on lying after a stale disk, which the threat model says can stall for good.
-    pub relentless: bool,
     pub fleet: Fleet,
     pub outages: Vec<Outage>,
     pub with_four: Vec<Span>,
@@ -92,7 +90,6 @@ impl Saboteur {
         let monitor = fleet.home.client(0, Site::Major).await?;
         let (outages, recoveries, has_liars) = (Vec::new(), Vec::new(), lie.is_some());
         let mut saboteur = Saboteur {
-            relentless: false,
             fleet,
             outages,
             with_four: Vec::new(),
@@ -178,19 +175,14 @@ impl Saboteur {
             self.outages.push(Outage { shards, span: Span::since(start), dark });
         }
         let stale = matches!(fault, Fault::Wipe | Fault::RollBack | Fault::Corrupt);
-        if stale && self.has_liars && !self.relentless {
-            // What is undecided can hold hot keys, but nothing excuses a call on keys of its own.
-            let start = now();
-            sleep(LONG).await;
-            self.truce().await?;
-            let span = Span::since(start);
-            self.outages.push(Outage { shards: BTreeSet::new(), span, dark: None });
+        if stale && self.has_liars {
+            self.await_seals("a stale disk beside a liar").await;
         }
         Ok(())
     }
 
-    /// The victims come back while the liars are still silent. Every shard must then seal up to the
-    /// present, since a tie waits only for a fifth replica.
+    /// Every shard must seal up to the present while its victim is away and its liar silent, and again
+    /// once the victim is back.
     async fn leave_four(&mut self, signal: Signal) -> Result<()> {
         let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
         self.stop_to_be(liar, |_| Some("silent".into()))?;
@@ -201,10 +193,10 @@ impl Saboteur {
             self.fleet.kill(victim)?;
         } else if signal == Signal::TERM {
             self.stops.extend(self.fleet.stop(victim, RECOVERY_LIMIT).await?);
-            self.await_seals("a stop beside a silent liar").await;
         }
         self.fleet.signal(victim, signal)?;
         self.with_four.push(hold(LONG).await);
+        self.await_seals("the loss of a replica beside a silent liar").await;
         self.fleet.signal(victim, Signal::CONT)?;
         self.recover("an outage beside a silent liar").await?;
         self.await_seals("an outage beside a silent liar").await;
@@ -223,17 +215,6 @@ impl Saboteur {
             self.outages.push(Outage { shards: BTreeSet::new(), span, dark: None });
         }
         Ok(())
-    }
-
-    /// Beside a liar, what was in flight when a disk went stale may stay undecided until the silent
-    /// one is back. So the liars come back honest, and every shard must then seal up to the present.
-    async fn truce(&mut self) -> Result<()> {
-        let lie = self.fleet.replicas.iter().find_map(|replica| replica.lie.clone());
-        self.stop_to_be(liar, |_| None)?;
-        self.recover("a truce").await?;
-        self.await_seals("a truce").await;
-        self.stop_to_be(liar, |_| lie.clone())?;
-        self.recover("the end of a truce").await
     }
 
     pub async fn await_seals(&mut self, after: &str) {

@@ -47,9 +47,6 @@ struct Arguments {
     /// Have one replica of every shard lie throughout, besides the one that the faults strike
     #[arg(long, value_name = "KIND", value_parser = LIES)]
     liar: Option<String>,
-    /// Keep the liars lying after a stale disk. That is beyond the threat model, and can stall for good
-    #[arg(long, requires = "liar")]
-    relentless: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,

@@ -50,8 +50,7 @@ pub async fn run(arguments: &Arguments, folder: &Path) -> Result<Record> {
     let python = Caller::start(&home, Door::Python, 0).await;
     drop(python.context("Python needs the package, which `make install-python` installs")?);
     let lie = arguments.liar.clone();
-    let mut saboteur = Saboteur::start(fleet, lie, StdRng::from_rng(&mut random)).await?;
-    saboteur.relentless = arguments.relentless;
+    let saboteur = Saboteur::start(fleet, lie, StdRng::from_rng(&mut random)).await?;
     let record = Record { calendar: calendar(saboteur.monitor.charter()), ..Record::default() };
     let other_random = StdRng::seed_from_u64(!arguments.seed);
     let mut run = Run { arguments, home, saboteur, random, other_random, made: Vec::new(), record };

@@ -4,6 +4,7 @@
 mod attack_scripts;
 mod attacker;
 mod charters;
+mod crowds;
 mod faults;
 mod mutate;
 mod operations;
@@ -12,6 +13,7 @@ mod paths;
 mod plan;
 mod sweep;
 mod trade;
+mod wedges;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,6 +38,8 @@ const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
 
 /// One run in so many has a member overdraw its lock time, which chance alone seldom does.
 const HOGGED_ONE_IN: u64 = 31;
+
+const CROWDED_ONE_IN: u64 = 1_000;
 
 const FEED_READS: usize = 12;
 
@@ -249,6 +253,12 @@ impl Run {
             self.world.settle();
             self.resolve_unknowns();
             self.commit_afresh();
+            if self.plan.setup.seed % CROWDED_ONE_IN == 7 {
+                self.crowd_the_locks();
+            }
+            if self.dice.chance(0.1) {
+                self.race_a_successor();
+            }
             if self.dice.chance(0.05) {
                 self.world.wait_for_pruning();
             }

@@ -9,7 +9,7 @@ use crate::record::{Answer, Call, ProcessorTime, Purpose, Record, Span};
 const LIMIT: Duration = Duration::from_millis(5_500);
 /// "A few seconds" behind: the 3 that a seal takes, and time for a follower to be restarted.
 const LAG_LIMIT: Duration = Duration::from_secs(10);
-/// The 6 that a replica may serve on, and time to close its files.
+/// The 6 that are promised, and time to close its files.
 const STOP_LIMIT: Duration = Duration::from_secs(7);
 /// The calls that may lose to a rival.
 const OPPOSED: [Purpose; 5] =
@@ -28,7 +28,7 @@ pub fn unopposed_are_saved(record: &Record) -> Finding {
     judge(record, &[Purpose::Private], is_main)
 }
 
-/// Only a call that has no rival is judged, for any other may meet a tie.
+/// That contended calls are decided too shows in the seals, which must go on meanwhile.
 pub fn four_go_on(record: &Record) -> Finding {
     judge(record, &[Purpose::Private], |record, call| {
         let began_in = |span: &Span| (span.start..span.end).contains(&call.span.start);

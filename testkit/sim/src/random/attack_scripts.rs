@@ -123,7 +123,7 @@ impl Run {
         }
     }
 
-    fn round_trip(&self) -> Duration {
+    pub(super) fn round_trip(&self) -> Duration {
         let weather = self.plan.weather;
         2 * weather.latency + weather.jitter + self.plan.setup.hardware.sync + ms(1)
     }
@@ -138,7 +138,7 @@ impl Run {
         honest
     }
 
-    fn offer(&mut self, submission: &Submission, voters: &[ReplicaId]) {
+    pub(super) fn offer(&mut self, submission: &Submission, voters: &[ReplicaId]) {
         let (header, (_, part)) = (&submission.header, &submission.parts[0]);
         for voter in voters {
             let request = Request::Prepare { header: header.clone(), part: part.clone() };

@@ -26,6 +26,9 @@ impl Run {
     pub(super) fn put_out(&mut self, victim: ReplicaId) {
         self.coverage.add(Path::LastingOutage);
         self.lead_in();
+        if self.dice.chance(0.25) {
+            self.leave_a_lone_witness(victim);
+        }
         match self.dice.within(1..=5) {
             1 => self.world.crash_untidily(victim),
             2 => self.world.pause(victim),

@@ -36,6 +36,8 @@ paths! {
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",
     SecretCommit "attack: commit kept secret",
+    LoneWitness "attack: decision that only one replica is told of",
+    SuccessorsFirstMoment "attack: a successor's vote on its first moment is needed",
     Mutation "attack: run with mutated messages",
     ReplacedBesideTraitor "attack: silence as a healthy peer is replaced",
     Liar "attack: shard with a liar",

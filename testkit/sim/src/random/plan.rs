@@ -157,7 +157,7 @@ fn timing(dice: &mut Dice, is_long: bool) -> Timing {
 
 fn hardware(dice: &mut Dice, seed: u64) -> Hardware {
     Hardware {
-        job: Duration::ZERO,
+        job: ms(if seed % 16 == 2 { 5 } else { 0 }),
         sync: ms(dice.pick(&[0, 1, 8])),
         flush: ms(dice.pick(&[0, 20, 400])),
         flush_every: ms(dice.pick(&[100, 1_000, 10_000])),
