@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::num::NonZeroUsize;
 
+use ledgerline_replica::Event;
 use ledgerline_sim::planted::{self, repository};
 use ledgerline_sim::random;
 
@@ -31,6 +32,15 @@ fn a_slice_of_seeds_that_trade_passes() {
         if let Some(failure) = sweep.failures.first() {
             panic!("{failure}");
         }
+    }
+}
+
+/// A long sweep fails unless these are reached, and only one seed in a thousand tries.
+#[test]
+fn a_seed_that_crowds_the_locks_reaches_their_limits() {
+    let unreached = random::run(7, false).coverage.unreached(7);
+    for event in [Event::Swamped, Event::ScanCutShort] {
+        assert!(!unreached.contains(&event.name()), "{} is not reached", event.name());
     }
 }
 

@@ -72,9 +72,8 @@ fn main() -> ExitCode {
     if let Some(first) = sweep.failures.first() {
         println!("\n{first}");
     }
-    let unreached = sweep.coverage.unreached();
-    let draws_everything = options.from < random::OUTAGES_FROM;
-    let has_gaps = draws_everything && sweep.passed >= THOROUGH_SEEDS && !unreached.is_empty();
+    let unreached = sweep.coverage.unreached(options.from);
+    let has_gaps = sweep.passed >= THOROUGH_SEEDS && !unreached.is_empty();
     if has_gaps {
         println!("\nFAILED: no seed reached {}", unreached.join("; "));
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ledgerline_protocol::Statement;
 use ledgerline_replica::Event;
 
+use super::plan::OUTAGES_FROM;
 use crate::World;
 
 macro_rules! paths {
@@ -68,6 +69,22 @@ paths! {
     ViewThree "seen: ack in view 3 or later",
 }
 
+/// What a run with a liar and an outage together never draws.
+const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
+    Path::Twins,
+    Path::ReplacedBesideTraitor,
+    Path::Blackout,
+    Path::CrashWhileSyncing,
+    Path::QuorumLoss,
+    Path::WildClockSeat,
+    Path::WildClock,
+    Path::RollBack,
+    Path::DamagedLog,
+    Path::DamagedStore,
+    Path::CorruptStore,
+    Path::TwoFaultsForGood,
+];
+
 /// A count for every path, reached or not.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Coverage(BTreeMap<&'static str, u64>);
@@ -109,7 +126,10 @@ impl Coverage {
         self.0.iter().map(|(name, count)| (*name, *count))
     }
 
-    pub fn unreached(&self) -> Vec<&'static str> {
-        self.counts().filter(|(_, count)| *count == 0).map(|(name, _)| name).collect()
+    /// The paths that the seeds from `first_seed` on can reach, and have not.
+    pub fn unreached(&self, first_seed: u64) -> Vec<&'static str> {
+        let undrawn = NOT_BESIDE_AN_OUTAGE.map(|path| Path::NAMES[path as usize]);
+        let is_drawn = |name: &&str| first_seed < OUTAGES_FROM || !undrawn.contains(name);
+        self.counts().filter(|(_, count)| *count == 0).map(|(name, _)| name).filter(is_drawn).collect()
     }
 }
