@@ -126,24 +126,17 @@ impl Rig {
         })
     }
 
-    /// Starts the cluster unless it is running, and seats again any liar that was reformed.
+    /// Starts the cluster unless it is running.
     pub fn start(&self, options: &Options) -> Result<()> {
         if self.remote {
             return Ok(());
         }
         let mut cluster = self.cluster.borrow_mut();
-        let is_running = cluster.is_running();
-        for (replica, kind) in &self.liars {
-            let words = ["liar", "--kind", kind].map(String::from).into();
-            if cluster.subcommand(*replica) != words {
-                cluster.set_subcommand(*replica, words);
-                if is_running {
-                    cluster.restart(*replica)?;
-                }
-            }
-        }
-        if is_running {
+        if cluster.is_running() {
             return Ok(());
+        }
+        for (replica, kind) in &self.liars {
+            cluster.set_subcommand(*replica, ["liar", "--kind", kind].map(String::from).into());
         }
         let is_wrapped =
             options.faults.iter().any(|it| it.needs_a_switch()) || options.round_trip_ms > 0;

@@ -19,7 +19,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{MemberId, Phase, ReplicaId, Timestamp};
-use ledgerline_replica::Event;
 
 use crate::dice::Dice;
 use crate::{DiskImage, Rule, Ticket, Weather, World, ms};
@@ -27,8 +26,6 @@ use attack_scripts::Move;
 use faults::DiskTrouble;
 use operations::Operation;
 pub use paths::Coverage;
-use paths::Path;
-pub use plan::OUTAGES_FROM;
 use plan::{Plan, Traitor};
 pub use sweep::{Failure, Sweep, sweep};
 pub use trade::FIRST_TRADING_SEED;
@@ -231,72 +228,31 @@ impl Run {
         if !self.plan.out.is_empty() {
             self.carry_on_with_four();
         }
-        let mut reformed = Vec::new();
         for (replica, traitor) in self.plan.traitors.clone().into_iter().flatten() {
-            // A stale disk beside a traitor is two faults, so progress waits for the traitor.
-            if self.disks[usize::from(replica.shard.0)].is_some() {
-                self.start_without(replica);
-                self.world.reform(replica);
-                self.world.start(replica);
-                self.world.resume(replica);
-                reformed.push(replica);
-            }
             if traitor == Traitor::WildClock {
                 self.world.set_clock(replica, 0);
             }
         }
         self.finish_operations();
-        if reformed.iter().any(|traitor| self.cannot_reform(*traitor)) {
-            self.coverage.add(Path::TwoFaultsForGood);
-        } else {
-            self.straddle_replacement();
-            self.world.settle();
-            self.resolve_unknowns();
-            self.commit_afresh();
-            if self.plan.setup.seed % CROWDED_ONE_IN == 7 {
-                self.crowd_the_locks();
-            }
-            if self.dice.chance(0.1) {
-                self.race_a_successor();
-            }
-            if self.dice.chance(0.05) {
-                self.world.wait_for_pruning();
-            }
+        self.straddle_replacement();
+        self.world.settle();
+        self.resolve_unknowns();
+        self.commit_afresh();
+        if self.plan.setup.seed % CROWDED_ONE_IN == 7 {
+            self.crowd_the_locks();
+        }
+        if self.dice.chance(0.1) {
+            self.race_a_successor();
+        }
+        if self.dice.chance(0.05) {
+            self.world.wait_for_pruning();
         }
         self.world.auditor.replay();
-    }
-
-    /// Starting and rejoining need no word of the traitor's, unless a third seat is changing hands.
-    fn start_without(&mut self, traitor: ReplicaId) {
-        if self.replacing.iter().any(|seat| seat.shard == traitor.shard && *seat != traitor) {
-            return;
-        }
-        let is_out = |phase| matches!(phase, Some(Phase::Starting | Phase::Rejoining));
-        let are_in = |world: &World| !traitor.peers().any(|peer| is_out(world.phase(peer)));
-        let have_started = self.world.run_within(ms(30_000), are_in);
-        assert!(have_started, "five do not start:{}", self.world.survey());
     }
 
     fn finish_operations(&mut self) {
         while !self.tickets.is_empty() {
             self.run_agenda(ms(50));
         }
-    }
-
-    /// A traitor that has signed a position beyond its own log has made its own disk stale, and
-    /// cannot take that back. Its shard is then owed safety, but no progress. It usually makes
-    /// progress all the same, and is then held to everything.
-    fn cannot_reform(&mut self, traitor: ReplicaId) -> bool {
-        self.world.run_within(ms(1_000), |world| world.phase(traitor) != Some(Phase::Starting));
-        let is_stale =
-            self.world.is_faulty(traitor) && self.world.count(traitor, Event::FoundStale) > 0;
-        let charter = self.world.charter();
-        let past_any_fence = charter.epoch_of(self.world.now() + 2 * charter.timing().horizon());
-        // Not the auditor's count, which includes seals that only the traitor could complete.
-        let has_sealed = |world: &World| {
-            let mut running = traitor.peers().filter(|peer| world.phase(*peer).is_some());
-            running.any(|peer| world.health(peer).applied > past_any_fence)
-        };
-        is_stale && !self.world.run_within(ms(20_000), has_sealed)
     }
 }

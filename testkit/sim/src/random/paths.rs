@@ -61,7 +61,6 @@ paths! {
     DamagedLog "fault: damaged log",
     DamagedStore "fault: damaged store",
     CorruptStore "fault: silently corrupt store",
-    TwoFaultsForGood "fault: two that last, so only safety is checked",
     LastingOutage "fault: a liar and an outage together",
     FourDecided "seen: four decided and sealed everything",
     ViewOne "seen: ack in view 1",
@@ -70,7 +69,7 @@ paths! {
 }
 
 /// What a run with a liar and an outage together never draws.
-const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
+const NOT_BESIDE_AN_OUTAGE: [Path; 11] = [
     Path::Twins,
     Path::ReplacedBesideTraitor,
     Path::Blackout,
@@ -82,7 +81,6 @@ const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
     Path::DamagedLog,
     Path::DamagedStore,
     Path::CorruptStore,
-    Path::TwoFaultsForGood,
 ];
 
 /// A count for every path, reached or not.
@@ -130,6 +128,10 @@ impl Coverage {
     pub fn unreached(&self, first_seed: u64) -> Vec<&'static str> {
         let undrawn = NOT_BESIDE_AN_OUTAGE.map(|path| Path::NAMES[path as usize]);
         let is_drawn = |name: &&str| first_seed < OUTAGES_FROM || !undrawn.contains(name);
-        self.counts().filter(|(_, count)| *count == 0).map(|(name, _)| name).filter(is_drawn).collect()
+        self.counts()
+            .filter(|(_, count)| *count == 0)
+            .map(|(name, _)| name)
+            .filter(is_drawn)
+            .collect()
     }
 }

@@ -30,12 +30,6 @@ impl World {
             Some(Liar::new(kind, self.charter.clone(), replica, &key, seed));
     }
 
-    /// Takes the liar away from around its honest instance.
-    pub fn reform(&mut self, replica: ReplicaId) {
-        self.note(|| format!("{replica} stops lying"));
-        self.node_mut(replica).liar = None;
-    }
-
     /// Corrupts `replica`, and starts a second honest instance with its key and a founder's disk.
     pub fn add_twin(&mut self, replica: ReplicaId) {
         self.note(|| format!("{replica} has a twin"));

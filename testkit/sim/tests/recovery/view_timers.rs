@@ -77,6 +77,19 @@ fn a_member_that_only_reads_a_key_cannot_keep_it_from_being_written() {
     assert!(times.iter().all(|(_, took)| took.is_some_and(is_soon)), "{times:?}");
 }
 
+#[test]
+fn view_0_is_not_waited_out_once_both_decisions_have_been_acked() {
+    let (mut world, round_trip) = (World::new(Setup::default()), ms(100));
+    world.take_over(cast()[0]);
+    world.set_weather(Weather { latency: round_trip / 2, ..Weather::default() });
+    world.run_for(ms(2_000));
+    stop_finishers(&mut world);
+    let header = send_a_disputable_reader(&mut world);
+    world.run_for(round_trip);
+    split_its_acks(&mut world, &header);
+    assert!(world.run_within(3 * round_trip, |world| view(world, cast()[1], &header) == 1));
+}
+
 /// While only three honest replicas are up, one message from the liar keeps their timers doubling.
 #[test]
 fn what_was_in_flight_is_decided_soon_after_a_fourth_replica_is_back() {

@@ -71,11 +71,13 @@ impl Stream {
 
 #[test]
 fn a_write_outwaits_the_appeals_of_the_readers_whose_votes_it_splits() {
-    for stalls in [false, true] {
+    for (stalls, down) in [(false, 0), (true, 0), (false, 1), (true, 1)] {
         let mut stream = Stream::beside(LiarKind::Silent, stalls);
+        // Five seldom need an appeal, and four always do at three against one.
+        seats(0)[1..][..down].iter().for_each(|it| stream.world.crash(*it));
         let (times, attempts): (Vec<_>, Vec<u32>) = (0..WRITES).map(|_| stream.write()).unzip();
         println!("{times:?} in {attempts:?} attempts");
-        assert!(stream.world.count(seats(0)[0], Event::Appealed) > 0);
+        assert!(down == 0 || stream.world.count(seats(0)[0], Event::Appealed) > 0);
         assert!(times.iter().all(|took| *took < ms(2_000)), "{times:?}");
         // If every appeal turns it away, it takes five or six.
         assert!(attempts.iter().sum::<u32>() < 4 * WRITES, "{attempts:?}");
