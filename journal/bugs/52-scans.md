@@ -18,7 +18,7 @@ Writes split them. Later scans jump them, in the newest state and in every later
 
 **Test.** Six in `voting_attacks::work`, among them `a_scan_that_is_cut_short_is_refused_and_does_not_pass_for_one_that_found_nothing`;
 `a_late_vote_is_not_given_up_because_its_scans_were_cut_short`; `deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them` and
-`scans_that_jump_deleted_rows_miss_nothing_in_any_state` in `storage::store`; and three on real replicas, in `hostile_work`.
+`scans_that_jump_deleted_rows_miss_nothing_in_any_state` in `storage::store`; and five on real replicas, in `hostile_work`.
 
 **Cost.** A range in which tens of thousands of keys, or 24 MiB of records, have just been deleted cannot be scanned until they are sealed, except at a snapshot. Gaps are kept in
 memory, at most 16,384 of them, so after a restart the first listing of a long queue waits for its survey.
