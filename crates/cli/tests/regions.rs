@@ -4,7 +4,7 @@
 
 mod common;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -20,6 +20,7 @@ use ledgerline_protocol::{
     Address, Decision, Key, KeyRange, Message, ReplicaId, ShardId, Submission, Timestamp, encode,
 };
 use ledgerline_server::{Config, Intercept};
+use ledgerline_storage::VoteLog;
 
 /// Shard `n` is alone in region `n`. All of its keys hold the first marker, its values the second.
 const MARKERS: [[&str; 2]; 2] = [
@@ -39,6 +40,26 @@ fn markers_on_disk(cluster: &TestCluster, replica: ReplicaId, folder: &str) -> M
     let files = files_in(&cluster.data_dir(replica).join(folder));
     // A running replica may have removed a file since it was listed.
     files.iter().flat_map(|file| markers_in(&fs::read(file).unwrap_or_default())).collect()
+}
+
+/// What each replica's log has held. A log's files are used again within seconds, so it has to be
+/// searched as the test goes along.
+#[derive(Default)]
+struct Logged(BTreeMap<ReplicaId, Markers>);
+
+impl Logged {
+    /// The records are compressed, so a copy of each log is replayed too.
+    fn search(&mut self, cluster: &TestCluster) {
+        for replica in cluster.replicas() {
+            let found = self.0.entry(replica).or_default();
+            found.extend(markers_on_disk(cluster, replica, "log"));
+            let copy = tempfile::tempdir().unwrap();
+            for file in files_in(&cluster.data_dir(replica).join("log")) {
+                let _may_be_gone = fs::copy(&file, copy.path().join(file.file_name().unwrap()));
+            }
+            let _may_be_torn = VoteLog::open(copy.path(), |it| found.extend(markers_in(it)));
+        }
+    }
 }
 
 fn own_markers(replica: ReplicaId) -> Markers {
@@ -172,7 +193,7 @@ async fn conflict_and_be_denied(client: &Client) {
 }
 
 /// The replicas finish these across regions: two that must abort, and then one that must commit.
-async fn stall(cluster: &TestCluster, client: &Client) {
+async fn stall(cluster: &TestCluster, client: &Client, logged: &mut Logged) {
     let mut direct = Direct::connect_to(cluster, client.member().0, |_| true);
     let (north, south) = (ShardId(0), ShardId(1));
     for (shards, label, outcome) in [
@@ -182,6 +203,7 @@ async fn stall(cluster: &TestCluster, client: &Client) {
     ] {
         let votes = direct.prepare(&draft(client, label).await, shards);
         assert!(votes.iter().all(|vote| *vote == Decision::Commit), "{votes:?}");
+        logged.search(cluster);
         cluster.wait_until_sealed_by(&cluster.replicas());
         assert_both_say(client, outcome).await;
     }
@@ -195,9 +217,11 @@ async fn a_regions_keys_and_values_are_in_its_own_traffic_and_disks_and_no_other
     cluster.wait_until_sealed_by(&replicas);
 
     let exchange = Exchange::open(&cluster).await;
+    let mut logged = Logged::default();
     settle_claims(&exchange).await;
+    logged.search(&cluster);
     conflict_and_be_denied(&exchange.hospital).await;
-    stall(&cluster, &exchange.hospital).await;
+    stall(&cluster, &exchange.hospital, &mut logged).await;
     for replica in replicas {
         eventually("the store is flushed", || {
             markers_on_disk(&cluster, replica, "store").is_superset(&own_markers(replica))
@@ -205,11 +229,12 @@ async fn a_regions_keys_and_values_are_in_its_own_traffic_and_disks_and_no_other
     }
 
     let findings: Vec<_> = tapped.into_iter().map(Tapped::stop).collect();
+    logged.search(&cluster);
     for (replica, findings) in findings {
         let own = own_markers(replica);
         assert!(findings.heard_from_other_region.load(Ordering::Relaxed), "{replica}");
         assert_eq!(*findings.markers.lock().unwrap(), own, "in the traffic of {replica}");
-        assert_eq!(markers_on_disk(&cluster, replica, "log"), own, "in the log of {replica}");
+        assert_eq!(logged.0[&replica], own, "in the log of {replica}");
         assert_eq!(markers_on_disk(&cluster, replica, "."), own, "on the disk of {replica}");
     }
 }
