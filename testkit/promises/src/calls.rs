@@ -6,15 +6,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ledgerline_client::{
-    Charter, Client, Commit, Error, Header, Key, KeyRange, Options, Outcome, Proof, Timestamp,
-    Transaction, Value, limits,
+    Charter, Client, Commit, Error, Header, Key, KeyRange, Listing, Options, Outcome, Proof,
+    Timestamp, Transaction, Value, limits,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::record::{
     Answer, Attempt, Batch, Call, Held, Purpose, Ruling, Signed, Span, Stamp, Write, now,
 };
-use crate::workload::{Plan, SLOTS, Step};
+use crate::workload::{OCCUPIED, Plan, SLOTS, Step};
 
 /// How long a client under load is told to try.
 pub const TIMEOUT: Duration = Duration::from_secs(3);
@@ -28,20 +28,33 @@ pub struct Made {
     pub proof: Option<Proof>,
 }
 
+/// Why a function did not return.
+enum Halt {
+    Own,
+    Library(Error),
+}
+
+impl From<Error> for Halt {
+    fn from(error: Error) -> Halt {
+        Halt::Library(error)
+    }
+}
+
 impl Made {
     pub fn begin(charter: &Charter, plan: &Plan) -> Made {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        let shard = |step: &Step| {
-            let key = Key::from(step.key());
+        let shard = |key: String| {
+            let key = Key::from(key);
             charter.locate(&key).expect("plans use the charter's tables").shard.0
         };
+        let request: Vec<_> = plan.steps.iter().filter(|it| !matches!(it, Step::Fail)).collect();
         let call = Call {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             member: plan.member,
             purpose: plan.purpose,
-            shards: plan.steps.iter().map(shard).collect(),
+            shards: plan.steps.iter().filter_map(Step::key).map(shard).collect(),
             idempotency_key: plan.idempotency_key,
-            request: plan.idempotency_key.map(|_| format!("{:?}", plan.steps)),
+            request: plan.idempotency_key.map(|_| format!("{request:?}")),
             batch: plan.batch_on.as_ref().map(|_| Batch::default()),
             lawful_under: plan.lawful_under.clone(),
             span: Span::since(now()),
@@ -70,7 +83,8 @@ impl Made {
         self.proof = Some(proof);
     }
 
-    fn failed(&mut self, error: Error) {
+    fn failed(&mut self, halt: impl Into<Halt>) {
+        let Halt::Library(error) = halt.into() else { return self.call.answer = Answer::Failed };
         self.call.answer = match error {
             Error::Unknown { header, submission: Some(_) } => return self.sent(header),
             Error::Conflict => Answer::Conflict,
@@ -160,11 +174,26 @@ pub async fn make(client: &Client, plan: &Plan) -> Made {
 
 /// Sends a transaction, and returns after `lifetime` however far it has got.
 pub async fn abandon(client: &Client, plan: &Plan, lifetime: Duration) -> Made {
+    send_after(client, plan, async { Ok(()) }, lifetime).await
+}
+
+/// The same, but something else is done between stamping the transaction and sending it.
+pub async fn send_after(
+    client: &Client,
+    plan: &Plan,
+    meanwhile: impl Future<Output = Result<(), Error>>,
+    lifetime: Duration,
+) -> Made {
     let mut made = Made::begin(client.charter(), plan);
     let attempts = Mutex::default();
-    let draft = client.draft(|transaction| attempt(transaction, plan, made.call.id, &attempts));
+    let draft = async {
+        let work = |transaction| attempt(transaction, plan, made.call.id, &attempts);
+        let ((), submission) = client.draft(work).await?;
+        meanwhile.await?;
+        Ok::<_, Halt>(submission)
+    };
     match draft.await {
-        Ok(((), submission)) => {
+        Ok(submission) => {
             made.sent(submission.header.clone());
             if let Ok(Ok(saved)) = timeout(lifetime, client.submit(submission)).await {
                 made.saved(saved);
@@ -197,7 +226,7 @@ async fn transact(
     plan: &Plan,
     made: &mut Made,
     attempts: &Mutex<Vec<Attempt>>,
-) -> Result<(), Error> {
+) -> Result<(), Halt> {
     static NEXT_TURN: AtomicU64 = AtomicU64::new(1);
     let id = made.call.id;
     // Some of those that only read still ask for a proof, so that both ways are checked.
@@ -242,7 +271,7 @@ async fn attempt(
     plan: &Plan,
     id: u64,
     attempts: &Mutex<Vec<Attempt>>,
-) -> Result<(), Error> {
+) -> Result<(), Halt> {
     let number = {
         let mut attempts = attempts.lock().unwrap();
         attempts.push(Attempt::default());
@@ -250,6 +279,9 @@ async fn attempt(
     };
     let text = format!("call {id} attempt {number}");
     for step in &plan.steps {
+        if matches!(step, Step::Fail) {
+            return Err(Halt::Own);
+        }
         let reads = read(&transaction, step).await?;
         let attempt = &mut attempts.lock().unwrap()[number];
         attempt.reads.extend(reads);
@@ -269,6 +301,11 @@ async fn read(transaction: &Transaction, step: &Step) -> Result<Vec<(String, Hel
         }
         Step::Scan(list) => {
             scanned(list, transaction.scan(KeyRange::prefix(list.as_str()), 100).await?)
+        }
+        Step::List(ward) => {
+            let listing = Listing::new("bed.by_ward", ward.split('/').nth(1));
+            let beds = transaction.list(&listing, 100).await?;
+            scanned(ward, beds.into_iter().map(|bed| (bed.key, OCCUPIED.into())).collect())
         }
         _ => Vec::new(),
     })
@@ -293,8 +330,8 @@ async fn read_alone(
     plan: &Plan,
     made: &mut Made,
     attempts: &Mutex<Vec<Attempt>>,
-) -> Result<(), Error> {
-    let key = plan.steps[0].key();
+) -> Result<(), Halt> {
+    let key = plan.steps[0].key().unwrap_or_default();
     let reads = vec![(key.clone(), held(client.get(key).await?))];
     attempts.lock().unwrap().push(Attempt { reads, writes: Vec::new() });
     made.call.answer = Answer::Read;
@@ -306,14 +343,14 @@ async fn read_snapshot(
     plan: &Plan,
     made: &mut Made,
     attempts: &Mutex<Vec<Attempt>>,
-) -> Result<(), Error> {
+) -> Result<(), Halt> {
     let snapshot = match plan.purpose {
         Purpose::Revisit(ts) => client.snapshot_at(client.charter().epoch_of(Timestamp(ts - 1))),
         _ => client.snapshot().await?,
     };
     let mut reads = Vec::new();
     for step in &plan.steps {
-        let key = step.key();
+        let key = step.key().unwrap_or_default();
         reads.extend(match step {
             Step::Counter(_) => vec![(key.clone(), Held::total(snapshot.counter(key).await?))],
             Step::Scan(list) => {

@@ -39,6 +39,7 @@ pub struct Clerk<'a> {
     pub made: Vec<Made>,
     pub motions: Vec<Motion>,
     pub charter: Arc<Charter>,
+    pub restarts_in_rotation: bool,
 }
 
 pub fn chain(charter: &Charter) -> Vec<Link> {
@@ -139,6 +140,9 @@ impl Clerk<'_> {
         .await?;
         self.saboteur.replace_liars()?;
         sleep(self.charter.begins().since(present())).await;
+        if self.restarts_in_rotation {
+            self.saboteur.inflict(Fault::KillAll).await?;
+        }
         self.saboteur.recover("taking their seats").await?;
         // The threat model allows no other fault until then.
         self.saboteur.await_seals("a replacement").await;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
@@ -33,6 +33,7 @@ pub const CALM: Duration = Duration::from_secs(1);
 const RECOVERY_LIMIT: Duration = Duration::from_secs(30);
 /// The rank of the replica in each shard that lies for a whole run, if any does.
 const LIAR_RANK: usize = 5;
+const SEATS: usize = 6;
 
 /// Those up to `Corrupt` strike the victim of every shard at once.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd, clap::ValueEnum)]
@@ -59,6 +60,10 @@ pub enum Fault {
     SilentAndStop,
     /// The victims are sent SIGTERM, as in a rolling restart.
     Stop,
+    /// One shard is killed, and five of its replicas run for a while before their volumes are mounted.
+    Unmounted,
+    /// Two replicas of one shard lose their disks, and all six are killed while they rejoin.
+    WipeTwo,
 }
 
 pub struct Saboteur {
@@ -104,11 +109,11 @@ impl Saboteur {
     }
 
     /// Goes through all of `faults` in a random order, and again until `duration` is up.
-    /// Those with a silent liar or SIGTERM come last, and once.
+    /// Those from `SilentAndKill` on come last, and once.
     pub async fn run(&mut self, mut faults: Vec<Fault>, duration: Duration) -> Result<()> {
         let end = now() + duration;
-        // Two liars in one shard are beyond every promise.
-        faults.retain(|&fault| !(self.has_liars && fault == Fault::Lie));
+        // A second liar in one shard, or two lost disks beside one, is beyond every promise.
+        faults.retain(|fault| !(self.has_liars && matches!(fault, Fault::Lie | Fault::WipeTwo)));
         let is_last = |it: &mut Fault| *it >= Fault::SilentAndKill;
         let last: Vec<Fault> = faults.extract_if(.., is_last).collect();
         for round in 0.. {
@@ -163,6 +168,20 @@ impl Saboteur {
                 self.fleet.kill(|_| true)?;
                 (Some(all), None)
             }
+            Fault::Unmounted => {
+                self.fleet.kill(lose(SEATS))?;
+                (Some([one].into()), Some(self.run_unmounted(lose(LIAR_RANK)).await?))
+            }
+            Fault::WipeTwo => {
+                self.fleet.kill(lose(2))?;
+                self.folders(lose(2)).iter().try_for_each(fs::remove_dir_all)?;
+                self.fleet.start()?;
+                sleep(CALM).await;
+                self.fleet.kill(lose(SEATS))?;
+                self.recover("a restart beside two lost disks").await?;
+                self.await_seals("a restart beside two lost disks").await;
+                (Some([one].into()), None)
+            }
             Fault::SilentAndKill => return self.leave_four(Signal::KILL).await,
             Fault::SilentAndPause => return self.leave_four(Signal::STOP).await,
             _ => {
@@ -203,6 +222,28 @@ impl Saboteur {
         self.outages.push(Outage { shards: BTreeSet::new(), span: Span::since(start), dark: None });
         self.stop_to_be(liar, |_| lie.clone())?;
         self.recover("a silence").await
+    }
+
+    /// Runs stopped replicas on empty folders, and then gives them back their own.
+    async fn run_unmounted(&mut self, chosen: impl Fn(&Replica) -> bool) -> Result<Span> {
+        let folders = self.folders(&chosen);
+        for folder in &folders {
+            fs::rename(folder, folder.with_extension("unmounted"))?;
+            fs::create_dir(folder)?;
+        }
+        self.fleet.start_only(&chosen)?;
+        let span = hold(LONG).await;
+        self.fleet.kill(chosen)?;
+        for folder in &folders {
+            fs::remove_dir_all(folder)?;
+            fs::rename(folder.with_extension("unmounted"), folder)?;
+        }
+        Ok(span)
+    }
+
+    fn folders(&self, chosen: impl Fn(&Replica) -> bool) -> Vec<PathBuf> {
+        let replicas = self.fleet.replicas.iter().filter(|replica| chosen(replica));
+        replicas.map(|replica| self.fleet.home.data(replica)).collect()
     }
 
     async fn restart_victims(&mut self) -> Result<()> {

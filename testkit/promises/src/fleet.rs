@@ -206,7 +206,11 @@ impl Fleet {
 
     /// Starts every replica that is not running.
     pub fn start(&mut self) -> Result<()> {
-        let mut stopped = self.replicas.iter_mut().filter(|replica| replica.process.is_none());
+        self.start_only(|_| true)
+    }
+
+    pub fn start_only(&mut self, chosen: impl Fn(&Replica) -> bool) -> Result<()> {
+        let mut stopped = self.replicas.iter_mut().filter(|it| it.process.is_none() && chosen(it));
         stopped.try_for_each(|replica| replica.start(&self.home))
     }
 

@@ -60,6 +60,10 @@ impl Follower {
         Follower { feed, cursor: None, home: home.clone(), charter: charter.clone(), random }
     }
 
+    pub fn after(self, cursor: String) -> Follower {
+        Follower { cursor: Some(cursor), ..self }
+    }
+
     /// After some seconds each caller dies, a few changes later and so in mid-page, or else idle.
     pub async fn follow(mut self, mut stop: Receiver<bool>) -> Result<Follower> {
         let start = now();

@@ -5,6 +5,7 @@ mod audit;
 mod calls;
 mod changes;
 mod check;
+mod corners;
 mod disk;
 mod doors;
 mod faults;
@@ -47,6 +48,9 @@ struct Arguments {
     /// Have one replica of every shard lie throughout, besides the one that the faults strike
     #[arg(long, value_name = "KIND", value_parser = LIES)]
     liar: Option<String>,
+    /// Kill every replica while seats pass to new keys
+    #[arg(long)]
+    restart_in_rotation: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,

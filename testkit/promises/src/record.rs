@@ -198,6 +198,8 @@ pub enum Purpose {
     Recall,
     /// An update of a record that others update too, which it reads with `get_for_update`.
     Turn,
+    /// A transaction whose function fails, after it has read one hot key or none.
+    Faltering,
     LoneRead,
     /// Reads of the state before this timestamp, which is the newest that was on offer.
     Snapshot(u64),
@@ -264,6 +266,8 @@ pub enum Answer {
     Read,
     Conflict,
     Denied,
+    /// Its function's own error came back.
+    Failed,
     Taken(String),
     /// Its idempotency key is spent on this same request.
     AlreadySaved,

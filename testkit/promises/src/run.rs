@@ -23,7 +23,7 @@ use crate::followers::{FOLLOWED, Follower};
 use crate::network::Site;
 use crate::record::{Answer, Calendar, Door, Link, Purpose, Record, now};
 use crate::workload::{DEED, MEMBERS, Plan, Step, VANISHING, Workload};
-use crate::{Arguments, audit, check, load, machine, races, rounds, visits};
+use crate::{Arguments, audit, check, corners, load, machine, races, rounds, visits};
 
 type Loads = JoinSet<Result<Vec<Made>>>;
 
@@ -85,6 +85,8 @@ impl Run<'_> {
             doors.spawn(visits::visit(self.home.clone(), door, self.workload(), stopped.clone()));
         }
         doors.spawn(visits::run_errands(self.home.clone(), self.workload(), stopped.clone()));
+        let from_now = corners::open_feeds(self.home.clone(), self.aside(3), stopped.clone());
+        let from_now = tokio::spawn(from_now);
         let mut followers = Vec::from(FOLLOWED.map(|followed| {
             let Workload { charter, random, .. } = self.workload();
             Follower::new(&self.home, &charter, followed, random)
@@ -99,18 +101,18 @@ impl Run<'_> {
         self.act_of_changes().await?;
         stop.send_replace(true);
         self.gather(doors).await?;
+        let (made, from_now) = from_now.await??;
+        self.made.extend(made);
+        followers.extend(from_now);
         following.join_all().await.into_iter().chain(followers.into_iter().map(Ok)).collect()
     }
 
     async fn act_of_faults(&mut self) -> Result<()> {
         let (stop, stopped) = watch::channel(false);
         let (_, mut loads) = self.start_main_load(&stopped).await?;
-        let random = StdRng::seed_from_u64(self.arguments.seed.rotate_left(32) ^ 1);
-        let for_races = Workload::new(self.saboteur.monitor.charter(), random);
-        loads.spawn(races::race(self.home.clone(), for_races, stopped.clone()));
-        let random = StdRng::seed_from_u64(self.arguments.seed.rotate_left(32) ^ 2);
-        let for_rounds = Workload::new(self.saboteur.monitor.charter(), random);
-        loads.spawn(rounds::play(self.home.clone(), for_rounds, stopped));
+        loads.spawn(races::race(self.home.clone(), self.aside(1), stopped.clone()));
+        loads.spawn(rounds::play(self.home.clone(), self.aside(2), stopped.clone()));
+        loads.spawn(corners::probe(self.home.clone(), self.aside(4), stopped));
         let chosen = &self.arguments.faults;
         let faults = if chosen.is_empty() { Fault::value_variants() } else { chosen };
         let duration = Duration::from_secs(self.arguments.seconds);
@@ -133,6 +135,7 @@ impl Run<'_> {
             probes: Loads::new(),
             made: Vec::new(),
             motions: Vec::new(),
+            restarts_in_rotation: self.arguments.restart_in_rotation,
         };
         let changed = clerk.run().await;
         stop.send_replace(true);
@@ -196,6 +199,12 @@ impl Run<'_> {
 
     fn workload(&mut self) -> Workload {
         Workload::new(self.saboteur.monitor.charter(), StdRng::from_rng(&mut self.other_random))
+    }
+
+    /// A workload whose draws change no other's.
+    fn aside(&self, number: u64) -> Workload {
+        let random = StdRng::seed_from_u64(self.arguments.seed.rotate_left(32) ^ number);
+        Workload::new(self.saboteur.monitor.charter(), random)
     }
 
     async fn gather(&mut self, loads: Loads) -> Result<()> {

@@ -27,6 +27,9 @@ pub const DEED: &str = "once/r0/deeds/1";
 /// What a mark holds. Its key is used once, so that alone names its writer.
 const MARK: &str = "mark";
 
+/// What a bed holds. A listing gives only keys, so all must hold the same.
+pub const OCCUPIED: &str = "occupied";
+
 /// The hospital that calls and follows feeds through a door.
 pub fn visitor(door: Door) -> u16 {
     MEMBERS + door as u16
@@ -38,6 +41,11 @@ pub enum Step {
     GetForUpdate(String),
     Counter(String),
     Scan(String),
+    /// Lists the beds of a ward, by an index.
+    List(String),
+    Occupy(String),
+    /// The function ends here, with an error of its own.
+    Fail,
     Put(String),
     PutOversized(String),
     Create(String),
@@ -50,26 +58,30 @@ pub enum Step {
 }
 
 impl Step {
-    pub fn key(&self) -> String {
-        match self {
-            Step::Scan(list) => format!("{list}0"),
+    pub fn key(&self) -> Option<String> {
+        Some(match self {
+            Step::Fail => return None,
+            Step::Scan(list) | Step::List(list) => format!("{list}0"),
             Step::Get(key)
             | Step::GetForUpdate(key)
             | Step::Counter(key)
             | Step::Put(key)
+            | Step::Occupy(key)
             | Step::PutOversized(key)
             | Step::Create(key)
             | Step::Mark(key)
             | Step::Receipt(key, _)
             | Step::Delete(key)
             | Step::Add(key, _) => key.clone(),
-        }
+        })
     }
 
     /// What it writes in an attempt whose text this is.
     pub fn write(&self, text: &str) -> Option<(String, Write)> {
         let write = match *self {
             Step::Get(_) | Step::GetForUpdate(_) | Step::Counter(_) | Step::Scan(_) => return None,
+            Step::List(_) | Step::Fail => return None,
+            Step::Occupy(_) => Write::Put(OCCUPIED.into()),
             Step::Put(_) => Write::Put(text.into()),
             Step::PutOversized(_) => Write::Put("one byte over the limit".into()),
             Step::Create(_) => Write::Create(text.into()),
@@ -78,7 +90,7 @@ impl Step {
             Step::Delete(_) => Write::Delete,
             Step::Add(_, amount) => Write::Add(amount),
         };
-        Some((self.key(), write))
+        Some((self.key()?, write))
     }
 }
 
@@ -188,6 +200,11 @@ impl Workload {
     pub fn errand(&mut self, payer: u16, key: u64) -> Plan {
         let steps = [self.pay(payer), vec![Step::Mark(self.fresh("once"))]].concat();
         Plan { idempotency_key: Some(key), ..Plan::new(payer, Purpose::Errand, steps) }
+    }
+
+    pub fn faltering(&mut self, member: u16) -> Plan {
+        let steps = vec![Step::Get(self.hot()), Step::Put(self.fresh("rec")), Step::Fail];
+        Plan::new(member, Purpose::Faltering, steps)
     }
 
     pub fn fresh_in(&mut self, shard: ShardId) -> String {

@@ -88,11 +88,20 @@ pub fn reads_are_committed(record: &Record) -> Finding {
 
 /// Looks for a cycle among "conflicts with and comes before" and "returned before it began".
 pub fn respects_real_time(record: &Record) -> Finding {
-    let is_ordered = |call: &&Call| {
-        call.committed()
-            || call.checked_at.is_some()
-            || (call.purpose == Purpose::LoneRead && call.answer == Answer::Read)
-    };
+    cycles(record, |call| call.purpose == Purpose::LoneRead && call.answer == Answer::Read)
+}
+
+/// A function's own error must rest on what was current, so its one read is ordered as a lone one is.
+pub fn errors_rest_on_current_reads(record: &Record) -> Finding {
+    let has_failed = |call: &Call| call.answer == Answer::Failed && call.reads().next().is_some();
+    let evidence = record.calls.iter().filter(|call| has_failed(call)).count();
+    Finding { evidence, ..cycles(record, has_failed) }
+}
+
+/// Orders the calls that have a place, and the chosen readers of one key, which have none.
+fn cycles(record: &Record, is_reader: impl Fn(&Call) -> bool) -> Finding {
+    let is_ordered =
+        |call: &&Call| call.committed() || call.checked_at.is_some() || is_reader(call);
     let mut calls: Vec<&Call> = record.calls.iter().filter(is_ordered).collect();
     calls.sort_by_key(|call| call.turn());
     let mut graph = Graph::new();
@@ -178,7 +187,7 @@ enum Use {
 
 fn uses(call: &Call) -> BTreeMap<&String, Use> {
     let mut uses: BTreeMap<_, _> = call.reads().map(|(key, _)| (key, Use::Read)).collect();
-    for (key, write) in call.writes() {
+    for (key, write) in call.writes().filter(|_| call.answer != Answer::Failed) {
         let only_adds = matches!(write, Write::Add(_)) && !uses.contains_key(key);
         uses.insert(key, if only_adds { Use::Add } else { Use::Write });
     }

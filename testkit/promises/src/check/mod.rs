@@ -24,7 +24,7 @@ type Check = fn(&Record) -> Finding;
 /// A promise, what is counted as evidence for it, and its check.
 type Promise = (&'static str, &'static str, Check);
 
-const CORE: [Promise; 17] = [
+const CORE: [Promise; 18] = [
     ("A proof has a quorum of every shard", "proofs", answers::proofs_have_quorums),
     ("A proof verifies offline, unless altered", "proofs", answers::proofs_verify_offline),
     ("Outcomes can be learned, and never change", "outcomes", answers::outcomes_are_final),
@@ -32,6 +32,7 @@ const CORE: [Promise; 17] = [
     ("Transactions are serializable", "reads replayed", history::serializable),
     ("The serial order respects real time", "calls ordered", history::respects_real_time),
     ("Reads return only committed values", "values", history::reads_are_committed),
+    ("A function's error rests on current reads", "errors", history::errors_rest_on_current_reads),
     ("Snapshots are exact", "reads replayed", history::snapshots_are_exact),
     ("Creates and idempotency keys work once", "calls", answers::at_most_once),
     ("No one exceeds its authority", "denials", answers::authority_holds),

@@ -26,6 +26,7 @@ const CHEAT: usize = 5;
 const ABANDONED: usize = 6;
 const IN_THE_DARK: usize = 7;
 const READ_BACK: usize = 8;
+const FALTERING: usize = 9;
 
 fn seconds(start: u64, end: u64) -> Span {
     Span { start: Duration::from_secs(start), end: Duration::from_secs(end) }
@@ -82,6 +83,7 @@ fn honest_calls() -> Vec<Call> {
         call(ABANDONED, (Abandoned, Unknown), &[("x", text("two"))], &[("x", put("dropped"))]),
         call(IN_THE_DARK, (Contended, Refused("no quorum".into())), &[], &[]),
         call(READ_BACK, (ReadBack, Saved), &last, &[]),
+        call(FALTERING, (Faltering, Failed), &[("x", text("two"))], &[("x", put("unsent"))]),
     ]
 }
 
@@ -225,6 +227,11 @@ fn a_stale_read_or_an_order_against_the_clock() {
     catches_reading(respects_real_time, LONE_READ, 0, text("one"));
     catches_reading(respects_real_time, LONE_READ, 0, Held::Nothing);
     catches(respects_real_time, |record| record.calls[WRITER].span = seconds(15, 16));
+}
+
+#[test]
+fn an_error_that_rests_on_a_stale_read() {
+    catches_reading(errors_rest_on_current_reads, FALTERING, 0, text("one"));
 }
 
 #[test]
