@@ -76,7 +76,7 @@ test-python: install-python
 	$(TOOLS)/pytest python
 
 # Checks the promises from outside, while replicas fail under load. docs/promises.md has the flags.
-PROMISES ?= --shards 4 --seconds 120 --rate 200 --timed
+PROMISES ?= --shards 4 --seconds 120 --rate 200 --timed --restart-in-rotation
 promises: install-python
 	target/release/ledgerline-promises $(PROMISES)
 
