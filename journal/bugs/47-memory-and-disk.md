@@ -1,12 +1,17 @@
-# 47. Memory grew with the keys, and held-up seals fill the disk
+# 47. Memory grew with the keys, and held-up seals filled the disk
 
 **How it showed.** One member's empty records grew every replica by 2 bytes a key, without end. Spilling took a replica to 2 GB.
-And while seals are held up, the log and the spill grow until the disk is full.
+And while seals are held up, the log and the spill grew until all six disks were full, and a restart then failed too.
 
 **Cause.** The store's cache was sized by the number of keys alone. A batch of the spill was 512 transactions, whatever their size.
+Nothing looked at the disk.
 
-**Fix.** The cache stops at `--cache-mib`. A batch of the spill ends at 8 MiB.
+**Fix.** The cache stops at `--cache-mib`. A batch of the spill ends at 8 MiB. A replica whose disk has less room than
+four times its spill votes abort on writes, and the caller is told why.
 
-**Test.** `the_cache_grows_with_the_keys_only_as_far_as_its_bound`, `large_parts_are_spilled_a_few_at_a_time`.
+**Test.** `the_cache_grows_with_the_keys_only_as_far_as_its_bound`, `large_parts_are_spilled_a_few_at_a_time`,
+`writes_are_refused_before_held_up_seals_fill_the_disk`.
 
-**Cost.** Beyond 500 million keys, reads get slower unless the operator raises the bound.
+**Cost.** Beyond 500 million keys, reads get slower unless the operator raises the bound. In a long outage of one shard the
+others refuse writes sooner than their disks would have stopped them. Each restart still writes the spill again, so a replica that is
+restarted more than twice at that point may need more room.

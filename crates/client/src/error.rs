@@ -97,6 +97,8 @@ pub enum Outage {
     /// Its replicas were started with clocks that were ahead. Only [`Client::status`](crate::Client::status) says this.
     #[error("shard {} has closed the next {} s, since its clocks were ahead", shard.0, by.as_secs())]
     ClosedAhead { shard: ShardId, by: Duration },
+    #[error("a shard's seals have stopped, and its disks can take no more until they resume")]
+    NoRoom,
     #[error("{0}")]
     Refused(Refusal),
     /// Most likely, the replicas have another charter than this client.

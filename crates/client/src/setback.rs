@@ -47,6 +47,7 @@ impl Setback {
             (Some(Reason::StaleRead | Reason::Overtaken | Reason::Uncovered), _) | (None, None) => {
                 Error::Conflict
             }
+            (Some(Reason::NoRoom), _) => Outage::NoRoom.into(),
             (_, Some(refusal)) => refusal.into(),
             (Some(Reason::Throttled), None) => Refusal::Throttled.into(),
             (Some(Reason::Closed | Reason::Abandoned), None) => Outage::TimedOut.into(),

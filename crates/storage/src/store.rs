@@ -387,6 +387,12 @@ impl Store for RocksStore {
         self.database.backlog.is_behind()
     }
 
+    /// A disk that cannot say will fail the next write too.
+    fn free_bytes(&self) -> u64 {
+        let disk = rustix::fs::statvfs(self.database.rocks.path());
+        disk.map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     fn pin(&mut self, epoch: Epoch) {
         let database = Arc::clone(&self.database);
         let pin = Arc::new(Mutex::new(View::new(&database, database.backlog.batches())));

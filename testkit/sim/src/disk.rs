@@ -153,6 +153,8 @@ struct Contents {
     background: BackgroundReads,
     /// The values that scans have loaded.
     scanned_bytes: Cell<usize>,
+    /// What it says that its disk can still take, if there is a limit.
+    free_bytes: Option<u64>,
 }
 
 /// They belong to a process, so a copy of the disk has none.
@@ -288,6 +290,10 @@ impl MemoryStore {
             Contents { rows, written, flushed: written, corrupt, error, ..Contents::default() };
     }
 
+    pub(crate) fn leave_room(&self, bytes: u64) {
+        self.0.borrow_mut().free_bytes = Some(bytes);
+    }
+
     /// Makes it fail its checksums.
     pub(crate) fn damage(&self) {
         self.0.borrow_mut().error = Some(StoreError::Damaged("a block fails its checksum".into()));
@@ -406,6 +412,10 @@ impl Store for MemoryStore {
     fn is_behind(&self) -> bool {
         let BackgroundReads { now, each_takes, .. } = self.0.borrow().background;
         Duration::from_micros(now.0 % 1_000_000) < 5 * each_takes
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.0.borrow().free_bytes.unwrap_or(u64::MAX)
     }
 
     fn pin(&mut self, epoch: Epoch) {

@@ -70,6 +70,9 @@ pub trait Store: 'static {
     /// Otherwise one may come to wait.
     fn is_behind(&self) -> bool;
 
+    /// How much more its disk can take.
+    fn free_bytes(&self) -> u64;
+
     /// Keeps a snapshot of the present state, until it is unpinned or the process ends. Epochs are
     /// pinned in rising order, except that pinning an earlier one withdraws the claim of
     /// [`durable`](Self::durable) to any later one.

@@ -19,7 +19,11 @@ use super::ranges::{CutShort, Reach};
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::subtotals::Subtotals;
-use crate::io::{Change, Store, StoreError};
+use crate::io::{Change, RowChange, Store, StoreError};
+
+/// The disk keeps room for the spill this many times over. It is written again when the seals resume, and
+/// by each restart before then, and its space comes back only with a later merge.
+const SPILL_RESERVE: u64 = 4;
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
 /// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
@@ -49,6 +53,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     fetching: HashSet<Key>,
     /// No transaction after this epoch is spilled. `None` if none is.
     spilled_through: Option<Epoch>,
+    /// All that has been written to the spill since it was last empty.
+    spilled_bytes: u64,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
     spilled_keys: Bloom,
     subtotals: RefCell<Subtotals>,
@@ -78,6 +84,7 @@ impl<S: Store> Ledger<S> {
             cache: RowCache::new(seed).into(),
             fetching: HashSet::default(),
             spilled_through: None,
+            spilled_bytes: 0,
             spilled_keys: Bloom::default(),
             subtotals: RefCell::default(),
             copies: 0,
@@ -228,7 +235,14 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Stores the rows of spilled transactions, none of which is after the epoch `through`.
     pub fn write_spilled(&mut self, through: Epoch, rows: Vec<Change>) {
         self.spilled_through = self.spilled_through.max(Some(through));
+        let size = |(key, value): RowChange| (key.len() + value.map_or(0, <[u8]>::len)) as u64;
+        self.spilled_bytes += rows.iter().flat_map(Change::rows).map(size).sum::<u64>();
         self.write(rows);
+    }
+
+    /// Whether the disk can take more commits while their seals are held up.
+    pub fn has_room_to_spill(&self) -> bool {
+        self.spilled_bytes == 0 || self.store.free_bytes() / SPILL_RESERVE >= self.spilled_bytes
     }
 
     pub fn delete_spilled(&mut self, deletions: Vec<Change>) {
@@ -287,6 +301,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn clear_spill(&mut self) {
         (self.spilled_through, self.spilled_keys, self.subtotals) = Default::default();
+        self.spilled_bytes = 0;
         let spaces =
             [schema::SPILLED, schema::SPILLED_ADDS, schema::SPILLED_WRITES, schema::SPILLED_READS];
         self.store.write(spaces.map(schema::clear).into());

@@ -322,6 +322,9 @@ impl Transactions {
         if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
         }
+        if part.writes().next().is_some() && !cx.ledger.has_room_to_spill() {
+            return abort(Reason::NoRoom);
+        }
         self.require_few_locks(cx, header, part)?;
         // It might be prepared where the appealed one needs a late vote, and wait here for that one.
         let appealed = self.appeals.rival_of(stamp, part);

@@ -153,6 +153,11 @@ impl World {
         self.node_mut(replica).log.damage(at);
     }
 
+    /// Has its disk say that it can take only so much more, until it next loses power.
+    pub fn leave_room(&mut self, replica: ReplicaId, bytes: u64) {
+        self.node(replica).store.leave_room(bytes);
+    }
+
     /// Crashes `replica`, and damages its store in a way that the store detects.
     pub fn damage_store(&mut self, replica: ReplicaId) {
         self.crash(replica);

@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Answer, Decision, Digest, Draft, Entry, Header, KeyRange, MemberId, Peer, Query, Reply,
+    Answer, Decision, Digest, Draft, Entry, Header, KeyRange, MemberId, Peer, Query, Reason, Reply,
     Request, Scan, ShardId, Submission, Target, Value, Version, VoteKind, Write, limits,
     scan_version,
 };
@@ -347,4 +347,24 @@ fn a_counter_has_an_add_that_commits_after_later_ones_were_spilled_and_added_up(
     assert_eq!(total(&mut world), 103);
     world.lift(stopped);
     world.settle();
+}
+
+#[test]
+fn writes_are_refused_before_held_up_seals_fill_the_disk() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 20 << 20));
+    hold_up_seals(&mut world);
+    world.run_for(ms(4_000));
+    let large = "x".repeat(1 << 20);
+    for number in 0..3 {
+        save(&mut world, &format!("rec/r0/g/{number}"), &large);
+        world.run_for(ms(5_000));
+    }
+    let refused = world.put(AUTHOR, KEY, "refused");
+    let done = world.commit(&refused);
+    assert!(matches!(done, Done::Aborted { reason: Some(Reason::NoRoom), .. }), "{done:?}");
+
+    ShardId(1).replicas().for_each(|replica| world.start(replica));
+    world.settle();
+    save(&mut world, KEY, "saved");
 }
