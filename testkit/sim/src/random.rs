@@ -11,6 +11,7 @@ mod operations;
 mod outage;
 mod paths;
 mod plan;
+mod restarts;
 mod sweep;
 mod trade;
 mod wedges;
@@ -244,6 +245,7 @@ impl Run {
         if self.dice.chance(0.1) {
             self.race_a_successor();
         }
+        self.restart_awkwardly();
         if self.dice.chance(0.05) {
             self.world.wait_for_pruning();
         }

@@ -11,7 +11,7 @@ use super::{Action, Run};
 use crate::{DiskImage, Fate, Packet, ms, replica};
 
 /// A disk that loses less than a second may pass as current, so a rollback must lose more.
-const ROLLBACK: Duration = ms(1_600);
+pub const ROLLBACK: Duration = ms(1_600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {

@@ -1,0 +1,138 @@
+//! Restarts at the worst moments, once all else has settled: beside lost disks, while a key is rotated,
+//! and on an old disk whose witnesses the traitor has chosen.
+
+use ledgerline_commit::Done;
+use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, ShardId, Timestamp};
+use ledgerline_replica::Event;
+
+use super::faults::ROLLBACK;
+use super::paths::Path;
+use super::plan::Traitor;
+use super::{HONEST_MEMBERS, Run};
+use crate::{Fate, World, ms};
+
+const ONE_RUN_IN: u64 = 7;
+
+impl Run {
+    pub(super) fn restart_awkwardly(&mut self) {
+        let Some((traitor, Traitor::Liar(_) | Traitor::Sleeper)) = self.traitor(ShardId(0)) else {
+            return;
+        };
+        let is_amended = self.world.charter().earlier().is_some();
+        if is_amended || !self.plan.setup.seed.is_multiple_of(ONE_RUN_IN) {
+            return;
+        }
+        let mut honest = Vec::from_iter(traitor.peers());
+        let turn = self.dice.index(honest.len());
+        honest.rotate_left(turn);
+        match self.dice.within(1..=3) {
+            1 => self.restart_beside_a_lost_disk(traitor, &honest),
+            2 => self.restart_during_a_rotation(traitor, &honest),
+            _ => self.roll_back_during_a_rotation(traitor, &honest),
+        }
+        self.world.settle();
+    }
+
+    fn restart_some(&mut self, replicas: &[ReplicaId]) {
+        let mut victims = replicas.to_vec();
+        let share = self.dice.pick(&[0.3, 1.0]);
+        victims.retain(|_| self.dice.chance(share));
+        victims.iter().for_each(|victim| self.world.crash_untidily(*victim));
+        let longest = self.dice.pick(&[ms(10), ms(5_000)]);
+        for victim in victims {
+            self.world.run_for(self.dice.up_to(longest));
+            self.world.start(victim);
+        }
+    }
+
+    fn restart_beside_a_lost_disk(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
+        self.coverage.add(Path::RestartBesideALoss);
+        self.world.crash(traitor);
+        self.lead_in();
+        match self.dice.chance(0.5) {
+            true => self.world.wipe(honest[0]),
+            false => self.world.damage_log(honest[0]),
+        }
+        self.world.start(honest[0]);
+        self.world.run_for(self.dice.up_to(ms(500)));
+        self.restart_some(honest);
+        self.finish_operations();
+    }
+
+    fn restart_during_a_rotation(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
+        let Some(begins) = self.rotate(honest[0]) else { return };
+        self.coverage.add(Path::RestartDuringARotation);
+        self.world.crash(traitor);
+        self.run_to_about(begins);
+        self.lead_in();
+        self.restart_some(honest);
+        self.finish_operations();
+        self.world.run_until(|world| world.is_seated(honest[0]));
+    }
+
+    /// The victim's witnesses are the traitor, which denies it, the seat that changes hands, and one
+    /// that the victim does not hear from.
+    fn roll_back_during_a_rotation(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
+        let &[rotated, victim, unheard, ..] = honest else { unreachable!("there are five") };
+        self.world.reform(traitor);
+        self.world.start(traitor);
+        let serves = |world: &World, it| world.phase(it) == Some(Phase::Serving);
+        if !self.world.run_within(ms(10_000), |world| serves(world, traitor)) {
+            return;
+        }
+        let image = self.world.disk_image(victim);
+        self.world.rule(move |packet| {
+            let (from, to) = (packet.from, packet.to);
+            let is_witness = [traitor, rotated, unheard].iter().any(|it| to == (*it).into());
+            let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+            match &mut **peer {
+                Peer::Position(_) if from == victim.into() && !is_witness => return Fate::Drop,
+                Peer::Welcome(_) if (from, to) == (unheard.into(), victim.into()) => {
+                    return Fate::Drop;
+                }
+                Peer::Welcome(welcome) if from == traitor.into() => welcome.position = None,
+                _ => {}
+            }
+            Fate::Pass
+        });
+        self.world.run_for(ROLLBACK);
+        let Some(begins) = self.rotate(rotated) else { return };
+        self.run_to_about(begins);
+        if !self.world.run_within(ms(10_000), |world| serves(world, victim)) {
+            return;
+        }
+        self.coverage.add(Path::RollBackDuringARotation);
+        let (found, signed_until) =
+            (self.world.count(victim, Event::FoundStale), self.world.health(victim).clock);
+        self.world.roll_back(victim, &image);
+        self.world.run_for(self.dice.up_to(ms(5_000)));
+        self.world.start(victim);
+        if self.world.run_within(ms(5_000), |world| world.phase(victim) != Some(Phase::Starting)) {
+            let is_silent = self.world.health(victim).fence + ms(1) > signed_until;
+            let is_found_out = self.world.count(victim, Event::FoundStale) > found;
+            assert!(is_found_out || is_silent, "{victim}'s old disk has passed for current");
+        }
+        self.world.heal();
+        self.world.run_until(|world| world.is_seated(rotated));
+    }
+
+    /// Says when the new key takes the seat, unless a traitor has had the change aborted.
+    fn rotate(&mut self, seat: ReplicaId) -> Option<Timestamp> {
+        let mut terms = self.world.next_terms(self.world.now() + self.plan.setup.timing.horizon());
+        World::replace_in(&mut terms, seat);
+        let (version, begins) = (terms.version, terms.begins());
+        let ts = self.world.aim(HONEST_MEMBERS[0], 0);
+        let change = self.world.propose(terms).submission(HONEST_MEMBERS[0], ts);
+        matches!(self.world.commit(&change), Done::Committed { .. }).then(|| {
+            self.world.run_until(|world| world.charter().version() == version);
+            begins
+        })
+    }
+
+    /// Runs to some time from just before a change of seats until the successor has rejoined.
+    fn run_to_about(&mut self, begins: Timestamp) {
+        let timing = self.plan.setup.timing;
+        let time = begins - ms(300) + self.dice.up_to(2 * (timing.close_after() + timing.epoch()));
+        self.world.run_for(time.since(self.world.now()));
+    }
+}
