@@ -206,6 +206,20 @@ mod tests {
     }
 
     #[test]
+    fn a_replica_that_is_not_ready_helps_make_a_quorum_and_is_still_a_fault() {
+        let status = |seat| {
+            let health = (seat < 4).then(|| Health { ready: seat > 0, ..health(1, Vec::new()) });
+            ReplicaStatus { replica: replica(0, seat), health, evidence: None }
+        };
+        let (sealed, seal_lag, stoppage, stranded) = Default::default();
+        let replicas = (0..6).map(status).collect();
+        let shard =
+            ShardStatus { shard: ShardId(0), replicas, sealed, seal_lag, stoppage, stranded };
+        assert!(shard.has_quorum() && shard.replicas[0].is_faulty());
+        assert_eq!(shard.serving(), 3);
+    }
+
+    #[test]
     fn a_liar_can_neither_frame_a_replica_nor_hide_the_evidence_against_itself() {
         let genuine = contradiction();
         let mut framing = genuine.clone();
