@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::CONSULTED;
+use ledgerline_protocol::quorum::{CONSULTED, REMEMBERING};
 use ledgerline_protocol::{
-    Decision, HandOver, Listed, Party, Peer, Position, ReplicaId, Seat, Stamp, Tally, Timestamp,
-    TransactionId,
+    Decision, HandOver, Listed, Memory, Party, Peer, Position, ReplicaId, Seat, Stamp, Tag, Tally,
+    Timestamp, TransactionId,
 };
 
 use super::{Lifecycle, witness};
@@ -25,6 +25,9 @@ use crate::txn::{Transaction, Transactions};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 
+/// Peers must say that they have lost their disks within this time of each other.
+const ROLL_CALL: Duration = Duration::from_secs(1);
+
 /// We go on with one page until checking its parts has cost so much, in bytes of reading.
 const CHECKED_BYTES: usize = 16 << 20;
 
@@ -39,6 +42,9 @@ pub(super) struct Rejoin {
     sources: BySeat<Source>,
     /// Transactions that peers have listed as committed, while they are unsettled here.
     said_committed: BTreeMap<Stamp, Tally<Decision>>,
+    /// The `Hello` that a newcomer has sent last, and when the next is due.
+    nonce: Tag,
+    next_roll_call: Timestamp,
 }
 
 #[derive(Default)]
@@ -46,6 +52,8 @@ struct Source {
     after: Option<Stamp>,
     ask_at: Timestamp,
     listed_all: bool,
+    /// By its answer to the last roll call.
+    is_lost: bool,
     /// When the key that sent its last page took the seat.
     seated_at: Timestamp,
     /// A peer hands over the others' positions, and has to tell us its own itself.
@@ -78,9 +86,44 @@ impl Source {
 }
 
 impl Rejoin {
+    pub fn after(nonce: Tag) -> Rejoin {
+        Rejoin { nonce, ..Rejoin::default() }
+    }
+
+    /// A newcomer whose predecessor's time is sealed has only positions to take over. Beside two lost
+    /// disks it makes do with the other 3, or none of them could ever rejoin. Those 3 include a witness
+    /// of each of the two, and are honest: either one of the two lies, or no one does.
+    fn is_complete(&self, cx: &Context) -> bool {
+        let sources = || Seat::all().map(|seat| &self.sources[seat]);
+        let complete = sources().filter(|it| it.is_complete()).count();
+        let accounted = sources().filter(|it| it.is_complete() || it.is_lost).count();
+        let makes_do = has_no_votes_to_take_over(cx) && accounted > CONSULTED;
+        complete >= if makes_do { REMEMBERING } else { CONSULTED }
+    }
+
+    fn call_the_roll(&mut self, cx: &mut Context) {
+        if cx.now < self.next_roll_call || !has_no_votes_to_take_over(cx) {
+            return;
+        }
+        (self.nonce, self.next_roll_call) = (self.nonce.wrapping_add(1), cx.now + ROLL_CALL);
+        for peer in cx.me.peers() {
+            self.sources[peer.seat].is_lost = false;
+            cx.effects.tell(peer, Peer::Hello { nonce: self.nonce });
+        }
+    }
+
+    pub fn note_memory_of(&mut self, peer: Seat, nonce: Tag, memory: Memory) {
+        self.sources[peer].is_lost |= nonce == self.nonce && memory == Memory::Lost;
+    }
+
     pub fn note_position_from(&mut self, peer: Seat, position: Position) {
         self.sources[peer].position = Some(position);
     }
+}
+
+fn has_no_votes_to_take_over(cx: &Context) -> bool {
+    let seated_at = cx.gate.tenure.seated_at();
+    cx.gate.hard_state().fence == seated_at && cx.charter.end_of(cx.sealed()) >= seated_at
 }
 
 pub(crate) fn on_want_hand_over(
@@ -148,7 +191,7 @@ impl Lifecycle {
     pub fn rejoin(&mut self, cx: &mut Context, txns: &Transactions) {
         let fence = cx.gate.hard_state().fence;
         let Some(rejoin) = &mut self.rejoin else { return };
-        if Seat::all().filter(|seat| rejoin.sources[*seat].is_complete()).count() >= CONSULTED {
+        if rejoin.is_complete(cx) {
             cx.events.note(Event::Rejoined);
             self.rejoin = None;
             cx.gate.rejoin();
@@ -159,6 +202,7 @@ impl Lifecycle {
         if cx.ledger.applied() < cx.gate.resume_at() {
             return;
         }
+        rejoin.call_the_roll(cx);
         for peer in cx.me.peers() {
             let source = &mut rejoin.sources[peer.seat];
             if source.listed_all || cx.now < source.ask_at {

@@ -9,6 +9,7 @@ use ledgerline_protocol::{
 };
 
 use super::Lifecycle;
+use super::rejoin::Rejoin;
 use super::witness::{self, position_in};
 use crate::context::Context;
 use crate::epoch::Epochs;
@@ -113,7 +114,7 @@ impl Lifecycle {
     }
 
     /// Whether this key, and not just its predecessor, may have signed what it no longer knows of.
-    fn may_have_forgotten(&self, cx: &Context) -> bool {
+    pub(super) fn may_have_forgotten(&self, cx: &Context) -> bool {
         let seated_at = cx.gate.tenure.seated_at();
         let is_newcomer =
             seated_at > Timestamp::default() && cx.gate.hard_state().fence <= seated_at;
@@ -122,6 +123,7 @@ impl Lifecycle {
 
     pub fn on_welcome(&mut self, cx: &mut Context, peer: ReplicaId, welcome: Welcome) {
         let Welcome { nonce, clock, position, memory, charter, seal } = welcome;
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.note_memory_of(peer.seat, nonce, memory));
         seal.iter().for_each(|seal| self.see_seal_while_starting(cx, seal));
         let Some(startup) = &mut self.startup else { return };
         let Some(senders) = startup.senders.as_ref().filter(|_| nonce == startup.nonce) else {
@@ -162,7 +164,8 @@ impl Lifecycle {
             return cx.wake_by(startup.next_hello);
         }
 
-        let Startup { answers, proven, seal, .. } = *self.startup.take().expect("we are starting");
+        let Startup { nonce, answers, proven, seal, .. } =
+            *self.startup.take().expect("we are starting");
         if stale {
             // Of the two latest clocks one is honest. All that we signed before was about a time no
             // later than our own clock then, which was within the skew of the median, and so of it.
@@ -173,7 +176,8 @@ impl Lifecycle {
             // A newcomer that has signed nothing must speak for all of its time: no one else can.
             let fence = if forgot { fence } else { Timestamp::default() };
             let fence = fence.max(cx.gate.tenure.seated_at());
-            self.become_stale(cx, txns, epochs, fence);
+            become_stale(cx, txns, epochs, fence);
+            self.rejoin = Some(Box::new(Rejoin::after(nonce.wrapping_add(1))));
         } else {
             past.unvouched_through(&memories).into_iter().for_each(|it| cx.gate.fence_off(it));
             cx.gate.resume();
@@ -206,22 +210,15 @@ impl Lifecycle {
         let started = clock.max(after_the_last).max(cx.gate.hard_state().fence);
         cx.gate.begin_positions(started);
     }
+}
 
-    /// Forgets all that a stale log said, so that the log and memory agree again.
-    fn become_stale(
-        &mut self,
-        cx: &mut Context,
-        txns: &mut Transactions,
-        epochs: &mut Epochs,
-        fence: Timestamp,
-    ) {
-        cx.events.note(Event::FoundStale);
-        cx.effects.clear_log();
-        txns.forget_all(cx);
-        epochs.forget_seals();
-        // What was applied from that log now depends on the store alone.
-        cx.ledger.rely_on_store();
-        cx.gate.become_stale(fence);
-        self.rejoin = Some(Box::default());
-    }
+/// Forgets all that a stale log said, so that the log and memory agree again.
+fn become_stale(cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs, fence: Timestamp) {
+    cx.events.note(Event::FoundStale);
+    cx.effects.clear_log();
+    txns.forget_all(cx);
+    epochs.forget_seals();
+    // What was applied from that log now depends on the store alone.
+    cx.ledger.rely_on_store();
+    cx.gate.become_stale(fence);
 }

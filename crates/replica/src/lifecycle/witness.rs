@@ -51,6 +51,13 @@ pub(super) fn forget_retired_positions(cx: &mut Context) {
 }
 
 impl Lifecycle {
+    /// `safety/clearing.rs` counts on a newcomer being no witness. Nor is one that has lost its disk,
+    /// which may only be on the wrong folder, unless it is needed in a retiring key's place.
+    fn may_witness(&self, cx: &Context) -> bool {
+        let is_retiring = || self.seats(cx).version() < cx.charter.at(cx.now).version();
+        cx.gate.stage() == Stage::Running || (self.may_have_forgotten(cx) && is_retiring())
+    }
+
     pub fn on_position(&mut self, cx: &mut Context, peer: ReplicaId, signed: Signed) {
         let Some(position) = position_in(&signed).filter(|_| signed.signature.seat == peer.seat)
         else {
@@ -59,8 +66,7 @@ impl Lifecycle {
         witness(cx, signed);
         // Holding a later position proves an old disk old just as well.
         if witnessed(cx, peer.seat) >= Some(position) {
-            // `safety/clearing.rs` counts on there being no other witnesses.
-            if !cx.is_retired() && cx.gate.stage() == Stage::Running {
+            if !cx.is_retired() && self.may_witness(cx) {
                 cx.effects.tell_after_sync(peer, Peer::Witnessed(position));
             }
             if let Some(rejoin) = &mut self.rejoin {

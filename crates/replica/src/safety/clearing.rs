@@ -5,7 +5,7 @@
 //! other 3 are honest, or its disk is the shard's one bad disk, and ours is not. With two bad disks
 //! there is no liar.
 //!
-//! A seat that changes hands answers through whichever key can have been a witness. No replica is one
+//! A seat that changes hands answers through whichever key can have been a witness. No newcomer is one
 //! before it has rejoined, and a lease that rests on a key ends with that key's time.
 
 use ledgerline_protocol::quorum::{CONSULTED, REMEMBERING, REPLICAS};

@@ -162,3 +162,38 @@ fn a_lease_that_rests_on_the_old_key_ends_with_that_keys_time() {
     assert_eq!(said(&world, r, &submission.header), []);
     world.settle();
 }
+
+/// No one lies. Until the successor has rejoined, three seats are without their memories.
+#[test]
+fn a_shard_survives_the_loss_of_two_disks_at_any_moment_of_a_rotation() {
+    for from_ms in (0..8).map(|it| it * 500) {
+        let (mut world, [one, other, _, third, ..], begins) = rotating();
+        save(&mut world, KEY, "saved");
+        let hand_overs = stop_hand_overs(&mut world);
+        run_to(&mut world, begins - ms(700) + ms(from_ms));
+        for replica in [one, other] {
+            world.wipe(replica);
+            world.start(replica);
+        }
+        world.restart(third);
+        await_successor(&mut world, Phase::Rejoining);
+        world.lift(hand_overs);
+        assert_all_serve_within_a_minute(&mut world, &cast());
+        assert_eq!(value_at(&mut world, other, KEY).as_deref(), Some("saved"));
+        world.settle();
+    }
+}
+
+/// The liar could be among the three, and the two that are not heard from could be witnesses.
+#[test]
+fn a_successor_makes_do_with_three_hand_overs_only_beside_two_lost_disks() {
+    let (mut world, [_, lost, rotated, unheard, ..], begins) = rotating();
+    world.drop_if(move |it| it.is_from(unheard) && matches!(it.peer(), Some(Peer::HandOver(_))));
+    run_to(&mut world, begins + ms(100));
+    world.wipe(lost);
+    world.start(lost);
+    await_successor(&mut world, Phase::Rejoining);
+    world.run_for(ms(10_000));
+    assert_eq!(world.phase(rotated), Some(Phase::Rejoining));
+    world.settle();
+}
