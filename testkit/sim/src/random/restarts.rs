@@ -74,7 +74,6 @@ impl Run {
     /// that the victim does not hear from.
     fn roll_back_during_a_rotation(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
         let &[rotated, victim, unheard, ..] = honest else { unreachable!("there are five") };
-        self.world.reform(traitor);
         self.world.start(traitor);
         let serves = |world: &World, it| world.phase(it) == Some(Phase::Serving);
         if !self.world.run_within(ms(10_000), |world| serves(world, traitor)) {
