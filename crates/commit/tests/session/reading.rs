@@ -25,7 +25,12 @@ enum Manner {
     Withholds(u64),
     Refuses(Refusal),
     Silent,
+    /// Stands still, which costs it its lease, and gives this version once it has that back.
+    Stalls(u64),
 }
+
+const STALL_ENDS_MS: u64 = 900;
+const LEASE_RETURNS_MS: u64 = 950;
 
 fn version(number: u64) -> Answer {
     let stamp = Stamp { ts: Timestamp(number), ..Stamp::default() };
@@ -35,7 +40,7 @@ fn version(number: u64) -> Answer {
 fn reply(manner: Manner, tag: Tag, full: bool) -> Option<Reply> {
     let (digest, answer): (Digest, _) = match manner {
         Withholds(_) if full => return None,
-        Has(held) | Slow(held) | Parks(held) | Withholds(held) => {
+        Has(held) | Slow(held) | Parks(held) | Withholds(held) | Stalls(held) => {
             (version(held).digest(), version(held))
         }
         Garbles(held) => (version(held).digest(), version(666)),
@@ -66,7 +71,12 @@ fn read(script: &mut Script, breadth: Breadth, manners: [Manner; 6]) -> Reading 
             let due_ms = match manner {
                 Slow(_) => now_ms + 3,
                 Parks(_) => now_ms + 200,
+                Stalls(_) => STALL_ENDS_MS.max(now_ms + 1),
                 _ => now_ms + 1,
+            };
+            let manner = match manner {
+                Stalls(_) if due_ms < LEASE_RETURNS_MS => Refuses(Refusal::NotReady),
+                _ => manner,
             };
             if matches!(manner, Parks(_) | FeignsParking) {
                 replies.push((now_ms + 1, to, Reply::Parked { tag }));
@@ -183,4 +193,14 @@ fn a_liar_cannot_keep_a_read_parked_for_longer_than_honest_replicas_do() {
             manners.rotate_left(1);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 78:")]
+fn a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back() {
+    let mut manners = [Stalls(1); 6];
+    manners[0] = Silent;
+    let Reading { result, took_ms, .. } = read(&mut Script::idle(), Breadth::Narrow, manners);
+    assert_eq!(result, Ok(version(1)));
+    assert!(took_ms < LEASE_RETURNS_MS + 200, "bug 78: the read took {took_ms} ms");
 }

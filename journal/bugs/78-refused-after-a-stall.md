@@ -1,0 +1,18 @@
+# 78. The check of the promises failed beside other work
+
+**How it showed.** On a busy machine, which stalled for 4.7 s in all, `ledgerline-promises` broke its two promises on time,
+37 and 12 times. The calls that it printed were all refused while one replica of each shard was paused.
+
+**Cause.** The check was right, and is unchanged. That run's record was not kept, but two ways were found to make it fail so.
+
+1. Where replicas waited for a core 9 times as long as they ran, 40 calls were refused, most as overloaded, while other
+   members saved on the same shards. That is [bug 66](66-shed-after-outage.md).
+2. The other five replicas were stopped twice for 0.9 s during the pause, as a slow disk would stop them. That is too short
+   for the check to excuse. They lose their leases, and answer "not ready" for a moment. A read asks again only when its timer
+   runs out, which by then takes up to a second, and after one slow commit a call of 3 s stops trying at 1.2 s. So 12 calls
+   were refused before the fix of bug 66, and 21 after it, some when the shard had been saving again for over half a second.
+
+**Open.** The second. A read that two replicas call "not ready" should be asked again soon.
+
+**Test.** `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back` is expected to fail. The shard is
+back after 950 ms, and the read ends after 1,561.
