@@ -3,7 +3,7 @@
 use std::mem::replace;
 
 use futures::future::BoxFuture;
-use futures::try_join;
+use futures::{join, try_join};
 use ledgerline_commit::Breadth;
 use ledgerline_protocol::{CreditLine, Draft, Entry, Fields, Key, Round, Write};
 use tokio::sync::MutexGuard;
@@ -24,6 +24,11 @@ impl Debit {
     fn round(&self, entry: &Entry) -> Option<Round> {
         let record = if let Entry::Record { value, .. } = entry { Fields::of(value) } else { None };
         self.line.open_round(record).filter(|round| self.amount <= round.budget())
+    }
+
+    /// What it would leave to be taken from an account that holds `balance`.
+    fn headroom(&self, balance: i128) -> i128 {
+        balance + self.line.limit - self.amount
     }
 }
 
@@ -56,7 +61,7 @@ impl Client {
                 draft.read(debit.line.round, &entry);
             } else {
                 // It may read the balance in a transaction of its own, which knows no deadline.
-                let begun = self.begin_round(draft, debit, reading.clone());
+                let begun = self.begin_round(draft, debit, reading.clone(), refusals);
                 timeout(reading.deadline.since(now()), begun).await.or(Err(Outage::TimedOut))??;
             }
         }
@@ -110,26 +115,51 @@ impl Client {
         Box::pin(self.entry(key))
     }
 
-    /// The balance is not among the transaction's reads, so credits do not conflict with it.
+    /// The balance is not among the transaction's reads, so credits do not conflict with it. Voters check
+    /// only that the account holds at least what the round states.
     async fn begin_round(
         &self,
         draft: &mut Draft,
         debit: Debit,
         reading: Reading,
+        refusals: u32,
     ) -> Result<(), Error> {
-        let Debit { account, amount, line: CreditLine { limit, round, debits, .. } } = debit;
-        let (debited, mut balance) = try_join!(
-            self.read_entry(debits.clone(), reading.clone()),
-            self.read_entry(account.clone(), reading)
-        )?;
-        if total_of(&balance) + limit < amount {
-            // It is about to be denied, which must not be for a balance that is out of date.
-            balance = self.confirmed(account).await?;
-        }
-        let headroom = total_of(&balance) + limit - amount;
+        let (debited, credited) =
+            join!(self.read_entry(debit.line.debits.clone(), reading), self.sealed_credits(&debit));
+        let debited = debited?;
+        let sure = credited.map(|credited| debit.headroom(credited - total_of(&debited)));
+        let headroom = match sure {
+            Ok(headroom @ 0..) => headroom,
+            _ => self.unsealed_headroom(&debit, refusals).await?,
+        };
+        let Debit { amount, line: CreditLine { limit, round, debits, .. }, .. } = debit;
         let begun = Round { debited: total_of(&debited) + amount, headroom, limit };
         draft.writes.insert(round, Write::Put(begun.to_value()));
         draft.read(debits, &debited);
         Ok(())
+    }
+
+    /// All that had been paid into the account by its shard's newest seal. Every replica has that, whereas a
+    /// payer can keep them from agreeing on anything newer.
+    async fn sealed_credits(&self, debit: &Debit) -> Result<i128, Error> {
+        let shard = self.charter().locate(&debit.account)?.shard;
+        let Some(report) = self.newest_report(shard).await? else { return Ok(0) };
+        let sealed = self.snapshot_at(report.epoch);
+        let (balance, debited) =
+            try_join!(sealed.counter(&debit.account), sealed.counter(&debit.line.debits))?;
+        Ok(balance + debited)
+    }
+
+    /// For a debit that needs credits which are not yet sealed. It is below 0, which has the debit denied,
+    /// only by a balance that is confirmed. If payers hold that up, or voters may lack some of its credits,
+    /// it is 0: that asks them for no more than this debit takes.
+    async fn unsealed_headroom(&self, debit: &Debit, refusals: u32) -> Result<i128, Error> {
+        // Ever longer, or an overdraft of a busy account would never be denied.
+        let patience = self.charter().timing().grace() * (1 << refusals.min(8));
+        let headroom = match timeout(patience, self.confirmed(debit.account.clone())).await {
+            Err(_) | Ok(Err(Error::Conflict)) => 0,
+            Ok(balance) => debit.headroom(total_of(&balance?)),
+        };
+        Ok(if refusals == 0 { headroom } else { headroom.min(0) })
     }
 }

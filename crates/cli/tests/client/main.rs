@@ -12,6 +12,7 @@ mod listing;
 mod older_charter;
 mod operations;
 mod overload;
+mod paying;
 mod reading;
 mod sealed;
 
