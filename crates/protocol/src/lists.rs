@@ -21,6 +21,9 @@ pub const REPORTS: usize = 256;
 /// The writers that a peer names at once.
 pub const WRITERS: usize = 256;
 
+/// The committed adds that a peer names at once.
+pub const NAMED_ADDS: usize = 256;
+
 /// The headers in one listing of an epoch.
 pub const LISTED_HEADERS: usize = 4_096;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::at_most;
-use crate::lists::{LISTED_HEADERS, PAGE_KEYS, PAGE_ROWS, WRITERS};
+use crate::lists::{LISTED_HEADERS, NAMED_ADDS, PAGE_KEYS, PAGE_ROWS, WRITERS};
 use crate::quorum::REPLICAS;
 use crate::{
     Decision, Digest, Epoch, Hasher, Header, Key, Part, Position, Seal, Signed, Stamp, Tag,
@@ -108,6 +108,9 @@ pub enum Peer {
         after: Option<Stamp>,
     },
     HandOver(HandOver),
+
+    /// "These add to counters, and have committed, perhaps without your vote."
+    Added(#[borsh(deserialize_with = "at_most::<NAMED_ADDS, _>")] Vec<Stamp>),
 }
 
 /// The answer to [`Peer::Hello`].

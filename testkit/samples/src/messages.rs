@@ -176,6 +176,7 @@ fn on_transactions() -> Named<Peer> {
         ("fetch", Peer::Fetch { stamp, with_part: true }),
         ("outcome", Peer::Outcome { header: header(), outcome }),
         ("part", Peer::Part { header: header(), part: part() }),
+        ("added", Peer::Added(vec![stamp])),
         ("want-writers", Peer::WantWriters { stamp, before: stamp }),
         ("writers", Peer::Writers { stamp, writers: vec![stamp] }),
         ("ack", Peer::Ack { header: header(), signed: ack }),

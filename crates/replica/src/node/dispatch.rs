@@ -235,6 +235,7 @@ impl<S: Store> Replica<S> {
             Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
             Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
             Peer::Part { header, part } => txns.on_part(cx, &header, part),
+            Peer::Added(stamps) => txns.on_added(cx, peer, stamps),
             Peer::WantWriters { stamp, before } => txns.on_want_writers(cx, peer, stamp, before),
             Peer::Writers { stamp, writers } => txns.on_writers(cx, peer, stamp, writers),
             Peer::Ack { header, signed } => txns.on_ack(cx, peer, &header, signed),

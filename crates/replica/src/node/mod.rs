@@ -122,6 +122,7 @@ impl<S: Store> Replica<S> {
         let Replica { cx, txns, epochs, syncer, .. } = self;
         epochs.announce_changes(cx, txns);
         epochs.report(cx, txns);
+        txns.name_adds(cx);
         txns.spill(cx);
         syncer.scrub(cx);
     }

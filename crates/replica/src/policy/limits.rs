@@ -63,6 +63,9 @@ pub(crate) const FINISHERS: usize = 256;
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
 
+/// How far into a pause an add that is stamped before it may still get a commit vote.
+pub(super) const LATE_ADD_GRACES: f64 = 0.25;
+
 // Memory.
 
 /// The keys and ranges in all of a member's checks that are waiting for a pause.

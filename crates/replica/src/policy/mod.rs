@@ -37,8 +37,9 @@ use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, IDLE_GRACES,
-    IDLE_STAGGER, LOCKS_MET, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES,
-    STEP_WORK_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
+    SHARED_ROOM_BYTES, STEP_WORK_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
+    WAIT_GRACES,
 };
 pub(crate) use limits::{
     FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, TRANSACTION_BYTES,
@@ -385,13 +386,22 @@ impl Policy {
         self.pauses.leave(reader, pause, check);
     }
 
-    /// Objects if a part adds to a counter that is paused.
+    /// Objects if a part adds to a counter that is paused. The reader waits for those that are stamped
+    /// before the pause, so there has to be a last one.
     pub fn let_add(
         &mut self,
         stamp: Stamp,
         part: &Part,
         clock: Timestamp,
     ) -> Result<(), Objection> {
+        if self.pauses.is_backdated(
+            stamp.ts,
+            part,
+            clock - self.grace.mul_f64(LATE_ADD_GRACES),
+            clock,
+        ) {
+            return Err(Objection::Abort(Reason::Overtaken));
+        }
         self.pauses.hold(stamp, part, clock).map_or(Ok(()), |until| Err(Objection::HoldBack(until)))
     }
 

@@ -58,6 +58,19 @@ impl Pauses {
         })
     }
 
+    /// Whether a part adds to a counter, at a `ts` before a pause that had begun by `then` and still goes on.
+    pub fn is_backdated(
+        &self,
+        ts: Timestamp,
+        part: &Part,
+        then: Timestamp,
+        clock: Timestamp,
+    ) -> bool {
+        let begun = self.counters.iter().take_while(|(pause, _)| pause.begins <= then);
+        (begun.filter(|(pause, _)| ts <= pause.begins && clock < pause.ends))
+            .any(|(_, counters)| part.writes().any(|(key, _)| counters.contains_key(key)))
+    }
+
     /// Whether `check` would pass an add that is waiting, which has no lock to show for it.
     pub fn is_passed_by(&self, check: &Check, clock: Timestamp) -> bool {
         let begun = self.counters.iter().take_while(|(pause, _)| pause.begins < check.at);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ledgerline_protocol::{
     Address, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party, Refusal,
-    Relayed, Reply,
+    Relayed, Reply, Statement,
 };
 
 use super::entry::{Pending, add_asker};
@@ -146,8 +146,9 @@ impl Transactions {
         if !self.wants_outcome(cx, header) || !self.keeps(cx, from, header, evidence.claim()) {
             return;
         }
+        let is_fast = matches!(evidence, Evidence::Fast(_));
         match evidence.verify(header, &mut cx.verifier) {
-            Ok(outcome) => self.hear_outcome(cx, from, header, outcome),
+            Ok(outcome) => self.hear_outcome(cx, from, header, outcome, is_fast),
             Err(_) => _ = reject_evidence(cx, from),
         }
     }
@@ -168,7 +169,8 @@ impl Transactions {
             Err(signers) => return complain(cx, from, header, signers),
         };
         if self.keeps(cx, from, header, outcome.decision()) {
-            self.hear_outcome(cx, from, header, outcome);
+            let is_fast = !matches!(evidence.statement, Statement::Confirm { .. });
+            self.hear_outcome(cx, from, header, outcome, is_fast);
         }
     }
 
@@ -192,14 +194,27 @@ impl Transactions {
         }
     }
 
-    fn hear_outcome(&mut self, cx: &mut Context, from: Address, header: &Header, outcome: Final) {
+    fn hear_outcome(
+        &mut self,
+        cx: &mut Context,
+        from: Address,
+        header: &Header,
+        outcome: Final,
+        is_fast: bool,
+    ) {
         let is_member = matches!(from, Address::Member { .. });
         let ending = if is_member { Ending::ByMember } else { Ending::ByReplicas };
-        self.learn_from(cx, ending, header, Decided::by_evidence(header.stamp(), outcome));
+        let outcome = Decided::by_evidence(header.stamp(), outcome);
+        // Every replica has voted for a commit on the fast path.
+        if !is_fast {
+            self.spread(outcome);
+        }
+        self.learn_from(cx, ending, header, outcome);
     }
 
     /// Takes in an outcome that replicas have reached among themselves.
     pub fn learn(&mut self, cx: &mut Context, header: &Header, outcome: Decided) {
+        self.spread(outcome);
         self.learn_from(cx, Ending::ByReplicas, header, outcome);
     }
 

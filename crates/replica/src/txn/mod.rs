@@ -1,9 +1,9 @@
 //! A transaction's life at a replica, from first hearing of it until its epoch is applied.
 //!
 //! It is voted on in `prepare`, perhaps after `waiting`, and its outcome is learned in `decide`. The rest
-//! is for when that goes wrong: `fetch` asks peers for what did not arrive, `finisher` takes over from an
-//! author that has stalled, `appeal` breaks split votes, `fallback` has the log shard agree, and `spill`
-//! makes room while seals are held up.
+//! is for when that goes wrong: `fetch` asks peers for what did not arrive, `spreading` tells them of adds
+//! that they may lack, `finisher` takes over from an author that has stalled, `appeal` breaks split votes,
+//! `fallback` has the log shard agree, and `spill` makes room while seals are held up.
 
 mod appeal;
 mod decide;
@@ -14,6 +14,7 @@ mod fetch;
 mod finisher;
 mod prepare;
 mod spill;
+mod spreading;
 mod table;
 mod waiting;
 
@@ -52,6 +53,7 @@ pub(crate) struct Transactions {
     fetches: BTreeMap<Stamp, Box<fetch::Fetch>>,
     finishers: finisher::Finishers,
     spill: spill::Spill,
+    spreading: spreading::Spreading,
 }
 
 impl Transactions {
@@ -69,6 +71,7 @@ impl Transactions {
             fetches: BTreeMap::new(),
             finishers: finisher::Finishers::new(charter, seed),
             spill: spill::Spill::default(),
+            spreading: spreading::Spreading::default(),
         }
     }
 

@@ -14,31 +14,31 @@ use ledgerline_sim::{Setup, Ticket, World, client, ms, raw};
 use crate::readers::hold_outcomes;
 use crate::script::*;
 
-fn balance(world: &World, shard: u16) -> Key {
+pub fn balance(world: &World, shard: u16) -> Key {
     world.account(HONEST, ShardId(shard))
 }
 
-fn payment(world: &World, shard: u16, amount: i64) -> Draft {
+pub fn payment(world: &World, shard: u16, amount: i64) -> Draft {
     let (payer, payee) = (world.account(RIVAL, ShardId(shard)), balance(world, shard));
     draft([], [(payer.as_str(), Write::Add(-amount)), (payee.as_str(), Write::Add(amount))])
 }
 
 /// The next pause that may last for just so long, and that there is time to ask for.
-fn next_pause(world: &World, length_ms: u64) -> Pause {
+pub fn next_pause(world: &World, length_ms: u64) -> Pause {
     let after = |time| Pause::next(world.charter().timing(), time + ms(20));
     let mut pauses = std::iter::successors(Some(after(world.now())), |it| Some(after(it.begins)));
     pauses.find(|it| it.ends.since(it.begins) == ms(length_ms)).unwrap()
 }
 
-fn start_reading(world: &mut World, at: Timestamp, counters: &[Key]) -> Ticket {
+pub fn start_reading(world: &mut World, at: Timestamp, counters: &[Key]) -> Ticket {
     world.start_check(HONEST, Check { at, counters: counters.to_vec(), ..Check::default() })
 }
 
-fn run_to(world: &mut World, time: Timestamp) {
+pub fn run_to(world: &mut World, time: Timestamp) {
     world.run_for(time.since(world.now()));
 }
 
-fn totals(done: Done) -> Result<Vec<i128>, Doubt> {
+pub fn totals(done: Done) -> Result<Vec<i128>, Doubt> {
     let Done::Checked(result) = done else { panic!("a check ended in {done:?}") };
     let total = |entry| if let Entry::Counter { total, .. } = entry { total } else { 0 };
     result.map(|cleared| cleared.counters.into_values().map(total).collect())

@@ -1,0 +1,128 @@
+//! Members that pay into a counter in order to keep it from being read.
+
+use ledgerline_adversary::LiarKind;
+use ledgerline_commit::{Breadth, Done, Doubt};
+use ledgerline_protocol::{Peer, Query, Request, ShardId, Target, Write};
+use ledgerline_sim::{Setup, Weather, World, client, ms, raw};
+
+use crate::busy_counters::{balance, next_pause, payment, run_to, start_reading, totals};
+use crate::script::*;
+
+#[test]
+fn two_replicas_agree_on_a_counter_although_each_is_kept_from_one_add() {
+    let (mut world, [_, others @ ..]) = one_shard();
+    for _ in 0..10 {
+        for hidden in others {
+            let hiding = world.drop_if(move |it| it.from == client(RIVAL) && it.is_to(hidden));
+            world.run(RIVAL, payment(&world, 0, 1));
+            world.lift(hiding);
+        }
+        world.run_for(ms(500));
+        let query = Query { target: Target::Key(balance(&world, 0)), at: None };
+        let read = world.read(HONEST, query, Breadth::Wide);
+        assert!(matches!(read, Done::Read(Ok(_))), "{read:?}");
+    }
+    world.settle();
+}
+
+/// Or a liar could have its peers send dozens of messages for each stamp that it makes up.
+#[test]
+fn an_add_is_not_fetched_on_one_peers_word() {
+    let (mut world, [told, .., liar]) = one_shard();
+    world.corrupt(liar);
+    let fetches = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fetch { .. })));
+    let made_up = world.build(RIVAL, &payment(&world, 0, 1)).header.stamp();
+    (0..3).for_each(|_| world.send(liar, told, Peer::Added(vec![made_up; 2])));
+    world.run_for(ms(10));
+    assert_eq!(world.held(fetches), []);
+}
+
+#[test]
+fn a_counter_is_read_beside_a_liar_while_its_payer_talks_to_only_four_replicas() {
+    let (mut world, [.., hidden, also_hidden, liar]) = one_shard();
+    world.lie(liar, LiarKind::Stale);
+    world
+        .drop_if(move |it| it.from == client(RIVAL) && (it.is_to(hidden) || it.is_to(also_hidden)));
+    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    let (mut paid, mut reader) = (0, None);
+    while reader.is_none_or(|reader| world.done(reader).is_none()) {
+        if reader.is_none() && world.now() + ms(50) >= at {
+            reader = Some(start_reading(&mut world, at, &counters));
+        }
+        let cent = world.build(RIVAL, &payment(&world, 0, 1));
+        paid += i128::from(cent.header.ts() <= at);
+        world.start_commit(&cent);
+        world.run_for(ms(25));
+    }
+    assert_eq!(totals(world.wait(reader.unwrap())), Ok(vec![paid]));
+    world.settle();
+}
+
+/// Each add is left for the finishers, so the next has come before it is decided.
+#[test]
+fn a_stream_of_adds_that_are_stamped_before_the_pause_does_not_outlast_it() {
+    let (mut world, all) = one_shard();
+    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    run_to(&mut world, pause.begins - ms(20));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    while world.done(reader).is_none() {
+        let backdated = world.build_at(RIVAL, &payment(&world, 0, 1), pause.begins - ms(10));
+        all.into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&backdated)));
+        world.run_for(ms(2));
+    }
+    let read = totals(world.wait(reader));
+    assert!(read.is_ok(), "{read:?}");
+    world.settle();
+}
+
+/// What it waits for is not finished, as if an accomplice had put one stall behind another.
+#[test]
+#[should_panic(expected = "bug 49:")]
+fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    run_to(&mut world, pause.begins - ms(20));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    let (key, payer) = ("rec/r1/g/x", world.account(ATTACKER, ShardId(0)));
+    let blocker = world.build_at(RIVAL, &draft([], [(key, put(""))]), pause.begins - ms(1));
+    let slow = blocker.header.clone();
+    let held = world.hold_if(move |packet| {
+        matches!(packet.request(), Some(Request::Inquire { header }) if *header == slow)
+    });
+    seats(1).into_iter().for_each(|to| world.send(raw(RIVAL), to, prepare(&blocker)));
+    let (debit, credit) = ((payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1)));
+    let add = world.build_at(ATTACKER, &draft([], [debit, credit, (key, put(""))]), pause.begins);
+    world.prepare(&add, seats(0).into_iter().chain(seats(1)));
+    let read = totals(world.wait(reader));
+    world.lift(held);
+    world.settle();
+    assert!(read.is_ok(), "bug 49: the reader ended in {read:?}");
+}
+
+/// Reads at a long pause, before which a payer has sent only one of its add's two parts if it `withholds`.
+fn read_at_a_distance(withholds: bool) -> Result<Vec<i128>, Doubt> {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    world.set_weather(Weather { latency: ms(35), ..Weather::default() });
+    for _ in 0..20 {
+        world.run(HONEST, draft([], [(X, put("learns the distance"))]));
+    }
+    world.run_for(ms(100));
+    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    run_to(&mut world, pause.begins - ms(50));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    let payer = world.account(ATTACKER, ShardId(1));
+    let pay = draft([], [(payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1))]);
+    let add = world.build_at(ATTACKER, &pay, pause.begins);
+    match withholds {
+        true => seats(0).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&add))),
+        false => drop(world.start_commit(&add)),
+    }
+    totals(world.wait(reader))
+}
+
+#[test]
+#[should_panic(expected = "bug 49:")]
+fn an_add_whose_part_is_withheld_does_not_keep_a_distant_counter_from_being_read() {
+    assert_eq!(read_at_a_distance(false), Ok(vec![1]));
+    assert_eq!(read_at_a_distance(true), Ok(vec![0]), "bug 49: the add outlasted the pause");
+}
