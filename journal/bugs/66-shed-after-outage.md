@@ -19,5 +19,11 @@ forecast: if replicas or the client then stall for longer than the call has left
 `one_slow_commit_does_not_have_brief_calls_shed_for_long`, the two tests of the time kept in `run/retry.rs`, and the slow
 `a_client_does_not_go_on_shedding_once_an_outage_is_over`.
 
+The independent check that first showed it now passes with the same seed. `ledgerline-promises` kept every promise where
+replicas waited for a core 1.7 and 4.6 times as long as they ran. At 10 times, one promised call of 6,854 was refused, its
+reads having taken 1.8 s of its 3, and none was unknown. Before, 40 were refused at 9 times.
+
 **Cost.** In a real overload a call learns that it is shed after 2 s, where it was 200 ms. For some seconds after a slow
 attempt, calls try again for 2 s of their 5, and not 3.
+At about twice what one shard could serve, on a busy machine, two runs saved 4,400 and 5,100 a second, against 4,100 and
+5,600 before, and left none unknown.
