@@ -22,6 +22,8 @@ impl Run {
         if is_amended || !self.plan.setup.seed.is_multiple_of(ONE_RUN_IN) {
             return;
         }
+        // These restarts take the quorum away, so what is begun from here on may end as unknown.
+        self.plan.is_fair = false;
         let mut honest = Vec::from_iter(traitor.peers());
         let turn = self.dice.index(honest.len());
         honest.rotate_left(turn);
