@@ -17,3 +17,16 @@ with their exports. `a_busy_replicas_backup_is_exactly_the_state_at_its_seal`.
 
 **Cost.** A regular flush comes up to 4 s later, and writes to the store queue while it runs. A replica that died in the middle of
 an epoch can be salvaged, but not backed up. Loaded records bear the time of their loading.
+
+**Found by an independent check.** Money was wrong after a reload, in two ways.
+
+- A claim is placed among its patient's enrolments by its time, and loading gave it a new one. A claim from before a renewal took
+  the new deductible, which the next claim then escaped, and one from after a plan's end was paid $1,200. An export now has the old
+  times, in a table `origin` that only a loading can write. It costs a row for each claim, and a read in a ruling on a plan that has
+  been renewed or ended. The runbook's test rules on such a claim.
+- A hospital's notes of what it has sent lie in other shards than its claims. Where a note outlived its claim, the 837 could never be
+  billed again, and where a claim outlived its notes it could not be corrected by its `CLM01`. A note is now believed only if the claim
+  bears it out, and a claim is known without its notes: `billing::reloading`.
+
+The last comparison also passed over any line with `/import-` in it, where a loader could have hidden records. And the test of a busy
+backup passed without the pause, so `a_regular_flush_holds_nothing_of_the_epoch_after_its_seal` was added.

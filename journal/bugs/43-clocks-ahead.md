@@ -15,3 +15,6 @@ hour. No rule can tell the two apart, so for that case `status` names the shard 
 
 **Cost.** If all six clocks are rightly set ahead together, the shard stays behind until the leap is followed, or three replicas
 are restarted. Clients correct for that, but a transaction across two shards that disagree on the time fails meanwhile.
+
+**Found by an independent check.** After any step back a replica is behind what it has closed, so it followed whatever leap came next.
+It now asks that of the latest time that it has believed: `a_source_that_is_behind_and_then_ahead_is_not_followed`.

@@ -7,9 +7,8 @@ use borsh::BorshSerialize;
 use futures::try_join;
 use ledgerline_client::{Key, Transaction};
 
-use crate::enrolment::Plan;
+use crate::enrolment::{Plan, first_under};
 use crate::operations::{expect, find, require, transfer};
-use crate::story::first_version;
 use crate::{
     Cents, Claim, ClaimId, Error, Operation, Payment, REVISIONS, Record, Refunded, Response, Stage,
     Status, Submit, Voided,
@@ -121,7 +120,7 @@ impl Operation for Reverse {
         expect(&status, Stage::Voided)?;
         let restored = reverse_from(transaction, id.clone()).await?;
         if let Some(mut plan) = plan.filter(|_| restored > 0) {
-            let (_, first) = first_version(transaction, id).await?;
+            let first = first_under(transaction, id, Some(&plan)).await?;
             plan.deductible_at(first.at).restore(restored);
             plan.save(transaction);
         }

@@ -5,7 +5,7 @@ use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
 use crate::delivery::{Entry, Trail};
-use crate::notes::{Name, Note};
+use crate::notes::{Name, Note, Pointer};
 use crate::{ClaimId, Correct, Error, Operation, Story, Submit, Version, Void};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
@@ -79,12 +79,22 @@ impl Bill {
         story.versions.iter().any(|it| it.claim.record.reference == self.submit.reference)
     }
 
+    /// The id of the claim that was given this name, unless that claim has been lost.
+    async fn named(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
+        let Some(noted) = Note::Claim(name).read::<Pointer>(transaction).await? else {
+            return Ok(None);
+        };
+        let claim = self.id().numbered(noted.id);
+        let is_lost = noted.is_to(&claim) && !exists(transaction, &claim).await?;
+        Ok((!is_lost).then_some(noted.id))
+    }
+
     async fn find(&self, transaction: &Transaction, by: Earlier) -> Result<Option<Story>, Error> {
         let id = match by {
-            Earlier::Numbered(id) | Earlier::Namesake(id) => Some(id),
-            Earlier::Named(name) => Note::Claim(name).read(transaction).await?,
+            Earlier::Numbered(id) | Earlier::Namesake(id) => id,
+            Earlier::Named(name) => self.named(transaction, name).await?.unwrap_or(name.id()),
         };
-        let Some(id) = id.map(|id| self.id().numbered(id)) else { return Ok(None) };
+        let id = self.id().numbered(id);
         if !exists(transaction, &id).await? {
             return Ok(None);
         }
@@ -108,7 +118,7 @@ impl Bill {
 
     /// Which claim has its name.
     async fn owner(&self, transaction: &Transaction, story: &Story) -> Result<Owner, Error> {
-        Ok(match Note::Claim(self.name).read::<u64>(transaction).await? {
+        Ok(match self.named(transaction, self.name).await? {
             None => Owner::Nobody,
             Some(_) if self.has_named(story) => Owner::This,
             Some(_) => Owner::Another,
@@ -116,20 +126,23 @@ impl Bill {
     }
 
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
-        let (noted, is_there) = try_join!(
-            Note::Claim(self.name).read::<u64>(transaction),
-            exists(transaction, self.id())
-        )?;
+        let (noted, is_there) =
+            try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
+        // The note of its entry has been lost.
+        if is_there && self.says_the_same_as(&Version::read(transaction, self.id().clone()).await?)
+        {
+            return Ok(repeat_of(self.id().clone()));
+        }
         if noted.is_some() || is_there || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
-        self.submit.run(transaction).await?;
-        Note::Claim(self.name).write(transaction, &self.id().id);
-        self.entry.mark(true).leave(transaction, self.id(), 0);
-        if let Some(note) = self.shares.map(Note::Shared)
-            && note.read::<bool>(transaction).await?.is_none()
-        {
-            note.write(transaction, &true);
+        try_join!(
+            self.submit.run(transaction),
+            Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
+            self.entry.mark(true).leave(transaction, self.id(), 0)
+        )?;
+        if let Some(name) = self.shares {
+            Note::Shared(name).keep(transaction, true).await?;
         }
         Ok(Billed { claim: self.id().clone(), effect: Effect::Submitted })
     }
@@ -143,7 +156,7 @@ impl Bill {
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && self.says_the_same_as(latest) {
             if !is_superseded {
-                mark.leave(transaction, &latest.id, trail.count);
+                mark.leave(transaction, &latest.id, trail.count).await?;
             }
             return Ok(repeat_of(latest.id.clone()));
         }
@@ -154,14 +167,14 @@ impl Bill {
             Owner::Another => return Err(Error::IdentifierReused),
             // It takes a new name for good, or an original could bill it again.
             Owner::Nobody if !self.has_named(&story) => {
-                Note::Claim(self.name).write(transaction, &self.id().id);
+                Note::Claim(self.name).keep(transaction, Pointer::to(self.id())).await?;
                 self.id().clone()
             }
             _ => self.id().numbered(self.entry.known.name.id()),
         };
         let with = Submit { claim: claim.clone(), ..self.submit.clone() };
-        Correct { replaces: latest.id.id, with }.run(transaction).await?;
-        mark.leave(transaction, &claim, 0);
+        let correct = Correct { replaces: latest.id.id, with };
+        try_join!(correct.run(transaction), mark.leave(transaction, &claim, 0))?;
         Ok(Billed { claim, effect: Effect::Corrected })
     }
 
@@ -204,9 +217,17 @@ impl Bill {
         Ok(owner == Owner::Another || (shared.is_some() && !is_numbered && !is_like))
     }
 
+    /// Whether what an entry is noted to have done to a claim was lost with that claim's shard.
+    async fn is_lost(&self, transaction: &Transaction, noted: Pointer) -> Result<bool, Error> {
+        let claim = self.id().numbered(noted.id);
+        let is_void = matches!(self.purpose, Purpose::Void(_));
+        let made = if is_void { claim.void_key() } else { claim.claim_key() };
+        Ok(noted.is_to(&claim) && transaction.get(made).await?.is_none())
+    }
+
     /// The answer to an entry that has been saved before, as the claim with this id.
     async fn repeat(&self, transaction: &Transaction, noted: Noted) -> Result<Billed, Error> {
-        let claim = self.id().numbered(noted.0);
+        let claim = self.id().numbered(noted.0.id);
         if !exists(transaction, &claim).await? {
             return Err(Error::Remapped);
         }
@@ -241,7 +262,7 @@ enum Owner {
 }
 
 /// What [`Note::Entry`] holds.
-type Noted = (u64, Option<Name>);
+type Noted = (Pointer, Option<Name>);
 
 async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> {
     Ok(transaction.get(id.claim_key()).await?.is_some())
@@ -260,7 +281,9 @@ impl Operation for Bill {
         // In a transaction of its own, since that note must stand even if this bill is refused.
         self.entry.delivery.note(transaction.client(), Options::default()).await?;
         let note = Note::Entry(self.entry.known.name);
-        if let Some(noted) = note.read(transaction).await? {
+        if let Some(noted) = note.read::<Noted>(transaction).await?
+            && !self.is_lost(transaction, noted.0).await?
+        {
             return self.repeat(transaction, noted).await;
         }
         let billed = match (&self.purpose, self.copied(transaction).await?) {
@@ -271,7 +294,7 @@ impl Operation for Bill {
             (Purpose::Original, None) => self.submit(transaction).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;
-        note.write(transaction, &(billed.claim.id, self.edition));
+        note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
         Ok(billed)
     }
 }

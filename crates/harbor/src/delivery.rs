@@ -176,8 +176,13 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
-    pub fn leave(&self, transaction: &Transaction, on: &ClaimId, number: u32) {
-        Note::Mark(on, number).write(transaction, self);
+    pub async fn leave(
+        self,
+        transaction: &Transaction,
+        on: &ClaimId,
+        number: u32,
+    ) -> Result<(), Error> {
+        Note::Mark(on, number).keep(transaction, self).await
     }
 }
 

@@ -9,7 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::try_join;
 use ledgerline_client::Transaction;
 
-use crate::{Coverage, CoverageId, Dated, Deductible, Error, Operation, Record, Source};
+use crate::story::first_version;
+use crate::{
+    Claim, ClaimId, Coverage, CoverageId, Dated, Deductible, Error, Operation, Record, Source,
+    origin,
+};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -66,6 +70,20 @@ fn micros(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |since| since.as_micros() as u64)
 }
 
+/// A claim's first version, with a time that places it rightly among the periods of its `plan`.
+pub(crate) async fn first_under(
+    transaction: &Transaction,
+    id: &ClaimId,
+    plan: Option<&Plan>,
+) -> Result<Dated<Claim>, Error> {
+    let (number, mut first) = first_version(transaction, id).await?;
+    if plan.is_some_and(|plan| !matches!(plan.periods[..], [Period { active: true, .. }])) {
+        first.at =
+            origin::time(transaction, origin::of_claim(&id.numbered(number)), first.at).await?;
+    }
+    Ok(first)
+}
+
 pub(crate) struct Plan {
     id: CoverageId,
     /// Oldest first. There is at least one.
@@ -90,7 +108,11 @@ impl Plan {
         };
         // A plan ends just after its record's timestamp, so that no claim which found it active is
         // denied. It begins when it was noted to, since a record that is loaded again has a new one.
-        let since = if active { noted.min(micros(at)) } else { micros(at) + 1 };
+        let since = if active {
+            noted.min(micros(at))
+        } else {
+            micros(origin::time(transaction, origin::of_ending(&id.coverage_key()), at).await?) + 1
+        };
         periods.push(Period { since, active, deductible });
         Ok(Some(Plan { id: id.clone(), periods }))
     }

@@ -22,6 +22,7 @@ mod listing;
 mod notes;
 mod obstacles;
 mod operations;
+pub mod origin;
 mod pricing;
 mod records;
 mod story;

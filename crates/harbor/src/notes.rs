@@ -1,6 +1,9 @@
 //! What a hospital remembers of what its billing systems have sent, in its own `request` table.
 //!
 //! That table is in no region, so a note holds only digests, numbers and times.
+//!
+//! Each note has a shard of its own. So once a lost shard has been loaded from a backup, any note may
+//! have outlived its claim, or be missing beside it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_client::{IDEMPOTENCY_TABLE, Key, Transaction};
@@ -33,15 +36,33 @@ fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     borsh::to_vec(value).expect("encoding into memory cannot fail")
 }
 
+/// How a note names a claim.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pointer {
+    pub id: u64,
+    /// Tells a claim that has been lost from one that is another patient's or insurer's.
+    whole: Name,
+}
+
+impl Pointer {
+    pub fn to(claim: &ClaimId) -> Pointer {
+        Pointer { id: claim.id, whole: Name::of_all(claim) }
+    }
+
+    pub fn is_to(self, claim: &ClaimId) -> bool {
+        self.whole == Name::of_all(claim)
+    }
+}
+
 /// Each is written once.
 #[derive(Clone, Copy, BorshSerialize)]
 pub(crate) enum Note<'a> {
-    /// The id of the claim that has this name. The claim's own key would not do, since it changes
+    /// Points to the claim that has this name. The claim's own key would not do, since it changes
     /// with the patient and the insurer.
     Claim(Name),
     /// That an interim bill or a late charge goes by this name too.
     Shared(Name),
-    /// The id of the claim that this entry has made or voided, and the entry's edition.
+    /// Points to the claim that this entry has made or voided, and has the entry's edition.
     Entry(Name),
     /// When this part of a file first arrived.
     Arrival(Name),
@@ -65,5 +86,17 @@ impl Note<'_> {
 
     pub fn write(self, transaction: &Transaction, value: &impl BorshSerialize) {
         transaction.create(self.key(transaction), encode(value));
+    }
+
+    /// Writes it unless it is there.
+    pub async fn keep(
+        self,
+        transaction: &Transaction,
+        value: impl BorshSerialize,
+    ) -> Result<(), Error> {
+        if transaction.get(self.key(transaction)).await?.is_none() {
+            self.write(transaction, &value);
+        }
+        Ok(())
     }
 }

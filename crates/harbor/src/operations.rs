@@ -7,7 +7,7 @@ use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::amending::reverse_from;
 use crate::document;
-use crate::enrolment::Plan;
+use crate::enrolment::{Plan, first_under};
 use crate::pricing::Unpaid;
 use crate::story::first_version;
 use crate::{
@@ -196,7 +196,7 @@ impl Operation for Adjudicate {
         if let Some(line) = named.find(|line| !(1..=claim.lines.len()).contains(&(*line).into())) {
             return Err(Error::NoLine(line));
         }
-        let (_, first) = first_version(transaction, id).await?;
+        let first = first_under(transaction, id, plan.as_ref()).await?;
         if let Some(earlier) = claim.replaces {
             let taken = reverse_from(transaction, id.numbered(earlier)).await?;
             plan.iter_mut().for_each(|plan| plan.deductible_at(first.at).restore(taken));

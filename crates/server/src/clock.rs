@@ -66,12 +66,14 @@ impl Clock {
         self.latest
     }
 
-    /// Follows a leap if it only brings us to where our `peers` are, or if we are behind what is `closed`
-    /// already, so that we were wrong before.
+    /// Follows a leap if it only brings us to where our `peers` are, or if all that we have believed is
+    /// behind what is `closed` already, so that we were wrong before.
     pub fn weigh_leap(&mut self, peers: Option<Timestamp>, closed: Timestamp) {
         let (Some(leap), Some(latest_booted)) = (self.leap, self.latest_booted) else { return };
-        let wall = self.latest + (latest_booted + leap.by).since(self.booted);
-        if peers.is_some_and(|peers| wall <= peers + TOLERATED_STEP) || self.latest < closed {
+        // Not `latest` itself, which is behind what is closed after any step back.
+        let believed = self.latest + latest_booted.since(self.booted);
+        let wall = believed + leap.by;
+        if peers.is_some_and(|peers| wall <= peers + TOLERATED_STEP) || believed < closed {
             self.latest_booted = None;
         }
     }
@@ -144,6 +146,17 @@ mod tests {
             clock.weigh_leap(Some(second(peers)), second(closed));
             assert_eq!(read(&mut clock, 13_602, 2), then);
         }
+    }
+
+    #[test]
+    fn a_source_that_is_behind_and_then_ahead_is_not_followed() {
+        let mut clock = Clock::default();
+        read(&mut clock, 10_000, 0);
+        read(&mut clock, 9_001, 1);
+        let mut clock = clock.restarted();
+        assert_eq!(read(&mut clock, 13_602, 2), 9_002);
+        clock.weigh_leap(Some(second(9_002)), second(9_998));
+        assert_eq!(read(&mut clock, 13_603, 3), 9_003);
     }
 
     #[test]

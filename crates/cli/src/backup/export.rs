@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use ledgerline_gateway::json::Contents;
+use ledgerline_harbor::{Dated, origin};
 use ledgerline_protocol::{Charter, Entry, Epoch, Header, Key, Part, Report, ShardId};
-use ledgerline_replica::Salvage;
+use ledgerline_replica::{Salvage, SealedCopy};
 use ledgerline_storage::{Backup, RocksStore};
 use ledgerline_transport::read_charter;
 use serde_json::{Value, json};
@@ -39,7 +40,7 @@ pub fn export(backup: &Path) -> anyhow::Result<()> {
     let Report { shard, epoch, .. } = copy.report();
     ensure!(copy.is_at_seal(), "it holds part of the epoch after {epoch}. Export a backup");
     let mut out = BufWriter::new(io::stdout().lock());
-    copy.visit_entries(|key, entry| write_entry(&mut out, &key, entry))?;
+    copy.visit_entries(|key, entry| write_entry(&mut out, &copy, &key, entry))?;
     out.flush()?;
     eprintln!("Exported shard {} as of epoch {epoch}, to {}.", shard.0, time(copy.as_of()));
     Ok(())
@@ -57,7 +58,7 @@ pub fn salvage(
     folder.replay_log(|record| salvage.replay(record))?;
 
     let mut out = BufWriter::new(io::stdout().lock());
-    salvage.visit_entries(|key, entry| write_entry(&mut out, &key, entry))?;
+    salvage.visit_entries(|key, entry| write_entry(&mut out, &copy, &key, entry))?;
     out.flush()?;
 
     let list = File::options().write(true).create(true).truncate(true).mode(0o600).open(&reconcile);
@@ -98,21 +99,40 @@ fn list_halves(
 }
 
 /// In the form that `ledgerline import` takes. A total is text, since it has 128 bits.
-fn write_entry(out: &mut impl Write, key: &Key, entry: Entry) -> anyhow::Result<()> {
+fn write_entry(
+    out: &mut impl Write,
+    copy: &SealedCopy<RocksStore>,
+    key: &Key,
+    entry: Entry,
+) -> anyhow::Result<()> {
     // Indexes, the books of credit limits and changes of the charter: no one may import those.
     let is_internal =
         key.as_str().split('/').next().is_some_and(|table| table.contains(['.', '@']));
-    let key = key.as_str();
     match entry {
-        _ if is_internal => Ok(()),
+        _ if is_internal || origin::is_key(key) => Ok(()),
         Entry::Absent | Entry::Counter { total: 0, .. } => Ok(()),
-        Entry::Record { value, .. } => {
-            write_line(out, &json!({ "key": key, "value": Contents::from(&value) }))
+        Entry::Record { stamp, value } => {
+            write_record(out, key, &value)?;
+            let Some(key) = origin::key_of(key, &value) else { return Ok(()) };
+            write_record(out, &key, &origin::value(stamp.ts.date(), dated(copy.entry(&key)?)))
         }
         Entry::Counter { total, .. } => {
-            write_line(out, &json!({ "key": key, "total": total.to_string() }))
+            write_line(out, &json!({ "key": key.as_str(), "total": total.to_string() }))
         }
     }
+}
+
+fn dated(entry: Entry) -> Option<Dated<ledgerline_protocol::Value>> {
+    let Entry::Record { stamp, value } = entry else { return None };
+    Some(Dated { at: stamp.ts.date(), record: value })
+}
+
+fn write_record(
+    out: &mut impl Write,
+    key: &Key,
+    value: &ledgerline_protocol::Value,
+) -> anyhow::Result<()> {
+    write_line(out, &json!({ "key": key.as_str(), "value": Contents::from(value) }))
 }
 
 fn write_line(out: &mut impl Write, line: &Value) -> anyhow::Result<()> {

@@ -7,6 +7,7 @@ mod drawn;
 mod life;
 mod matching;
 mod plans;
+mod reloading;
 mod remittances;
 mod resending;
 mod responses;

@@ -213,6 +213,10 @@ impl<S: Store> SealedCopy<S> {
         if disputed > 0 { Err(Flaw::Disputed(disputed)) } else { Ok(compared) }
     }
 
+    pub fn entry(&self, key: &Key) -> Result<Entry, Flaw> {
+        Ok(self.stored(key)?.map_or(Entry::Absent, Entry::from))
+    }
+
     /// Visits every record and counter, in the order of their keys.
     pub fn visit_entries<E: From<Flaw>>(
         &self,

@@ -118,3 +118,22 @@ fn the_cache_grows_with_the_keys_only_as_far_as_its_bound() {
     assert_eq!(capacity_with(100), upkeep::LEAST_CACHE_BYTES + 200);
     assert_eq!(capacity_with(10_000), most);
 }
+
+/// The store is in the midst of an epoch at every moment but that of a pin.
+#[test]
+fn a_regular_flush_holds_nothing_of_the_epoch_after_its_seal() {
+    let (folder, mut epoch) = (tempfile::tempdir().unwrap(), Epoch(0));
+    let mut store = RocksStore::open(&folder).unwrap();
+    let put = |key: &[u8]| vec![Change::Put { key: key.into(), value: Vec::new() }];
+    while store.durable().is_none() {
+        store.write(vec![Change::Delete { key: b"unsealed".into() }]);
+        store.write(put(b"sealed"));
+        epoch = epoch + 1;
+        store.pin(epoch);
+        store.write(put(b"unsealed"));
+        thread::sleep(Duration::from_millis(50));
+    }
+    let flushed = RocksStore::open_read_only(folder.path()).unwrap();
+    let has = |key: &[u8]| Store::get(&flushed, None, key).is_some();
+    assert!(has(b"sealed") && !has(b"unsealed"));
+}

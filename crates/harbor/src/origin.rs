@@ -1,0 +1,74 @@
+//! When a record was first written, if it has since been loaded into a new consortium.
+//!
+//! A loaded record bears the time of its loading, but what is owed for a claim depends on when it was
+//! submitted, and on when its plan ended. So an export has a row of `origin` after each such record.
+
+use std::time::SystemTime;
+
+use ledgerline_client::{Key, Value};
+
+use crate::{Claim, ClaimId, Coverage, Dated, Error, Record, Source};
+
+/// The key of a record's origin, if its time bears on money.
+pub fn key_of(key: &Key, value: &Value) -> Option<Key> {
+    let is_ending = key.as_str().starts_with("coverage/")
+        && Coverage::from_value(value).is_some_and(|it| !it.active);
+    if is_ending {
+        return Some(of_ending(key));
+    }
+    let claim = ClaimId::from_key(key).filter(|claim| claim.claim_key() == *key)?;
+    Claim::from_value(value)?.replaces.is_none().then(|| of_claim(&claim))
+}
+
+/// Whether it is the key of an origin.
+pub fn is_key(key: &Key) -> bool {
+    key.as_str().starts_with("origin/") && key.as_str().split('/').count() == 5
+}
+
+pub(crate) fn of_claim(ClaimId { region, patient, provider, payer, id }: &ClaimId) -> Key {
+    format!("origin/{region}/{patient}/{payer}/{provider}.{id}").into()
+}
+
+pub(crate) fn of_ending(coverage: &Key) -> Key {
+    format!("{}/end", coverage.as_str().replacen("coverage", "origin", 1)).into()
+}
+
+/// What the origin of a record that bears the time `at` holds, given the one that it has.
+pub fn value(at: SystemTime, origin: Option<Dated<Value>>) -> Value {
+    humantime::format_rfc3339_micros(earliest(at, origin)).to_string().as_str().into()
+}
+
+/// When the record that bears the time `at` was first written.
+pub(crate) async fn time(
+    source: &impl Source,
+    key: Key,
+    at: SystemTime,
+) -> Result<SystemTime, Error> {
+    Ok(earliest(at, source.dated(key).await?))
+}
+
+/// An origin is loaded just after its record, and says nothing of one that has been written since.
+fn earliest(at: SystemTime, origin: Option<Dated<Value>>) -> SystemTime {
+    let parse = |text: &[u8]| humantime::parse_rfc3339(str::from_utf8(text).ok()?).ok();
+    origin.filter(|origin| origin.at >= at).and_then(|origin| parse(&origin.record)).unwrap_or(at)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    fn second(number: u64) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_secs(number)
+    }
+
+    #[test]
+    fn an_origin_lasts_through_another_loading_but_not_through_a_write() {
+        let loaded = |record, at| Some(Dated { at: second(at), record });
+        let first = value(second(10), None);
+        let again = value(second(20), loaded(first.clone(), 21));
+        assert_eq!(earliest(second(30), loaded(again, 30)), second(10));
+        assert_eq!(earliest(second(22), loaded(first, 21)), second(22));
+    }
+}
