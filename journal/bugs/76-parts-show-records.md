@@ -5,10 +5,13 @@ negotiated fees. The parts of a batch also hold other callers' writes.
 
 **Cause.** A part quotes every record that a rule consults, so that replicas can check it, and the header commits to the whole part.
 
-**Open.** The gateway keeps nothing, so that answer is the member's only copy of what a receipt proves. Dropping the parts loses it, and
-with a quote left out they no longer match the header. Encrypting them under the member's key would lose them when that key is replaced.
-It takes a store of parts, or a header that commits to quotes apart from writes. Until then, take `bill`, `pay` and `write` to
-show whatever the rules of their tables consult.
+**Fix.** The gateway keeps nothing, so that answer is the member's only copy of what a receipt proves. A token without `read` is given it
+encrypted, under a key that is derived from the member's. `/v1/verify`, which needs `read`, and `ledgerline verify --decrypt-with`
+decrypt it.
 
-**Test.** `a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name` in `crates/cli/tests/http/hostile.rs`, which is expected
-to fail.
+**Test.** `a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name` in `crates/cli/tests/http/hostile.rs`, which also gets
+the parts back in both ways.
+
+**Cost.** A member must keep a key that it has replaced, or decrypt its parts first. If that key is lost, so are they.
+
+**What failed.** Leaving out the quotes: the header commits to the whole part, which then no longer matches it.

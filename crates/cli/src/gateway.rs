@@ -15,10 +15,15 @@ use ledgerline_gateway::{
     Access, AccessLog, Application, Gateway, Issuer, IssuerSettings, Tls, Token,
 };
 use ledgerline_harbor::Directory;
-use tokio::net::TcpListener;
+use ledgerline_protocol::SecretKey;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{SignalKind, signal};
 
 const TOKEN_FILE: &str = "gateway.token";
+
+/// Connections that may wait to be taken. Any more are dropped, and their callers try again a second
+/// or more later. With the usual 128, a burst of strangers did that to everyone.
+const BACKLOG: u32 = 4_096;
 
 const CHARTER_AWAITED_FOR: Duration = Duration::from_secs(5);
 
@@ -135,14 +140,15 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
     let tls = transport.tls(listen)?;
     let directory = directory.map(|path| crate::shell::read_file(&path, Directory::from_json));
     let directory = directory.transpose()?.unwrap_or_default();
-    let client = Client::connect(Arc::new(read_charter(charter)?), &read_key(key)?).await?;
+    let key = read_key(key)?;
+    let client = Client::connect(Arc::new(read_charter(charter)?), &key).await?;
     // Harbor's tables may have come with a later charter. In an outage it must start all the same.
     if !runs_harbor(&client) {
         _ = client.learn_charter(CHARTER_AWAITED_FOR).await;
     }
     let (access, it_takes) = tokens.access().await?;
     let access_log = access_log.as_deref().map(AccessLog::open).transpose()?;
-    let listener = bind(listen).await?;
+    let listener = bind(listen)?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let stop = async move {
@@ -151,7 +157,8 @@ async fn serve(arguments: Arguments) -> anyhow::Result<()> {
     let scheme = if tls.is_some() { "https" } else { "http" };
     println!("The gateway of {} is at {scheme}://{}", client.name(), listener.local_addr()?);
     println!("{it_takes} Press Ctrl-C to stop it.");
-    let gateway = gateway(client, access, directory).with_tls(tls).with_access_log(access_log);
+    let gateway =
+        gateway(client, &key, access, directory).with_tls(tls).with_access_log(access_log);
     gateway.serve(listener, stop).await;
     Ok(())
 }
@@ -163,8 +170,8 @@ fn runs_harbor(client: &Client) -> bool {
 }
 
 /// With routes for claims, and claims in its console, if the consortium has any.
-pub fn gateway(client: Client, access: Access, directory: Directory) -> Gateway {
-    let gateway = Gateway::new(client.clone(), access);
+pub fn gateway(client: Client, key: &SecretKey, access: Access, directory: Directory) -> Gateway {
+    let gateway = Gateway::new(client.clone(), key, access);
     if !runs_harbor(&client) {
         return gateway;
     }
@@ -174,6 +181,28 @@ pub fn gateway(client: Client, access: Access, directory: Directory) -> Gateway 
     gateway.with_application(application).with_panel(claims::panel(client))
 }
 
-pub async fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+pub fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listen = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(BACKLOG)
+    };
+    listen().with_context(|| format!("cannot listen on {address}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_connections_waits_to_be_taken() {
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap();
+        for _ in 0..500 {
+            TcpStream::connect_timeout(&address, Duration::from_secs(20)).unwrap();
+        }
+    }
 }

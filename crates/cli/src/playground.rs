@@ -79,7 +79,7 @@ impl Playground {
         listen: SocketAddr,
         token: Token,
     ) -> anyhow::Result<Playground> {
-        let listener = bind(listen).await?;
+        let listener = bind(listen)?;
         let address = format!("http://{}/#token={}", listener.local_addr()?, token.reveal());
         let liar = |replica: ReplicaId| Some((replica.to_string(), cluster.liar(replica)?.into()));
         let settings = watch::Sender::new(Settings {
@@ -91,7 +91,8 @@ impl Playground {
         let (sender, orders) = mpsc::channel(WAITING_ORDERS);
         let charter = cluster.charter().clone();
         let controls = Controls { charter, orders: sender, settings: settings.clone() };
-        let gateway = gateway(exchange.insurer.clone(), token.into(), Default::default())
+        let key = cluster.member_key(exchange.insurer.member());
+        let gateway = gateway(exchange.insurer.clone(), key, token.into(), Default::default())
             .with_panel(panel(controls));
 
         let mut tasks = JoinSet::new();

@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use borsh::BorshDeserialize;
-use ledgerline_gateway::json::{Lie, Verdict};
+use ledgerline_gateway::json::{Base64, Lie, Verdict};
 use ledgerline_protocol::{
-    Charter, Contradiction, Proof, ProofKind, Submission, Verifier, decode, limits,
+    Charter, Contradiction, Header, Proof, ProofKind, Submission, Verifier, decode, limits,
 };
-use ledgerline_transport::read_charter;
+use ledgerline_transport::{read_charter, read_key};
 use serde_json::json;
 
 use crate::shell::DEVELOPMENT_CHARTER;
@@ -33,6 +33,10 @@ pub struct Arguments {
     /// The author's copy of the transaction, to check against the proof and show.
     #[arg(long, value_name = "FILE")]
     parts: Option<PathBuf>,
+
+    /// The key with which a gateway encrypted the parts. With --json, they are printed decrypted.
+    #[arg(long, value_name = "FILE", requires = "parts")]
+    decrypt_with: Option<PathBuf>,
 
     /// Accept only a receipt, as you should in a dispute. Two leaked keys can forge any other proof.
     #[arg(long, conflicts_with = "contradiction")]
@@ -94,25 +98,41 @@ fn check_proof(
     let suffices = !arguments.receipt || proof.kind() == ProofKind::Receipt;
     ensure!(suffices, "it is a proof of votes, and not a receipt");
     let charter = verifier.charter();
-    let parts = arguments.parts.as_ref().map(|path| read(path, "set of parts", charter));
+    let parts = arguments.parts.as_ref().map(|path| match &arguments.decrypt_with {
+        Some(key) => decrypt(&read_bytes(path, charter)?, &proof.header, key),
+        None => read(path, "set of parts", charter),
+    });
     let parts: Option<Submission> = parts.transpose()?;
     if let Some(parts) = &parts {
         ensure!(parts.header == proof.header, "the parts are of another transaction");
         ensure!(parts.is_whole(), "the parts are not the ones that were committed");
     }
     if arguments.json {
-        return Ok(ascii_json(&Verdict::valid(charter, &proof, parts.as_ref())));
+        let decrypted = arguments.decrypt_with.as_ref().and(parts.as_ref()).map(Base64::of);
+        return Ok(ascii_json(
+            &Verdict::valid(charter, &proof, parts.as_ref()).with_parts(decrypted),
+        ));
     }
     let mut lines = words::proof(charter, &proof);
     lines.extend(parts.iter().flat_map(|parts| words::parts(charter, parts, arguments.full)));
     Ok(lines.join("\n"))
 }
 
+fn decrypt(parts: &[u8], header: &Header, key: &Path) -> anyhow::Result<Submission> {
+    let parts = read_key(key)?.parts_key().decrypt(header, parts);
+    Ok(decode(&parts.context("that key did not encrypt these parts, for this transaction")?)?)
+}
+
 pub fn read<T: BorshDeserialize>(path: &Path, what: &str, charter: &Charter) -> anyhow::Result<T> {
+    let bytes = read_bytes(path, charter)?;
+    decode(&bytes).with_context(|| format!("{} is not a {what}", path.display()))
+}
+
+fn read_bytes(path: &Path, charter: &Charter) -> anyhow::Result<Vec<u8>> {
     let longest = (limits::FRAME_BYTES * charter.shards().len()) as u64;
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(longest).read_to_end(&mut bytes))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    decode(&bytes).with_context(|| format!("{} is not a {what}", path.display()))
+    Ok(bytes)
 }

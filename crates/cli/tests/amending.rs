@@ -279,7 +279,8 @@ async fn an_outcome_under_a_later_charter_can_be_asked_for_with_the_founding_one
     curl.args(["--silent", "--noproxy", "*", "--oauth2-bearer", token.reveal(), "--json"]);
     curl.arg(json!({"header": text}).to_string());
     curl.arg(format!("http://{}/v1/outcome", listener.local_addr().unwrap()));
-    tokio::spawn(Gateway::new(cluster.client(0).await, token).serve(listener, pending()));
+    let gateway = Gateway::new(cluster.client(0).await, cluster.member_key(MemberId(0)), token);
+    tokio::spawn(gateway.serve(listener, pending()));
     eventually("the gateway learns it", || {
         printed_by(&curl.output().unwrap()).contains(r#""author":"newcomer""#)
     });

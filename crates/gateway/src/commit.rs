@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 
 use crate::extract::{at_most, single};
 use crate::forms::{self, Base64, Contents, Scanned, Whole};
+use crate::guard::parts_for_caller;
 use crate::proofs::Committed;
 use crate::reads::scanned;
 use crate::server::State;
@@ -97,6 +98,7 @@ pub struct Saved {
     #[serde(skip_serializing_if = "Option::is_none")]
     transaction: Option<Committed>,
     /// Shows, beside the proof, what was written. No one else has it, and a repeat does not either.
+    /// If the token may not read, it is encrypted, and `/v1/verify` decrypts it.
     #[serde(skip_serializing_if = "Option::is_none")]
     parts: Option<Base64>,
 }
@@ -109,7 +111,7 @@ impl Saved {
         parts: Option<&Submission>,
     ) -> Saved {
         let transaction = proof.map(|proof| Committed::new(charter, proof));
-        Saved { repeated: parts.is_none(), transaction, parts: parts.map(Base64::of) }
+        Saved { repeated: parts.is_none(), transaction, parts: parts.map(parts_for_caller) }
     }
 }
 

@@ -10,18 +10,23 @@ use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use ledgerline_client::{Error, Outage};
+use ledgerline_client::{Error, Outage, Submission};
+use ledgerline_protocol::PartsKey;
 use tokio::sync::{OwnedSemaphorePermit, TryAcquireError};
 
 use crate::access::Caller;
 use crate::access_log::{self, Event, Visit};
 use crate::connections::Peer;
+use crate::forms::Base64;
 use crate::server::{ANSWER_UNIT, Shared, State};
 use crate::{Problem, ProblemType, Scope};
 
 tokio::task_local! {
     /// In a detached handler: it is alive for as long as someone waits for the answer.
     static CALLER: Weak<()>;
+
+    /// In the handler of a write: it is there if the caller may not read.
+    static PARTS_KEY: Option<Arc<PartsKey>>;
 }
 
 /// Runs before the body is read, so a stranger cannot make the gateway hold one.
@@ -53,6 +58,8 @@ pub async fn admit(
             Ok(holding(logged(&shared, &visit, scope, handler).await, permit).await)
         }
         Scope::Bill | Scope::Pay | Scope::Write => {
+            let key = caller.may(Scope::Read).is_err().then(|| shared.parts_key.clone());
+            let handler = PARTS_KEY.scope(key, handler);
             detached(
                 async move { holding(logged(&shared, &visit, scope, handler).await, permit).await },
             )
@@ -122,6 +129,13 @@ pub fn expect_caller() -> Result<(), Error> {
         return Err(Outage::Stopped.into());
     }
     Ok(())
+}
+
+/// Parts quote what the rules consulted, and have the other writes of their batch. They are also the
+/// member's only copy, so a caller that may not read is given them encrypted.
+pub(crate) fn parts_for_caller(parts: &Submission) -> Base64 {
+    let key = PARTS_KEY.try_with(Option::clone).ok().flatten();
+    key.map_or_else(|| Base64::of(parts), |key| Base64(key.encrypt(parts)))
 }
 
 /// Refuses a large answer while too many others are waiting to be taken. Only a read's can be

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use ledgerline_client::{Charter, Client, Entry, Header, Key, Proof, Submission, Verified};
-use ledgerline_protocol::{ShardProof, Verifier, Write, decode};
+use ledgerline_protocol::{PartsKey, ShardProof, Verifier, Write, decode};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -167,6 +167,9 @@ pub struct Verdict {
     /// What the parts prove that it wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     writes: Option<Vec<Written>>,
+    /// The parts as anyone can check them, if they were given encrypted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parts: Option<Base64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -188,20 +191,23 @@ pub async fn verify(shared: State, Body(exhibit): Body<Exhibit>) -> Result<Json<
         client.newest_charter().await?;
     }
     let mut verifier = Verifier::new(client.charter().clone(), rand::random());
-    Ok(Json(exhibit.judge(&mut verifier).unwrap_or_else(Verdict::invalid)))
+    Ok(Json(exhibit.judge(&mut verifier, &shared.parts_key).unwrap_or_else(Verdict::invalid)))
 }
 
 impl Exhibit {
-    fn judge(&self, verifier: &mut Verifier) -> Result<Verdict, String> {
+    fn judge(&self, verifier: &mut Verifier, key: &PartsKey) -> Result<Verdict, String> {
         let proof: Proof = decode(&self.proof.0).map_err(|_| "it is not a proof")?;
         let proof = proof.verify(verifier).map_err(|invalid| invalid.to_string())?;
-        let parts = self.parts.as_ref().map(|parts| {
+        let decrypted =
+            self.parts.as_ref().and_then(|it| key.decrypt(&proof.header, &it.0)).map(Base64);
+        let parts = decrypted.as_ref().or(self.parts.as_ref()).map(|parts| {
             decode::<Submission>(&parts.0)
                 .ok()
                 .filter(|submission| submission.header == proof.header && submission.is_whole())
                 .ok_or("the parts are not the ones that were committed")
         });
-        Ok(Verdict::valid(verifier.charter(), &proof, parts.transpose()?.as_ref()))
+        let verdict = Verdict::valid(verifier.charter(), &proof, parts.transpose()?.as_ref());
+        Ok(verdict.with_parts(decrypted))
     }
 }
 
@@ -213,7 +219,11 @@ impl Verdict {
         parts: Option<&Submission>,
     ) -> Verdict {
         let transaction = Some(Committed::new(charter, proof));
-        Verdict { valid: true, reason: None, transaction, writes: parts.map(writes_in) }
+        Verdict { valid: true, transaction, writes: parts.map(writes_in), ..Verdict::default() }
+    }
+
+    pub fn with_parts(self, parts: Option<Base64>) -> Verdict {
+        Verdict { parts, ..self }
     }
 
     pub fn invalid(reason: String) -> Verdict {

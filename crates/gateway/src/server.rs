@@ -7,6 +7,7 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use ledgerline_client::{Client, ClusterStatus, Error};
+use ledgerline_protocol::{PartsKey, SecretKey};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -52,6 +53,7 @@ pub struct Application {
 /// What every handler can reach.
 pub(crate) struct Shared {
     pub client: Client,
+    pub parts_key: Arc<PartsKey>,
     pub access: Access,
     pub access_log: Option<AccessLog>,
     pub requests: Arc<Semaphore>,
@@ -66,10 +68,12 @@ pub(crate) struct Shared {
 pub(crate) type State = axum::extract::State<Arc<Shared>>;
 
 impl Gateway {
-    /// Whoever `access` lets in acts as the member of `client`, within the token's scopes.
-    pub fn new(client: Client, access: impl Into<Access>) -> Gateway {
+    /// Whoever `access` lets in acts as the member of `client`, within the token's scopes. The `key` is
+    /// that member's.
+    pub fn new(client: Client, key: &SecretKey, access: impl Into<Access>) -> Gateway {
         let shared = Shared {
             client,
+            parts_key: Arc::new(key.parts_key()),
             access: access.into(),
             access_log: None,
             requests: Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)),

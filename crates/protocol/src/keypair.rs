@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce};
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use aws_lc_rs::hkdf::{HKDF_SHA256, Prk, Salt};
 use aws_lc_rs::hmac::{self, HMAC_SHA256};
@@ -12,7 +13,7 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::{Digest, Hasher};
+use crate::{Digest, Hasher, Header, Submission, encode};
 
 /// An Ed25519 public key, by which a party is known.
 #[derive(
@@ -114,6 +115,13 @@ impl SecretKey {
         key
     }
 
+    pub fn parts_key(&self) -> PartsKey {
+        let secret = Salt::new(HKDF_SHA256, b"ledgerline").extract(self.0.as_flattened());
+        let key =
+            secret.expand(&[b"parts key"], &AES_256_GCM_SIV).expect("it is as long as a digest");
+        PartsKey(LessSafeKey::new(key.into()))
+    }
+
     pub(crate) fn sign(&self, message: Digest) -> [u8; 64] {
         self.signing_pair().sign(&message.0).as_ref().try_into().expect("a signature has 64 bytes")
     }
@@ -154,6 +162,31 @@ impl BackupKey {
     pub fn verifies(&self, message: &[u8], mac: &[u8]) -> bool {
         hmac::verify(&hmac::Key::new(HMAC_SHA256, self.expose()), message, mac).is_ok()
     }
+}
+
+/// Encrypts a member's own copy of a transaction, by AES-256-GCM-SIV, so that someone who may not
+/// see it can keep it. It is good for nothing else.
+pub struct PartsKey(LessSafeKey);
+
+impl PartsKey {
+    pub fn encrypt(&self, parts: &Submission) -> Vec<u8> {
+        let mut bytes = encode(parts);
+        let sealed =
+            self.0.seal_in_place_append_tag(nonce(&parts.header), Aad::empty(), &mut bytes);
+        sealed.expect("parts are far shorter than the cipher's limit");
+        bytes
+    }
+
+    /// `None` unless this key has encrypted them, for the transaction with this header.
+    pub fn decrypt(&self, header: &Header, encrypted: &[u8]) -> Option<Vec<u8>> {
+        let mut bytes = encrypted.to_vec();
+        Some(self.0.open_in_place(nonce(header), Aad::empty(), &mut bytes).ok()?.to_vec())
+    }
+}
+
+/// The cipher stays safe even if two ids begin alike.
+fn nonce(header: &Header) -> Nonce {
+    Nonce::assume_unique_for_key(header.id().0.0.as_chunks().0[0])
 }
 
 impl fmt::Debug for SecretKey {

@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use ledgerline_cluster::Plan;
@@ -11,7 +12,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::access::{access_log, put};
-use crate::common::{PATIENCE, TestCluster, eventually};
+use crate::common::tools::succeed;
+use crate::common::{BINARY, PATIENCE, TestCluster, eventually};
 use crate::issuer::{Issuer, audience};
 use crate::{Gateway, patiently};
 
@@ -236,7 +238,6 @@ fn an_answer_has_a_limit_and_so_have_all_that_are_left_untaken() {
 }
 
 #[test]
-#[should_panic(expected = "bug 76:")]
 fn a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name() {
     let (cluster, issuer, insurer) = start();
     let offer = json!({"hospital": "m7", "fees_cents": {"73721": 120_000, "27447": 3_141_500}});
@@ -252,5 +253,26 @@ fn a_token_that_may_not_read_is_shown_no_record_that_it_did_not_name() {
     let answer = patiently(|| hospital.post("/harbor/submit", &bill));
     let parts: Base64 = answer["parts"].as_str().unwrap().parse().unwrap();
     let shows_other_fees = String::from_utf8_lossy(&parts.0).contains("27447:3141500");
-    assert!(!shows_other_fees, "bug 76: the parts quote the whole contract");
+    assert!(!shows_other_fees, "the parts quote the whole contract");
+
+    // The member has lost nothing, with a gateway or without.
+    let exhibit = json!({"proof": answer["transaction"]["proof"], "parts": answer["parts"]});
+    assert_eq!(hospital.post("/v1/verify", &exhibit)["status"], 403);
+    assert_eq!(insurer.post("/v1/verify", &exhibit)["valid"], false);
+    hospital.token = issuer.token(HOSPITAL, "read", &[]);
+    let verdict = hospital.post("/v1/verify", &exhibit);
+    let decrypted = json!({"proof": exhibit["proof"], "parts": verdict["parts"]});
+    assert!(
+        verdict["parts"].is_string() && insurer.post("/v1/verify", &decrypted)["valid"] == true
+    );
+
+    let [proof, parts] = ["proof", "parts"].map(|name| {
+        let (file, bytes) = (cluster.dir().join(name), exhibit[name].as_str().unwrap());
+        std::fs::write(&file, bytes.parse::<Base64>().unwrap().0).unwrap();
+        file
+    });
+    let mut verify = Command::new(BINARY);
+    verify.args(["verify", "--json", "--charter"]).arg(cluster.charter_path()).arg(proof);
+    verify.arg("--parts").arg(parts).arg("--decrypt-with").arg(cluster.member_key_path(HOSPITAL));
+    assert_eq!(serde_json::from_str::<Value>(&succeed(&mut verify)).unwrap(), verdict);
 }
