@@ -16,4 +16,5 @@ takes a turn after every 32 connections, or a flood would push a new caller out 
 **Cost.** A probe, or a file of the console, takes a connection of its own. Handshakes use at most 4 cores.
 
 **Found by an independent check.** Only 128 connections could wait to be taken, so beside strangers who dialled 76,000 times a second a
-new caller's handshake was dropped, and its commit took up to 7 s. Now 4,096 can: `a_burst_of_connections_waits_to_be_taken`.
+new caller's handshake was dropped, and its commit took up to 7 s. Now 4,096 can: `a_burst_of_connections_waits_to_be_taken`. Beside
+63,000 a second, on the gateway's own four cores, it then took up to 3 s. Such a flood must still be limited in front of the gateway.

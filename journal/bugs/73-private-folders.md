@@ -7,3 +7,5 @@
 **Fix.** The one function that makes the data folder, its log, its store and each backup sets mode 700, even on one that was there.
 
 **Test.** `a_backup_is_private_although_the_folder_for_backups_was_there_before`.
+
+**Found by an independent check.** The runbook for a lost shard wrote its exports under the shell's umask. It now sets one.
