@@ -19,6 +19,8 @@ fn saved_by_a_whisker(world: &mut World) -> Header {
     let [l, r, a, b, c, d] = cast();
     world.corrupt(l);
     stop_finishers(world);
+    // A finisher still reaches its own replica, whose talk would have them all learn the outcome.
+    drop_peer(world, |peer| matches!(peer, Peer::Fallback { .. }));
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, [l, r, a, b]);
     world.run_for(world.charter().timing().grace());

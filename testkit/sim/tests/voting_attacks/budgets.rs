@@ -161,13 +161,15 @@ fn a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room() {
 
 #[test]
 fn it_takes_three_replicas_that_lack_a_part_to_show_that_it_was_withheld() {
-    for (lacking, is_charged) in [(2, false), (3, true)] {
+    // What finishers hear counts only once the key has been held for 100 ms.
+    for (lacking, held_for, is_charged) in [(2, 0, false), (2, 100, false), (3, 0, true)] {
         let (mut world, all) = one_shard();
         let slow = world.hold_if(|packet| {
             matches!(packet.request(), Some(Request::LogRelayed { .. } | Request::Log { .. }))
         });
         let holder = world.put(RIVAL, X, "slow");
         world.prepare(&holder, all[lacking..].to_vec());
+        world.run_for(ms(held_for));
         let waiter = world.put(HONEST, X, "waiting");
         let ticket = world.start_commit(&waiter);
         world.run_for(ms(150));
