@@ -6,7 +6,7 @@ use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, Target, Write,
+    Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, ShardId, Target, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
@@ -79,9 +79,28 @@ fn a_write_outwaits_the_appeals_of_the_readers_whose_votes_it_splits() {
         println!("{times:?} in {attempts:?} attempts");
         assert!(down == 0 || stream.world.count(seats(0)[0], Event::Appealed) > 0);
         assert!(times.iter().all(|took| *took < ms(2_000)), "{times:?}");
-        // If every appeal turns it away, it takes five or six.
         assert!(attempts.iter().sum::<u32>() < 4 * WRITES, "{attempts:?}");
     }
+}
+
+#[test]
+fn a_write_waits_for_an_earlier_reader_that_has_appealed() {
+    let (mut world, [a, b, c, d, down, liar]) = one_shard();
+    world.take_over(liar);
+    world.crash(down);
+    let finishers = hold_finishers(&mut world);
+    let reader = world.build(RIVAL, &draft([(X, Absent)], []));
+    world.prepare(&reader, [a, b, c, d]);
+    let appeal = world.appeal(&reader.header, ShardId(0));
+    [a, b, c, d].into_iter().for_each(|to| world.send(raw(RIVAL), to, appeal.clone()));
+    let write = world.put(HONEST, X, "later");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(20));
+
+    world.lift(finishers);
+    assert!(matches!(world.wait(ticket), Done::Committed { .. }));
+    assert_eq!([Event::Appealed, Event::Displaced].map(|it| world.count(a, it)), [1, 0]);
+    world.settle();
 }
 
 #[test]
