@@ -199,9 +199,11 @@ fn four_count_a_successors_vote_on_the_microsecond_after_that() {
 
 #[test]
 fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
-    for knows_of_its_retirement in [true, false] {
+    for (knows_of_its_retirement, is_needed) in
+        [(true, false), (false, false), (true, true), (false, true)]
+    {
         let mut world = World::new(Setup::default());
-        let [_, replaced, ..] = cast(0);
+        let [_, replaced, two @ .., _, unasked] = cast(0);
         if !knows_of_its_retirement {
             world.crash(replaced);
         }
@@ -209,7 +211,10 @@ fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
         run_to(&mut world, begins - ms(100));
         world.crash(replaced);
         let stalled = world.put(COLLUDER, KEY, "stalled");
-        world.prepare(&stalled, cast(0));
+        if is_needed {
+            world.drop_if(move |packet| packet.is_to(unasked) && packet.request().is_some());
+        }
+        world.prepare(&stalled, cast(0).into_iter().filter(|it| !is_needed || two.contains(it)));
         world.run_for(ms(30_000));
         world.start(replaced);
         assert_goes_on(&mut world, &stalled.header);

@@ -67,6 +67,22 @@ fn a_run_of_reports_stops_short_of_an_epoch_that_is_not_empty() {
     }
 }
 
+/// The other five have settled its epoch, so the wait for four does not hold that replica back.
+#[test]
+fn a_run_of_reports_stops_short_of_a_transaction_that_only_its_signer_holds() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    stop_seals(&mut world);
+    stop_finishers(&mut world);
+    world.run_for(ms(10_000));
+    let submission = world.put(AUTHOR, KEY, "deserted");
+    world.prepare(&submission, [r]);
+    world.run_for(ms(10_000));
+    assert!(has_reported(&world, cast()[0], &submission.header));
+    assert!(!has_reported(&world, r, &submission.header));
+    world.settle();
+}
+
 #[test]
 fn a_run_of_reports_stops_short_of_an_undecided_transaction() {
     let mut world = World::new(Setup::default());
