@@ -16,3 +16,14 @@ damaging a store, the benchmark also waits up to 30 s for the replica to find ou
 `a_replica_votes_as_soon_as_it_has_rejoined_and_is_ready_once_its_fence_is_sealed`.
 
 **Cost.** A run of the benchmark has room for fewer faults on disks.
+
+**Run again.** One shard, for 30 s, on four cores of a busy machine. No run left an outcome unknown, or failed its audit.
+
+| flags | calls a second | saved | oldest seal |
+|---|---|---|---|
+| `--liars mixed --faults corrupt` | 1,000 | all | 4.0 s |
+| the same | 8,000 | 23%, and 32% with no fault; the rest were shed | 4.1 s |
+| `--liars silent --hostile-percent 6 --faults wipe` | 800 | all | 4.3 s |
+| the same, twice | 3,200 | about half, as with no fault | **7.2 s and 6.8 s**, and 4.5 s with no fault |
+
+The last row misses the target of 6 s on a shard that was short of processors. It has yet to be run on an idle machine.
