@@ -12,7 +12,13 @@
    runs out, which by then takes up to a second, and after one slow commit a call of 3 s stops trying at 1.2 s. So 12 calls
    were refused before the fix of bug 66, and 21 after it, some when the shard had been saving again for over half a second.
 
-**Open.** The second. A read that two replicas call "not ready" should be asked again soon.
+**Fix.** A read that two replicas call "not ready" is asked again within 100 ms, which left 6 refused. A call waits for such
+a shard as for one with no quorum, and the slow commits of the outage do not cut that wait short. Two runs then had 3 refused
+and none. Those three were contended calls that met the second stop, and had used the 1.8 s in which a call of 3 s may be
+sent. So stops of nearly a second can still fail the check.
 
-**Test.** `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back` is expected to fail. The shard is
-back after 950 ms, and the read ends after 1,561.
+**Test.** `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back`, and
+`slow_attempts_do_not_cut_short_the_wait_for_a_shard_that_is_not_ready`.
+
+**Cost.** While replicas are not ready, each waiting read asks them ten times a second. A call that has waited for them may
+be sent later, and so more easily end as unknown.

@@ -15,6 +15,10 @@ use crate::quiet_reads::QuietRead;
 /// How often a whole shard may answer without agreeing before the read is given up.
 const DISAGREEMENTS: u32 = 4;
 
+/// How soon replicas that say they are not ready are asked again. They have answered, so backing off
+/// would spare them little, and would outlast a lease that they had lost only for a moment.
+const NOT_READY_FOR: Duration = Duration::from_millis(100);
+
 /// The longest that a replica keeps a read waiting for the outcome of a write.
 pub const PARKED_FOR: Duration = Duration::from_secs(1);
 
@@ -160,7 +164,16 @@ impl Read {
         } else if all_answered {
             self.widen(context);
         }
+        if self.is_out_of_service() {
+            self.timeout_at = self.timeout_at.min(context.now + NOT_READY_FOR);
+        }
         None
+    }
+
+    /// Whether an honest replica has answered the latest request by saying that it is not serving.
+    fn is_out_of_service(&self) -> bool {
+        let says_so = |it: &&Exchange| !it.pending && it.refusal == Some(Refusal::NotReady);
+        !self.is_of_a_seal() && self.exchanges.iter().filter(says_so).count() >= VOUCH
     }
 
     /// Who found the key quiet, if it has ended with a record.

@@ -129,10 +129,7 @@ impl<'a> Run<'a> {
         (self.attempts, self.began) = (self.attempts + 1, now());
         self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
-        let limit = self.client.concurrency();
-        // Only present slowness may leave a call no time at all. One that is shed shows nothing new.
-        let most = if limit.is_slow() { Duration::MAX } else { self.timeout / 2 };
-        self.deadlines.keep(limit.reserve().min(most));
+        self.deadlines.keep(self.client.concurrency().reserve().min(self.most_reserved()));
         if had_time && self.began >= self.deadlines.sending {
             let was_opposed = self.conflicts > 0 && !self.met_outage;
             return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });

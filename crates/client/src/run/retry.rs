@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
+use ledgerline_protocol::{Entry, Key, Reason, Refusal, Timestamp};
 
 use super::Run;
 use super::batching::make_room;
@@ -23,6 +23,11 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 
 /// What a call of the usual length always leaves for its outcome.
 const USUAL_RESERVE: Duration = Duration::from_millis(1_500);
+
+/// Whether a shard was not serving at all, as opposed to serving slowly.
+fn is_out_of_service(outage: Outage) -> bool {
+    matches!(outage, Outage::NoQuorum(_) | Outage::Refused(Refusal::NotReady))
+}
 
 /// How a transaction's timeout is spent.
 #[derive(Clone, Copy)]
@@ -91,6 +96,20 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// The most time that it keeps for its outcome, however slow other attempts have been.
+    pub(super) fn most_reserved(&self) -> Duration {
+        let Deadlines { outcome, sending_as_usual, .. } = self.deadlines;
+        if is_out_of_service(self.delayed_by) {
+            // The outage is what made them slow.
+            outcome.since(sending_as_usual)
+        } else if self.client.concurrency().is_slow() {
+            Duration::MAX
+        } else {
+            // Only present slowness may leave a call no time at all. One that is shed shows nothing new.
+            self.timeout / 2
+        }
+    }
+
     /// Gets ready for another attempt, or says why there is not to be one.
     pub async fn recover(&mut self, setback: Setback, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let Setback { mut error, reason, source } = setback;
@@ -143,7 +162,7 @@ impl Run<'_> {
                 return Err(error);
             }
             Error::Unavailable(outage) => {
-                if let Outage::NoQuorum(_) = outage {
+                if is_out_of_service(outage) {
                     self.deadlines.sending = self.deadlines.sending_after_outage;
                 }
                 self.met_outage = true;
@@ -310,6 +329,17 @@ mod tests {
         client.adjust_limits(&payment(), &aborted, Duration::from_secs(2));
         _ = run.begin();
         assert!(run.deadlines.outcome.since(run.deadlines.sending) > USUAL_RESERVE);
+    }
+
+    #[tokio::test]
+    async fn slow_attempts_do_not_cut_short_the_wait_for_a_shard_that_is_not_ready() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        client.concurrency().observe_outcome(Duration::from_secs(2));
+        let mut run = Run::new(&client, &Options::default());
+        run.begin().unwrap();
+        run.recover(Error::from(Refusal::NotReady).into(), &ReadWriteSet::default()).await.unwrap();
+        run.begin().unwrap();
+        assert!(run.deadlines.sending >= run.deadlines.sending_as_usual);
     }
 
     #[test]

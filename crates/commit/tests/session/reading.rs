@@ -196,11 +196,10 @@ fn a_liar_cannot_keep_a_read_parked_for_longer_than_honest_replicas_do() {
 }
 
 #[test]
-#[should_panic(expected = "bug 78:")]
 fn a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back() {
     let mut manners = [Stalls(1); 6];
     manners[0] = Silent;
     let Reading { result, took_ms, .. } = read(&mut Script::idle(), Breadth::Narrow, manners);
     assert_eq!(result, Ok(version(1)));
-    assert!(took_ms < LEASE_RETURNS_MS + 200, "bug 78: the read took {took_ms} ms");
+    assert!(took_ms < LEASE_RETURNS_MS + 200, "the read took {took_ms} ms");
 }
