@@ -15,3 +15,7 @@ four times its spill votes abort on writes, and the caller is told why.
 **Cost.** Beyond 500 million keys, reads get slower unless the operator raises the bound. In a long outage of one shard the
 others refuse writes sooner than their disks would have stopped them. Each restart still writes the spill again, so a replica that is
 restarted more than twice at that point may need more room.
+
+**Found by an independent check.** Parts that abort stay in the log and are never spilled, and parts that only read were let through, so
+either could still fill the disk. Both now count, and both are refused: `parts_that_abort_or_only_read_cannot_fill_the_disk_either`.
+Plain reads go on. The vote that refuses a part is itself logged, so a member that keeps sending still adds a header each time.

@@ -55,6 +55,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     spilled_through: Option<Epoch>,
     /// All that has been written to the spill since it was last empty.
     spilled_bytes: u64,
+    /// The parts that have been logged since the last seal. Those that abort never reach the spill.
+    logged_bytes: u64,
     /// The keys that spilled transactions wrote, so that a look at any other needs no seek.
     spilled_keys: Bloom,
     subtotals: RefCell<Subtotals>,
@@ -85,6 +87,7 @@ impl<S: Store> Ledger<S> {
             fetching: HashSet::default(),
             spilled_through: None,
             spilled_bytes: 0,
+            logged_bytes: 0,
             spilled_keys: Bloom::default(),
             subtotals: RefCell::default(),
             copies: 0,
@@ -155,7 +158,7 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The store now holds exactly the state at `seal`, whose epoch `ended` then.
     pub fn reach(&mut self, seal: Seal, ended: Timestamp) {
-        self.metadata.applied_until = ended;
+        (self.metadata.applied_until, self.logged_bytes) = (ended, 0);
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);
@@ -240,9 +243,13 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.write(rows);
     }
 
-    /// Whether the disk can take more commits while their seals are held up.
+    pub fn note_logged(&mut self, bytes: usize) {
+        self.logged_bytes += bytes as u64;
+    }
+
+    /// Whether the disk can take more parts while their seals are held up.
     pub fn has_room_to_spill(&self) -> bool {
-        self.spilled_bytes == 0 || self.store.free_bytes() / SPILL_RESERVE >= self.spilled_bytes
+        self.store.free_bytes() / SPILL_RESERVE >= self.spilled_bytes.max(self.logged_bytes)
     }
 
     pub fn delete_spilled(&mut self, deletions: Vec<Change>) {

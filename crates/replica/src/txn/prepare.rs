@@ -322,7 +322,7 @@ impl Transactions {
         if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
         }
-        if part.writes().next().is_some() && !cx.ledger.has_room_to_spill() {
+        if !super::spill::has_room(cx) {
             return abort(Reason::NoRoom);
         }
         self.require_few_locks(cx, header, part)?;

@@ -137,6 +137,11 @@ fn first_to_spill_whole(cx: &Context) -> Epoch {
     cx.ledger.applied() + 1 + EPOCHS_IN_MEMORY
 }
 
+/// While seals are held up nothing leaves the disk, and every part takes room, even one that only reads.
+pub(super) fn has_room(cx: &Context) -> bool {
+    cx.closed() < first_to_spill_whole(cx) || cx.ledger.has_room_to_spill()
+}
+
 fn delete_spilled(cx: &mut Context, transactions: &[Transaction]) {
     cx.ledger.delete_spilled(transactions.iter().flat_map(all_rows).map(undo).collect());
 }

@@ -368,3 +368,33 @@ fn writes_are_refused_before_held_up_seals_fill_the_disk() {
     world.settle();
     save(&mut world, KEY, "saved");
 }
+
+/// Each rival reaches half of the replicas, which log its part. Both abort, so neither part is spilled.
+#[test]
+fn parts_that_abort_or_only_read_cannot_fill_the_disk_either() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    cast().into_iter().for_each(|replica| world.leave_room(replica, 10 << 20));
+    hold_up_seals(&mut world);
+    world.run_for(ms(8_000));
+    for number in 0..3 {
+        let key = format!("rec/r0/g/{number}");
+        let draft = Draft {
+            reads: [(key.as_str().into(), Version::Absent)].into(),
+            writes: [(key.into(), Write::Put("x".repeat(1 << 20).as_str().into()))].into(),
+            ..Draft::default()
+        };
+        let rivals = [AUTHOR, OTHER].map(|author| world.build(author, &draft));
+        for (rival, half) in rivals.iter().zip(cast().chunks(3)) {
+            let (header, part) = (rival.header.clone(), rival.parts[0].1.clone());
+            let prepare = Request::Prepare { header, part };
+            half.iter().for_each(|to| world.send(raw(rival.header.author()), *to, prepare.clone()));
+        }
+        world.run_for(ms(5_000));
+        assert!(rivals.iter().all(|it| world.outcome(&it.header) == Some(Decision::Abort)));
+    }
+    let reads = [(KEY.into(), Version::Absent)].into();
+    let refused = world.build(AUTHOR, &Draft { reads, ..Draft::default() });
+    let done = world.commit(&refused);
+    assert!(matches!(done, Done::Aborted { reason: Some(Reason::NoRoom), .. }), "{done:?}");
+    assert_eq!(world.get(AUTHOR, KEY), Entry::Absent, "a plain read takes no room");
+}
