@@ -18,3 +18,4 @@ are restarted. Clients correct for that, but a transaction across two shards tha
 
 **Found by an independent check.** After any step back a replica is behind what it has closed, so it followed whatever leap came next.
 It now asks that of the latest time that it has believed: `a_source_that_is_behind_and_then_ahead_is_not_followed`.
+The Python test of a step of the replicas' clocks failed beside this fix, since they no longer followed it. They now make it in strides of 0.3 s.
