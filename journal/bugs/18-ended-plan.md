@@ -18,3 +18,7 @@ of a correction.
 **What failed.** Comparing the claim with the timestamp of the coverage alone is not enough. Ending the plan again moves
 that time, and beginning it anew forgets the gap. Nor can a period begin at that timestamp: a shard that is loaded again
 has new ones, and its claims fell into the period before. So a beginning is noted in the record.
+
+**Found by an independent check.** After the end, a claim for $1 was corrected to ten scans without a date, and $12,000 was
+paid. A line without a date is now owed only for as many units of its procedure as were billed before the end. And a day
+between two enrolments was paid if it was billed under the second. A hospital can still give a false date, as on any claim.

@@ -25,4 +25,8 @@ that one's place in the file, and so let in what lay between. A mark now also re
 Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
 is sent, and the first is resumed. Noting rejections does not help there either. One case has no fix. A FHIR correction that keeps
 its claim's identifier and has no time, and is edited and sent without what followed it, is byte for byte what a new correction
-would be. And Python's `fhir.read` has no client, so text that it cannot map is ordered only by its times.
+would be.
+
+**Found by an independent check.** Two sets of one minute were taken in their order of arrival, since `BHT05` lost its seconds. A
+correction by hand hid the times of those before it, so an older one that arrived late was applied. Both now count. Python has
+`fhir.receive`, which notes the arrival of a text before it is mapped.

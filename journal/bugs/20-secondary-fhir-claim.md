@@ -16,3 +16,7 @@ are for one service, so a hospital can always leave the first plan out. What it 
 documents that were written past the mapping.
 
 **Cost.** A secondary Claim that only refers to a ClaimResponse elsewhere is rejected.
+
+**Found by an independent check.** A response that gave the patient's share as `memberliability`, or as a deductible and a
+copay, was read as leaving all that was unpaid: $1,050 was paid for $200. And one Claim that could not be priced stopped its
+whole file or batch. Such a Claim is now mapped, and is refused by itself.

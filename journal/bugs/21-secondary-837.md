@@ -11,3 +11,7 @@ to more than its bill, is rejected, and is not priced if it reaches the ledger b
 
 **Test.** `secondary.rs` in the billing tests, and `what_other_plans_have_left_is_what_the_last_leaves_to_the_patient`
 in the tests of `x12`.
+
+**Found by an independent check.** `claim correct` of a secondary claim has no 837, and was paid $1,200 for $200. It is
+now not priced. And a second plan that denied a claim to the patient brought the first one's write-off back for the third,
+in both formats. A plan that has paid or left anything now caps all that follow.

@@ -14,3 +14,7 @@ asks for anything but a POST or a PUT of one. So is a Parameters with a second r
 **Test.** `fhir_a_correction_back_to_an_earlier_amount_is_saved_or_refused`,
 `fhir_no_claim_in_a_batch_is_answered_with_200_and_dropped`, `fhir_no_claim_is_passed_over_in_a_file_or_a_parameters` and
 `a_file_may_change_a_claim_back_to_what_it_has_said_before`.
+
+**Found by an independent check.** A claim that was voided and then billed anew in the same words was "already saved", though
+it stayed void. So was a FHIR Claim that was made `active` again. A new export of either is now refused, unless its file goes on
+to void it.

@@ -13,3 +13,6 @@ repeat if it says what is served, and is otherwise refused unless it is a correc
 **Test.** `fhir_a_correction_cannot_take_the_identifier_of_another_claim_that_stands`,
 `fhir_a_claim_that_the_gateway_gave_back_is_not_billed_again` and
 `fhir_no_claim_that_the_gateway_serves_is_billed_or_corrected_again`.
+
+**Found by an independent check.** A Claim that was given an identifier after it was billed by its `id`, or had another put in
+front of its own, was billed twice. An original is now refused if its patient has a claim to that insurer under any of its names.

@@ -15,3 +15,7 @@ be meant for a late charge, or if it is the gateway's own copy of a version that
 `x12_a_void_that_could_mean_either_of_two_claims_voids_neither` and `fhir_a_void_takes_no_claim_that_it_only_resembles`.
 
 **Cost.** A billing system that puts a number of its own in `REF*F8` must give the 835's, or leave it out.
+
+**Found by an independent check.** A replacement of a late charge, by the `CLM01` that it shares, took the main claim and
+returned its $1,200. So did a void with a new `CLM01`. Both are now refused, but for a replacement that keeps one of the main
+claim's lines.

@@ -16,3 +16,6 @@ those still mean one person anywhere.
 **What failed.** The test first expected Ada's claim to go in under the bare key, and only Bob's to be refused. Nothing tells the
 two apart but their order, and binding the key to whichever came first would have billed Bob as Ada whenever that was his. So both
 are refused until the entry names its insurer.
+
+**Found by an independent check.** The first test cannot pass safely. In it both insurers have enrolled both ids, so the two
+claims differ only in their order and in names that neither the directory nor the ledger has.

@@ -9,3 +9,6 @@ other reference cut.
 
 **Test.** `remittance_two_fhir_claims_are_not_given_one_patient_control_number`, and
 `a_patient_control_number_is_whole_or_is_the_claims_number`, which runs pyx12.
+
+**Found by an independent check.** One value under two systems gave two claims one `CLP01`. Where they meet in an 835, each
+now has its claim's number. In different 835s each has its own value, and `CLP07` tells them apart.

@@ -10,3 +10,6 @@ contract does not say how many minutes make a unit, so the claim is refused and 
 **Test.** `x12_minutes_are_not_priced_as_units` and `fhir_minutes_are_not_priced_as_units`.
 
 **Cost.** Anaesthesia must be billed in units.
+
+**Found by an independent check.** Milligrams, millilitres and `minute(s)` were priced as units. A UCUM code must now be a
+count or a day, and more of the measures that people write are known.

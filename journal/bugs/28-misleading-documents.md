@@ -14,3 +14,11 @@ ledger's hospital and patient in `REF` segments. A document that fails is not us
 same. An NPI or a name is still the hospital's word: the ledger has none, and both parties must get the same bytes.
 
 **Test.** `remittances.rs` and `responses.rs` in the billing tests. pyx12 checks the new segments.
+
+**Found by an independent check.** With a `reference` to match its document, a hospital still had the insurer's 835 name another
+hospital's NPI. `x12 remit --directory` now checks the NPI and the payer's id against the insurer's own list.
+
+**Open.** Without that list there is nothing to check them against, for the ledger has no NPIs. To leave them out of every 835
+would stop honest billing systems from posting it, and to leave them out of the insurer's alone would give the two parties
+different bytes. It takes a register of NPIs that the members have agreed on. The test is
+`without_a_directory_an_835_names_no_payee_but_the_one_that_was_paid`.

@@ -58,7 +58,9 @@ async def settle(insurer: aio.Client, claim: ClaimId) -> None:
 
 async def run_hospital(hospital: aio.Client) -> None:
     directory = json.loads((HERE / "directory.json").read_text())
-    bills = fhir.read((HERE / "claims.ndjson").read_text(), directory)
+    text = (HERE / "claims.ndjson").read_text()
+    await hospital.save(fhir.receive(text))
+    bills = fhir.read(text, directory)
     statuses = hospital.feed("status", "kept")
     waiting = set()
     for bill in bills:

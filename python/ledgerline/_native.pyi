@@ -29,6 +29,7 @@ __all__ = [
     "offer",
     "pay",
     "read_bills",
+    "receive",
     "refund",
     "reverse",
     "settle",
@@ -258,6 +259,7 @@ def coordinate(claim: ClaimId, *, region: str, patient: str, payer: str) -> Oper
     """The insurer passes the patient's share to the patient's other plan, and learns the amount."""
 
 def read_bills(text: str, directory: str) -> list[Bill]: ...
+def receive(text: str) -> Operation[None]: ...
 def settle(claim: ClaimId, action: str) -> Operation[dict[str, Any]]: ...
 
 @final

@@ -354,6 +354,11 @@ pub fn read_bills(py: Python<'_>, text: &str, directory: &str) -> PyResult<Vec<B
 }
 
 #[pyfunction]
+pub fn receive(text: String) -> Operation {
+    Operation::new(fhir::Receive { text }, |()| Reply::of(None::<bool>))
+}
+
+#[pyfunction]
 pub fn settle(claim: &ClaimId, action: &str) -> PyResult<Operation> {
     let action = match action {
         "inquire" => fhir::Action::Inquire,

@@ -232,3 +232,19 @@ def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
     assert parties.hospital.save(original.submit()).value[1] == "repeated"
     with pytest.raises(HarborError, match="superseded"):
         parties.hospital.save(correction.submit())
+
+
+def test_a_correction_that_could_not_be_mapped_does_not_undo_a_newer_one(
+    parties: Parties, resource: Any
+) -> None:
+    prior = {"coding": [{"code": "prior"}]}
+    related = [{"claim": {"identifier": resource["identifier"][0]}, "relationship": prior}]
+    old, new = ({**resource, "related": related, "item": [item]} for item in resource["item"])
+    del old["total"], new["total"]
+    parties.hospital.save(parties.bill(resource).submit())
+    assert parties.hospital.save(fhir.receive(json.dumps(old))).value is None
+    with pytest.raises(ValueError, match="not in the directory"):
+        fhir.read(json.dumps(old), {})
+    parties.hospital.save(parties.bill(new).submit())
+    with pytest.raises(HarborError, match="superseded"):
+        parties.hospital.save(parties.bill(old).submit())

@@ -1,12 +1,13 @@
 //! A claim that has come from a billing system, which may send it any number of times.
 
 use borsh::BorshSerialize;
+use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
 use crate::delivery::{Entry, Trail};
 use crate::notes::{Name, Note, Pointer};
-use crate::{ClaimId, Correct, Error, Operation, Story, Submit, Version, Void};
+use crate::{ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -18,8 +19,13 @@ pub struct Bill {
     pub(crate) name: Name,
     /// The name of the claim whose `CLM01` it shares, if it is an interim bill or a late charge.
     pub(crate) shares: Option<Name>,
-    /// The digest of what may differ when it is exported again: a Claim's `id` and `meta`.
-    pub(crate) edition: Option<Name>,
+    /// What else a Claim is called. It may have been billed under one of these before.
+    pub(crate) aliases: Vec<Name>,
+    /// The digest of what may differ when it is exported again: a Claim's `id` and `meta`, or an
+    /// 837's set.
+    pub(crate) edition: Name,
+    /// Why it cannot be priced, if it is a Claim that is sound otherwise.
+    pub(crate) refusal: Option<String>,
     /// The claim that a gateway served, if this was made from one.
     pub(crate) copy_of: Option<ClaimId>,
 }
@@ -133,7 +139,9 @@ impl Bill {
         {
             return Ok(repeat_of(self.id().clone()));
         }
-        if noted.is_some() || is_there || self.copy_of.is_some() {
+        let aliases = self.aliases.iter().map(|alias| self.id().numbered(alias.id()));
+        let others = try_join_all(aliases.map(async |id| exists(transaction, &id).await)).await?;
+        if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
         try_join!(
@@ -162,6 +170,10 @@ impl Bill {
         }
         if is_superseded {
             return Err(Error::Superseded);
+        }
+        let keeps_a_line = |lines: &[Line]| lines.iter().any(|it| self.submit.lines.contains(it));
+        if may_mean_a_late_charge(transaction, &story, ids, keeps_a_line).await? {
+            return Err(Error::Ambiguous);
         }
         let claim = match owner {
             Owner::Another => return Err(Error::IdentifierReused),
@@ -207,14 +219,11 @@ impl Bill {
         story: &Story,
         ids: &[Earlier],
     ) -> Result<bool, Error> {
-        let (owner, shared) = try_join!(
+        let (owner, is_in_doubt) = try_join!(
             self.owner(transaction, story),
-            Note::Shared(self.name).read::<bool>(transaction)
+            may_mean_a_late_charge(transaction, story, ids, |lines| lines == self.submit.lines)
         )?;
-        let is_numbered =
-            story.versions.iter().any(|it| ids.contains(&Earlier::Numbered(it.id.id)));
-        let is_like = story.versions.iter().any(|it| it.claim.record.lines == self.submit.lines);
-        Ok(owner == Owner::Another || (shared.is_some() && !is_numbered && !is_like))
+        Ok(owner == Owner::Another || is_in_doubt)
     }
 
     /// Whether what an entry is noted to have done to a claim was lost with that claim's shard.
@@ -231,11 +240,16 @@ impl Bill {
         if !exists(transaction, &claim).await? {
             return Err(Error::Remapped);
         }
-        // A new edition of an old correction may be an export of it, or may ask to change back.
-        if matches!(self.purpose, Purpose::Replace(_)) && noted.1 != self.edition {
+        // A new edition of an old entry may be an export of it, or may ask to change back.
+        if !matches!(self.purpose, Purpose::Void(_)) && noted.1 != self.edition {
             let story = Story::read(transaction, claim.clone()).await?;
-            let trail = Trail::read(transaction, &story).await?;
-            if story.latest().id != claim && !self.entry.is_overtaken(&trail) {
+            if story.latest().void.is_some() && !self.entry.is_voided_later() {
+                return Err(Error::Revived);
+            }
+            if self.purpose != Purpose::Original
+                && story.latest().id != claim
+                && !self.entry.is_overtaken(&Trail::read(transaction, &story).await?)
+            {
                 return Err(Error::Reverted);
             }
         }
@@ -262,7 +276,26 @@ enum Owner {
 }
 
 /// What [`Note::Entry`] holds.
-type Noted = (Pointer, Option<Name>);
+type Noted = (Pointer, Name);
+
+/// Whether a claim was found by a `CLM01` that a late charge shares, and no version of it `is_like`
+/// the entry that looks for it.
+async fn may_mean_a_late_charge(
+    transaction: &Transaction,
+    story: &Story,
+    ids: &[Earlier],
+    is_like: impl Fn(&[Line]) -> bool,
+) -> Result<bool, Error> {
+    let is_meant = |it: &Version| {
+        ids.contains(&Earlier::Numbered(it.id.id)) || is_like(&it.claim.record.lines)
+    };
+    match ids.last() {
+        Some(Earlier::Named(name)) if !story.versions.iter().any(is_meant) => {
+            Ok(Note::Shared(*name).read::<bool>(transaction).await?.is_some())
+        }
+        _ => Ok(false),
+    }
+}
 
 async fn exists(transaction: &Transaction, id: &ClaimId) -> Result<bool, Error> {
     Ok(transaction.get(id.claim_key()).await?.is_some())
@@ -291,6 +324,7 @@ impl Operation for Bill {
             (Purpose::Void(_), Some(it)) if it.replaced_by().is_some() => Err(Error::Superseded),
             (Purpose::Void(ids), _) => self.void(transaction, ids).await,
             (_, Some(version)) => return Ok(repeat_of(version.id)),
+            _ if let Some(why) = &self.refusal => Err(Error::Refused(why.clone())),
             (Purpose::Original, None) => self.submit(transaction).await,
             (Purpose::Replace(ids), None) => self.replace(transaction, ids).await,
         }?;

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::try_join_all;
 use ledgerline_client::{Client, Commit, Options, Transaction};
 
+use crate::bill::Purpose;
 use crate::notes::{Name, Note};
 use crate::{ClaimId, Error, Story};
 
@@ -32,13 +33,20 @@ fn micros(time: SystemTime) -> Micros {
 pub struct Delivery {
     /// Where each entry first comes, and when it says there that it was made.
     places: BTreeMap<Name, (usize, Made)>,
+    /// The `CLM01` or identifier of each entry in turn, and the turn of the last void of each.
+    accounts: Vec<Name>,
+    voids: BTreeMap<Name, usize>,
     /// The sets of an 837, or FHIR's Claims, in order.
     parts: Vec<Name>,
     arrivals: OnceLock<BTreeMap<Name, Micros>>,
 }
 
 impl Delivery {
-    pub(crate) fn add_entry(&mut self, known: Known, made: Made) {
+    pub(crate) fn add_entry(&mut self, known: Known, made: Made, account: &str, is_void: bool) {
+        if is_void {
+            self.voids.insert(Name::of(account), self.accounts.len());
+        }
+        self.accounts.push(Name::of(account));
         let place = self.places.len();
         for name in [known.name, known.seat] {
             self.places.entry(name).or_insert((place, made));
@@ -130,7 +138,7 @@ impl Tally {
 /// When a billing system says that it made an entry. Only times of one kind are compared.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Made {
-    /// An 837's set, as `YYYYMMDDHHMM`.
+    /// An 837's set, as `YYYYMMDDHHMMSS`.
     pub set: Option<u64>,
     /// A Claim's `created`, in milliseconds since 1970, or as `YYYYMMDD` if it has no time.
     pub created: Option<u64>,
@@ -153,6 +161,9 @@ pub(crate) struct Entry {
     pub known: Known,
     pub made: Made,
     pub arrival: Arrival,
+    /// How many entries come before it in its delivery.
+    #[borsh(skip)]
+    pub turn: usize,
     #[borsh(skip)]
     pub delivery: Arc<Delivery>,
 }
@@ -189,7 +200,7 @@ impl Mark {
 /// The marks on a claim.
 pub(crate) struct Trail {
     /// Of the entries that made its versions. One that was made by hand has none.
-    makers: Vec<Mark>,
+    makers: Vec<Option<Mark>>,
     /// The last on its latest version, and how many that has.
     last: Option<Mark>,
     pub count: u32,
@@ -200,7 +211,7 @@ pub(crate) struct Trail {
 impl Trail {
     pub async fn read(transaction: &Transaction, story: &Story) -> Result<Trail, Error> {
         let makers = story.versions.iter().map(|it| Note::Mark(&it.id, 0).read(transaction));
-        let makers = try_join_all(makers).await?.into_iter().flatten().collect();
+        let makers = try_join_all(makers).await?;
         // Each new export of a correction adds one, so the last is found by doubling strides.
         let (latest, mut last, mut count, mut stride) = (story.latest(), None, 0, 1);
         while stride > 0 {
@@ -226,10 +237,21 @@ impl Entry {
         Mark { entry: self.known, made: self.made, arrived: arrivals[&part] }
     }
 
+    /// What tells this `export` of it from another. An original that comes twice in one file has two.
+    pub fn edition(&self, export: &impl BorshSerialize, purpose: &Purpose) -> Name {
+        Name::of_all(&(export, (*purpose == Purpose::Original).then_some(self.known.rank)))
+    }
+
+    /// Whether its own file goes on to void its claim.
+    pub fn is_voided_later(&self) -> bool {
+        let Delivery { accounts, voids, .. } = &*self.delivery;
+        voids.get(&accounts[self.turn]).is_some_and(|void| *void > self.turn)
+    }
+
     /// Whether a later entry of its own file has been saved.
     pub fn is_overtaken(&self, trail: &Trail) -> bool {
         let (place, made) = self.delivery.places[&self.known.seat];
-        let marks = trail.makers.iter().chain(&trail.last);
+        let marks = trail.makers.iter().flatten().chain(&trail.last);
         let mut saved = marks.filter_map(|mark| self.delivery.place_of(&mark.entry));
         saved.any(|(other, then)| other > place && then.compare(made).is_ge())
     }
@@ -237,7 +259,9 @@ impl Entry {
     /// Whether any later entry has been saved: made later, or else later in the file, or else later
     /// to arrive. A correction that has only arrived before its original has waited for it.
     pub fn is_superseded(&self, mine: &Mark, trail: &Trail, is_correction: bool) -> bool {
-        if self.is_overtaken(trail) {
+        // The last may have come by hand or in another format, with no time to compare.
+        let mut corrections = trail.makers.iter().skip(1).flatten();
+        if self.is_overtaken(trail) || corrections.any(|it| mine.made.compare(it.made).is_lt()) {
             return true;
         }
         let has_waited = is_correction && trail.is_original;

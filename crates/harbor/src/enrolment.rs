@@ -3,6 +3,7 @@
 //! Each enrolment begins a period, with a deductible of its own. A claim belongs for good to the
 //! period in which its first version was submitted, so no later enrolment changes what is owed for it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,8 +12,8 @@ use ledgerline_client::Transaction;
 
 use crate::story::first_version;
 use crate::{
-    Claim, ClaimId, Coverage, CoverageId, Dated, Deductible, Error, Operation, Record, Source,
-    origin,
+    Claim, ClaimId, Coverage, CoverageId, Dated, Deductible, Error, Line, Operation, Record,
+    Source, origin,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -137,13 +138,67 @@ impl Plan {
         &mut self.periods[place].deductible
     }
 
-    pub fn had_ended_at(&self, time: SystemTime) -> bool {
+    fn had_ended_at(&self, time: SystemTime) -> bool {
         self.place_of(time).is_some_and(|place| !self.periods[place].active)
     }
 
-    /// Whether it had ended before a day such as `2030-01-31`, and was not begun anew on it.
-    pub fn had_ended_on(&self, day: &str) -> bool {
-        let start = humantime::parse_rfc3339(&format!("{day}T00:00:00Z"));
-        start.is_ok_and(|start| self.had_ended_at(start) && self.had_ended_at(start + DAY))
+    /// For each line of the newest of a claim's versions, whether the plan had ended for it.
+    ///
+    /// A claim from before the end is still owed, and so is its correction. But a line without a day
+    /// may be of any, so no more of its service is owed than was billed before the end.
+    pub fn lapsed(&self, lineage: &[Dated<Claim>], first: &Dated<Claim>) -> Vec<bool> {
+        let covered = lineage.iter().find(|it| !self.had_ended_at(it.at)).unwrap_or(first);
+        let mut units = BTreeMap::<&str, u64>::new();
+        for line in &covered.record.lines {
+            *units.entry(&line.procedure).or_default() += u64::from(line.units.thousandths());
+        }
+        let mut is_added = |line: &Line| {
+            let Some(left) = units.get_mut(line.procedure.as_str()) else { return true };
+            left.checked_sub(line.units.thousandths().into()).map(|rest| *left = rest).is_none()
+        };
+        let is_lapsed = |line: &Line| match line.date.as_deref().and_then(start_of) {
+            _ if self.had_ended_at(first.at) => true,
+            Some(day) => self.had_ended_on(day) && !was_billed_ahead(day, first),
+            None => is_added(line),
+        };
+        lineage[0].record.lines.iter().map(is_lapsed).collect()
+    }
+
+    /// Whether it had ended before a day began, and was not begun anew on it.
+    fn had_ended_on(&self, day: SystemTime) -> bool {
+        self.had_ended_at(day) && self.had_ended_at(day + DAY)
+    }
+}
+
+/// Of a day such as `2030-01-31`.
+fn start_of(day: &str) -> Option<SystemTime> {
+    humantime::parse_rfc3339(&format!("{day}T00:00:00Z")).ok()
+}
+
+/// Whether the day had yet to begin when a claim that goes up to it was first submitted.
+fn was_billed_ahead(day: SystemTime, first: &Dated<Claim>) -> bool {
+    let mut days = first.record.lines.iter().filter_map(|line| start_of(line.date.as_deref()?));
+    day > first.at && days.any(|billed| billed >= day)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_between_two_enrolments_is_not_owed_though_it_is_billed_under_the_second() {
+        let period = |(day, active)| Period {
+            since: micros(start_of(day).unwrap()),
+            active,
+            deductible: Deductible { remaining: 0, coinsurance_percent: 0, details: Vec::new() },
+        };
+        let periods = [("2029-01-01", true), ("2030-01-01", false), ("2030-03-01", true)];
+        let id = CoverageId { region: "r0".into(), patient: "ada".into(), payer: "m0".into() };
+        let plan = Plan { id, periods: periods.map(period).into() };
+        let line = |day: &str| Line { date: Some(day.into()), ..Line::new("99213", 100) };
+        let lines = ["2029-12-31", "2030-02-10", "2030-03-01"].map(line).into();
+        let at = start_of("2030-03-02").unwrap();
+        let claims = [Dated { at, record: Claim { lines, ..Claim::default() } }];
+        assert_eq!(plan.lapsed(&claims, &claims[0]), [false, true, false]);
     }
 }

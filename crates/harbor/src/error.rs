@@ -44,6 +44,8 @@ pub enum Error {
     NoOriginal,
     #[error("not saved: a different claim with this identifier has been submitted")]
     IdentifierReused,
+    #[error("not saved: {0}")]
+    Refused(String),
     #[error("not saved: it could mean more than one claim")]
     Ambiguous,
     #[error("not saved: a later original, correction or void of this claim has superseded it")]
@@ -52,6 +54,8 @@ pub enum Error {
         "not saved: it says just what an earlier correction did, which has been replaced since"
     )]
     Reverted,
+    #[error("not saved: it says just what a claim did that has been voided since")]
+    Revived,
     #[error(
         "it has been saved before, but for another patient or insurer than the directory now gives"
     )]

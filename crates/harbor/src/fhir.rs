@@ -16,7 +16,7 @@ mod tests;
 pub use bill::{Flaw, is_claim, patient_named};
 pub(crate) use bill::{is_copy, without_system};
 pub use case::{Action, Settle};
-pub use file::{File, Rejected, read, read_all};
+pub use file::{File, Receive, Rejected, read, read_all};
 pub(crate) use resource::{passes_for_claim, shown_by};
 pub use response::ClaimResponse;
 pub use served::{claim_named, claim_resource, claim_summary, number_in, resource_id};

@@ -9,7 +9,7 @@ use crate::amending::reverse_from;
 use crate::document;
 use crate::enrolment::{Plan, first_under};
 use crate::pricing::Unpaid;
-use crate::story::first_version;
+use crate::story::{first_version, lineage};
 use crate::{
     CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Dated, Denial, Error,
     FeeSchedule, Group, Line, LineRuling, Link, OfferNumber, Payment, Reason, Record, Referral,
@@ -136,13 +136,15 @@ impl Adjudicate {
     /// The hospital may have skipped its checks, so only the insurer's own records count.
     fn rule(
         &self,
-        (claim, first): (&Claim, &Dated<Claim>),
+        (lineage, first): (&[Dated<Claim>], &Dated<Claim>),
         schedule: &FeeSchedule,
         mut plan: Option<&mut Plan>,
     ) -> Result<Vec<LineRuling>, Error> {
+        let claim = &lineage[0].record;
+        let lapsed = plan.as_ref().map(|plan| plan.lapsed(lineage, first)).unwrap_or_default();
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
-        let remainder = if is_denied { None } else { document::check(claim)? };
+        let remainder = if is_denied { None } else { document::check_lineage(lineage)? };
         let mut unpaid = Unpaid::new(claim, remainder);
         let denied = |code| LineRuling::denied(Reason::new(Group::Contractual, code));
         let rule = |(place, line): (usize, &Line)| match (
@@ -152,7 +154,7 @@ impl Adjudicate {
         ) {
             (Some(reason), ..) => LineRuling::denied(reason),
             (_, None, _) => denied(NOT_INSURED),
-            (_, Some(plan), _) if is_after_the_end(line, first, plan) => denied(PLAN_ENDED),
+            _ if lapsed[place] => denied(PLAN_ENDED),
             (_, _, None) => denied(NOT_COVERED),
             (_, Some(plan), Some(allowed)) => {
                 let owed = unpaid.take(place, allowed);
@@ -164,14 +166,6 @@ impl Adjudicate {
         };
         Ok(claim.lines.iter().enumerate().map(rule).collect())
     }
-}
-
-/// A claim from before the end of a plan is still owed, and so is its correction, but not for a
-/// later day than the first version had.
-fn is_after_the_end(line: &Line, first: &Dated<Claim>, plan: &Plan) -> bool {
-    let is_later = || first.record.lines.iter().all(|it| it.date < line.date);
-    let is_added = line.date.as_deref().is_some_and(|day| plan.had_ended_on(day)) && is_later();
-    plan.had_ended_at(first.at) || is_added
 }
 
 impl Operation for Adjudicate {
@@ -202,7 +196,8 @@ impl Operation for Adjudicate {
             plan.iter_mut().for_each(|plan| plan.deductible_at(first.at).restore(taken));
         }
 
-        let lines = self.rule((&claim, &first), &schedule, plan.as_mut())?;
+        let lineage = lineage(transaction, id).await?;
+        let lines = self.rule((&lineage, &first), &schedule, plan.as_mut())?;
         let response = Response { lines, document: self.document.clone() };
         let ruling = response.ruling();
         let stage = if ruling == Ruling::Denied { Stage::Denied } else { Stage::Approved };

@@ -61,13 +61,24 @@ pub(crate) async fn first_version(
     source: &impl Source,
     id: &ClaimId,
 ) -> Result<(u64, Dated<Claim>), Error> {
-    let mut number = id.id;
-    loop {
+    let mut claims = lineage(source, id).await?;
+    let first = claims.pop().expect("a claim is in its own lineage");
+    Ok((claims.last().and_then(|second| second.record.replaces).unwrap_or(id.id), first))
+}
+
+/// The claim `id`, and then each one before it that has been corrected.
+pub(crate) async fn lineage(
+    source: &impl Source,
+    id: &ClaimId,
+) -> Result<Vec<Dated<Claim>>, Error> {
+    let (mut claims, mut next) = (Vec::new(), Some(id.id));
+    while let Some(number) = next {
         let claim = find::<Claim>(source, id.numbered(number).claim_key()).await?;
         let claim = claim.ok_or(Error::Missing(Claim::NAME))?;
-        let Some(earlier) = claim.record.replaces else { return Ok((number, claim)) };
-        number = earlier;
+        next = claim.record.replaces;
+        claims.push(claim);
     }
+    Ok(claims)
 }
 
 /// A claim as it was first submitted, or one correction of it, with all its records.

@@ -43,12 +43,13 @@ impl<'a> File<'a> {
             let mut tally = Tally::default();
             for found in &set.claims {
                 let claim = found.claim.as_ref().ok();
-                let is_original = claim.is_some_and(|it| it.frequency == Frequency::Original);
+                let is = |frequency| claim.is_some_and(|it| it.frequency == frequency);
+                let is_original = is(Frequency::Original);
                 // An original is the same in whatever file, but a new export of a correction is not.
                 let batch = (!is_original).then_some(&set.batch);
                 let content = Name::of_all(&(claim.map(|claim| &claim.text), batch));
                 let known = tally.next(content, &found.account, is_original);
-                delivery.add_entry(known, made(set));
+                delivery.add_entry(known, made(set), &found.account, is(Frequency::Void));
                 claims.push((set, found, known));
             }
         }
@@ -63,9 +64,10 @@ impl<'a> File<'a> {
         &self,
         directory: &Directory,
     ) -> impl ExactSizeIterator<Item = (&'a Found, Result<Bill, Unmapped>)> {
-        self.claims.iter().map(move |&(set, found, known)| {
+        self.claims.iter().enumerate().map(move |(turn, &(set, found, known))| {
             let arrival = Arrival::InSet(Name::of(&set.batch));
-            let entry = Entry { known, made: made(set), arrival, delivery: self.delivery.clone() };
+            let delivery = self.delivery.clone();
+            let entry = Entry { known, made: made(set), arrival, turn, delivery };
             let claim = found.claim.as_ref().map_err(|fault| Unmapped::Malformed(fault.clone()));
             (found, claim.and_then(|claim| bill(claim, entry, directory)))
         })
@@ -113,7 +115,9 @@ fn bill(claim: &Claim, entry: Entry, directory: &Directory) -> Result<Bill, Unma
     let id = ClaimId { region, patient, provider, payer, id: name.id() };
     let (reference, document) = (Some(account.to_owned()), claim.text.clone().into_bytes());
     let submit = Submit { reference, document, ..Submit::new(id, lines) };
-    Ok(Bill { submit, purpose, entry, name, shares, edition: None, copy_of: None })
+    let edition = entry.edition(&entry.arrival, &purpose);
+    let (aliases, refusal, copy_of) = Default::default();
+    Ok(Bill { submit, purpose, entry, name, shares, aliases, edition, refusal, copy_of })
 }
 
 /// Whether a claim's document has the segments of an 837's claim, sound or not.

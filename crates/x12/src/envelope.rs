@@ -35,7 +35,7 @@ pub struct Set {
     pub(crate) error: Option<(&'static str, Fault)>,
     /// Tells it from another set with the same claims: its `BHT`, and its control numbers.
     pub batch: String,
-    /// When its `BHT` says that it was made, as `YYYYMMDDHHMM`.
+    /// When its `BHT` says that it was made, as `YYYYMMDDHHMMSS`.
     pub made: Option<u64>,
     pub claims: Vec<Found>,
 }
@@ -169,6 +169,7 @@ fn set(group: &Segment, header: Segment, segments: &mut Segments) -> Set {
 }
 
 fn made(beginning: &Segment) -> Option<u64> {
-    let (day, time) = (beginning.element(4), beginning.element(5).get(..4)?);
-    date(day).and(format!("{day}{time}").parse().ok())
+    let (day, time) = (beginning.element(4), beginning.element(5));
+    let (minute, second) = (time.get(..4)?, time.get(4..6).unwrap_or("00"));
+    date(day).and(format!("{day}{minute}{second}").parse().ok())
 }

@@ -42,7 +42,11 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
     for plan in plans(run)? {
         match plan.paid()? {
             Some(paid) => {
-                (left, unpaid) = (plan.left(billed, left, paid)?, unpaid - paid);
+                (left, unpaid) = (plan.left(billed, unpaid, paid)?, unpaid - paid);
+                // No later plan undoes its write-off, unless it has only turned the claim away.
+                if paid > 0 || left > 0 {
+                    unpaid = unpaid.min(left);
+                }
                 ruled.push(plan);
             }
             None if plan.place() < place => return Err(unsaid(&plan.own[0])),

@@ -199,6 +199,8 @@ fn what_other_plans_have_left_is_what_the_last_leaves_to_the_patient() {
         ("S", "SBR*P~CAS*CO*96*150~AMT*D*0~", Some(0)),
         ("T", "SBR*S~CAS*OA*23*130~CAS*PR*2*5~AMT*D*15~SBR*P~AMT*D*90~AMT*EAF*20~", Some(5)),
         ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~AMT*D*15~", Some(5)),
+        ("T", "SBR*P~AMT*D*90~AMT*EAF*20~SBR*S~CAS*PR*204*150~AMT*D*0~", Some(20)),
+        ("T", "SBR*P~CAS*CO*109*150~AMT*D*0~SBR*S~AMT*D*90~AMT*EAF*20~", Some(20)),
         ("S", "", None),
         ("S", "SBR*P~", None),
         ("T", "SBR*P~AMT*D*90~", None),

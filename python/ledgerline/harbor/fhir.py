@@ -7,9 +7,17 @@ from typing import Any
 from ledgerline import _native
 from ledgerline._native import Bill, ClaimId, Operation
 
-__all__ = ["Bill", "ClaimResponse", "adjudicate", "inquire", "pay", "read"]
+__all__ = ["Bill", "ClaimResponse", "adjudicate", "inquire", "pay", "read", "receive"]
 
 ClaimResponse = dict[str, Any]
+
+
+def receive(text: str) -> Operation[None]:
+    """The hospital notes that the text has arrived. Save this before `read`, which may refuse it.
+
+    Its corrections then keep their place, and undo no later one when it is read again.
+    """
+    return _native.receive(text)
 
 
 def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:

@@ -77,10 +77,13 @@ pub fn problem(error: Error) -> Problem {
         | Error::Ambiguous
         | Error::Superseded
         | Error::Reverted
+        | Error::Revived
         | Error::Remapped => ProblemType::Conflict,
-        Error::Lines | Error::BadLine { .. } | Error::BadProcedure | Error::NoLine(_) => {
-            ProblemType::Malformed
-        }
+        Error::Refused(_)
+        | Error::Lines
+        | Error::BadLine { .. }
+        | Error::BadProcedure
+        | Error::NoLine(_) => ProblemType::Malformed,
         Error::Malformed(_)
         | Error::Document(_)
         | Error::NotCovered

@@ -334,6 +334,7 @@ pub fn advised(error: Error) -> anyhow::Error {
             Exit::Conflict,
             "The later one stands. If this is still wanted, send it as a new Claim.",
         ),
+        Error::Revived => (Exit::Conflict, "A void is final. Bill it under a new identifier."),
         Error::Remapped => (Exit::Conflict, "The first one stands. Check the directory."),
         _ => (Exit::Other, ""),
     };

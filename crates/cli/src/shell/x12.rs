@@ -68,6 +68,9 @@ struct Remitting {
     /// Only the claims between you and this member.
     #[arg(long, value_name = "MEMBER")]
     with: Option<String>,
+    /// Use no 837 whose NPI and payer id this does not list for its claim's hospital and insurer.
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
 }
 
 fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
@@ -218,6 +221,7 @@ fn explain(error: &Error, ClaimId { region, patient, payer, .. }: &ClaimId) -> S
         }
         Error::NoOriginal | Error::Ambiguous => format!("{error}: give the 835's CLP07 in REF*F8"),
         Error::Superseded => format!("{error}: if it is still wanted, export it in a new file"),
+        Error::Revived => format!("{error}: to bill it anew, use a new CLM01"),
         Error::IdentifierReused => format!("{error}: replace that one, or use a new CLM01"),
         _ => error.to_string(),
     }
@@ -262,7 +266,9 @@ fn conclude(
 }
 
 async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
-    let Remitting { file, since, before, with } = arguments;
+    let Remitting { file, since, before, with, directory } = arguments;
+    let directory =
+        directory.map(|path| super::fhir::read(&path, Directory::from_json)).transpose()?;
     let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let now = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + 1);
     let period = since.unwrap_or(SystemTime::UNIX_EPOCH)..before.unwrap_or(now);
@@ -276,8 +282,8 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
         );
     }
     let snapshot = snapshot_after(&member.client, period.end).await?;
-    let all =
-        x12::remittances(&snapshot, period.clone(), with.as_deref()).await.map_err(advised)?;
+    let all = x12::remittances(&snapshot, period.clone(), with.as_deref(), directory.as_ref());
+    let all = all.await.map_err(advised)?;
     write(&file, &String::from_iter(all.iter().map(|remitted| remitted.text.as_str())))?;
 
     let next = humantime::format_rfc3339(period.end).to_string();

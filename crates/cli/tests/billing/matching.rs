@@ -168,3 +168,50 @@ fn fhir_a_void_takes_no_claim_that_it_only_resembles() {
     never_sent["meta"] = json!({ "versionId": "2" });
     assert!(cancel(never_sent));
 }
+
+#[test]
+fn x12_what_may_be_meant_for_a_late_charge_leaves_the_main_claim() {
+    let desk = Desk::open();
+    let main = desk.bill("x12", file("B1", &[&scan("A", 1, "", 1200), &scan("A", 5, "", 50)]));
+    desk.settle(&main);
+    for entry in [scan("A", 7, "A", 60), scan("A-2", 7, "A", 60), scan("A-2", 8, "A", 50)] {
+        let results = desk.submit("x12", file("B2", &[&entry]));
+        assert_eq!(desk.balance(), 120_000, "{entry}: {results:?}");
+    }
+    let by_number = scan("A", 7, main.rsplit('/').next().unwrap(), 1100);
+    let with_a_visit =
+        scan("A", 7, "A", 1100).replace("A*1100*", "A*1200*") + "~LX*2~SV1*HC:99213*100*UN*1***1";
+    desk.submit("x12", file("B3", &[&by_number, &with_a_visit]));
+    assert_eq!(desk.latest(&main)["billed_cents"], 120_000);
+    assert_eq!(desk.balance(), 0);
+}
+
+#[test]
+fn fhir_no_other_measure_is_priced_as_units() {
+    let desk = Desk::open();
+    let ucum = |code| json!({ "value": 40, "system": "http://unitsofmeasure.org", "code": code });
+    let written = |unit| json!({ "value": 40, "unit": unit });
+    let is_billed = |quantity: Value| {
+        let mut claim = resource(&quantity.to_string(), 100);
+        claim["item"][0]["quantity"] = quantity;
+        !desk.submit("fhir", claim).is_empty()
+    };
+    let measures = [ucum("mg"), ucum("[mi_i]"), written("mL"), written("minute(s)")];
+    assert_eq!(measures.map(is_billed), [false; 4]);
+    assert_eq!(
+        [ucum("1"), ucum("{tablet}"), ucum("d"), written("visits")].map(is_billed),
+        [true; 4]
+    );
+}
+
+#[test]
+fn an_835_does_not_give_one_number_to_the_claims_of_two_billing_systems() {
+    let desk = Desk::open();
+    for system in ["urn:wards", "urn:laboratory"] {
+        let mut claim = resource("1001", 100);
+        claim["identifier"][0]["system"] = system.into();
+        desk.settle(&desk.bill("fhir", claim));
+    }
+    let advices = desk.remitted("CLP");
+    assert!(advices.iter().all(|it| !it.starts_with("CLP*1001*")), "{advices:?}");
+}

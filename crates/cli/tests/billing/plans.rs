@@ -122,3 +122,15 @@ async fn a_claim_keeps_its_enrolment_when_the_coverage_is_written_again_as_it_st
     desk.settle(CLAIM);
     assert_eq!(desk.balance(), 100_000);
 }
+
+#[test]
+fn a_correction_after_the_end_adds_no_service_without_saying_when_it_was_given() {
+    let desk = Desk::open();
+    desk.said(&format!("claim submit {CLAIM} --line 99213=1 --as m7"));
+    desk.said(&format!("claim correct {CLAIM} 2 --line 99213=1 --line 00142=60 --as m7"));
+    end_the_plan(&desk);
+    let lines = "--line 73721=12000,10 --line 99213=150 --line 99213=150 --line 00142=60";
+    desk.said(&format!("claim correct {SECOND} 3 {lines} --as m7"));
+    desk.settle(THIRD);
+    assert_eq!(desk.balance(), 21_000, "only what was billed before the end is still owed");
+}

@@ -86,7 +86,7 @@ async fn a_remittance_goes_on_in_a_newer_snapshot_when_its_own_is_no_longer_kept
     while snapshot.get(claim.claim_key()).await != Err(Error::Expired(Expiry::Snapshot)) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    assert_eq!(remittances(&snapshot, period, None).await.unwrap()[0].cents, 8_000);
+    assert_eq!(remittances(&snapshot, period, None, None).await.unwrap()[0].cents, 8_000);
 }
 
 /// Each is voided before any ruling, so none has a place in an 835.
@@ -128,4 +128,33 @@ async fn volume_a_remittance_is_written_however_many_claims_have_changed_since()
     let output = desk.run(&format!("x12 remit out --before {before}"));
     eprintln!("remit took {:?}", began.elapsed());
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Pays `m7` for an 837 that names another hospital.
+fn pay_under_anothers_npi(desk: &Desk) {
+    let document = "NM1*85*2*OTHER*****XX*1245319599~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
+        NM1*PR*2*P*****PI*60054~CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~";
+    let bill = format!("--line 99213=9 --reference B --document {document}");
+    desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
+    desk.settle(CLAIM);
+}
+
+#[test]
+fn with_a_directory_an_835_names_no_payee_but_the_one_that_was_paid() {
+    let desk = Desk::open();
+    desk.settle(&desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)])));
+    pay_under_anothers_npi(&desk);
+    desk.said("x12 remit out --directory directory");
+    let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
+    assert!(all.contains("XX*1234567893") && !all.contains("1245319599"), "{all}");
+    assert_eq!(checked_total(&desk), 100_900);
+}
+
+#[test]
+#[should_panic(expected = "bug 28:")]
+fn without_a_directory_an_835_names_no_payee_but_the_one_that_was_paid() {
+    let desk = Desk::open();
+    pay_under_anothers_npi(&desk);
+    let payees = desk.remitted("N1*PE");
+    assert!(!payees[0].contains("1245319599"), "bug 28: {payees:?}");
 }

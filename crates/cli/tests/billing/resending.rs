@@ -287,3 +287,57 @@ fn a_correction_that_is_mended_to_say_what_a_later_one_does_undoes_nothing() {
     let again = desk.submit("x12", file("B1", &[&original, &low, &high, &low]));
     assert_eq!(desk.balance(), 50_000, "{again:?}");
 }
+
+#[test]
+fn a_claim_that_is_billed_anew_after_its_void_is_not_said_to_be_saved() {
+    let desk = Desk::open();
+    let (original, void) = (scan("A", 1, "", 1000), scan("A", 8, "A", 1000));
+    let all = desk.submit("x12", file("B1", &[&original, &void, &original]));
+    assert_eq!(words(&all), ["submitted", "voided", "rejected"]);
+    assert_eq!(words(&desk.submit("x12", file("B2", &[&original]))), ["rejected"]);
+    assert_eq!(words(&desk.submit("x12", file("B1", &[&original]))), ["repeated"]);
+
+    let correction = replacing("C", resource("C", 500));
+    desk.bill("fhir", resource("C", 1000));
+    for mut claim in [resource("B", 1000), correction] {
+        let mut send = |version: &str, status: &str| {
+            (claim["meta"], claim["status"]) = (json!({ "versionId": version }), status.into());
+            desk.submit("fhir", &claim).len()
+        };
+        let saved = [send("1", "active"), send("2", "cancelled"), send("3", "active")];
+        assert_eq!((saved, send("1", "active")), ([1, 1, 0], 1));
+    }
+}
+
+#[test]
+fn an_older_correction_that_arrives_late_undoes_nothing() {
+    let desk = Desk::open();
+    let made = |time: &str, dollars| {
+        file(time, &[&scan("A", 7, "A", dollars)]).replace("*0930*CH", &format!("*{time}*CH"))
+    };
+    desk.bill("x12", file("B1", &[&scan("A", 1, "", 1000)]));
+    let corrected = desk.bill("x12", made("100045", 500));
+    let seconds_older = desk.submit("x12", made("100015", 1100));
+    let latest = seconds_older[0]["claim"].as_str().unwrap_or(&corrected);
+    desk.said(&format!("claim correct {latest} 2 --line 73721=700 --as m7"));
+    let older_than_both = desk.submit("x12", made("0945", 1200));
+    assert_eq!([words(&seconds_older), words(&older_than_both)], [["rejected"]; 2]);
+}
+
+#[test]
+fn fhir_a_claim_is_not_billed_again_when_it_gains_an_identifier() {
+    let desk = Desk::open();
+    let mut claim = resource("A", 100);
+    let first = claim.as_object_mut().unwrap().remove("identifier").unwrap()[0].clone();
+    claim["id"] = "2027-0001".into();
+    desk.bill("fhir", &claim);
+    claim["identifier"] = json!([first]);
+    let given_one = desk.submit("fhir", &claim);
+
+    let mut claim = resource("B", 100);
+    desk.bill("fhir", &claim);
+    claim["identifier"] =
+        json!([{ "system": "urn:clearing", "value": "7" }, claim["identifier"][0]]);
+    let put_in_front = desk.submit("fhir", &claim);
+    assert_eq!((given_one.len(), put_in_front.len()), (0, 0));
+}

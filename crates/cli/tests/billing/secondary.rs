@@ -118,3 +118,59 @@ fn what_is_left_of_a_line_goes_to_that_line() {
     let owed = |line: usize| desk.latest(&claim)["lines"][line]["insurer_owes_cents"].clone();
     assert_eq!([0, 1, 2].map(owed), [0, 5_000, 0]);
 }
+
+#[test]
+fn a_correction_that_leaves_out_the_first_plan_is_not_paid_in_full() {
+    let desk = Desk::open();
+    let claim = "CLM*A*1850***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*200~\
+        LX*1~SV1*HC:73721*1850*UN*1***1";
+    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*S*18*G"));
+    desk.said(&format!("claim correct {claim} 2 --line 73721:LT=1850 --as m7"));
+    desk.said("claim correct claim/r0/W1001/m7/m0/2 1 --line 73721:RT=1850 --as m7");
+    desk.settle(CLAIM);
+    assert_eq!(desk.balance(), 0, "the first plan has left only $200");
+}
+
+/// Each is of a bill for $1,850, of which the first plan has paid $800 and left $200.
+#[test]
+fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
+    let desk = with_a_second_plan();
+    let response = |id: &str, amounts: &[(&str, u32)]| {
+        let entry = |(code, value): &(&str, u32)| json!({ "category": { "coding": [{ "code": code }] }, "amount": { "value": value } });
+        let items = json!([{ "itemSequence": 1, "adjudication": Value::from_iter(amounts.iter().map(entry)) }]);
+        json!({ "resourceType": "ClaimResponse", "id": id, "item": items })
+    };
+    let first = |amounts: &[_]| response("first", &[&[("benefit", 800)], amounts].concat());
+    let nothing = response("second", &[("eligible", 1850), ("benefit", 0)]);
+    let cases = [
+        vec![first(&[("deductible", 150), ("copay", 50)])],
+        vec![first(&[("discount", 850), ("memberliability", 200)])],
+        vec![first(&[("eligible", 1000)]), nothing],
+    ];
+    for (responses, count) in cases.into_iter().zip(1..) {
+        let mut claim = resource(&format!("A{count}"), 1850);
+        let plan = |it: &Value| json!({ "claimResponse": { "reference": format!("#{}", it["id"].as_str().unwrap()) } });
+        claim["insurance"] = responses.iter().map(plan).chain([json!({ "focal": true })]).collect();
+        claim["contained"] = responses.into();
+        desk.settle(&desk.bill("fhir", claim));
+        assert_eq!(desk.balance(), count * 20_000);
+    }
+}
+
+#[test]
+fn a_claim_that_cannot_be_priced_stops_no_other_in_its_file_or_its_batch() {
+    let desk = with_a_second_plan();
+    let (mut minutes, mut for_another) = (resource("M", 60), resource("P", 60));
+    minutes["item"][0]["quantity"] = json!({ "value": 60, "code": "min" });
+    for_another["payee"] = json!({ "type": { "coding": [{ "code": "subscriber" }] } });
+    let refused = [to_the_second_plan("S", "ClaimResponse/elsewhere"), minutes, for_another];
+    let and = |good| refused.clone().into_iter().chain([resource(good, 100)]);
+    assert_eq!(desk.submit("fhir", String::from_iter(and("A").map(|it| it.to_string()))).len(), 1);
+
+    let entry = |it| json!({ "request": { "method": "POST", "url": "Claim" }, "resource": it });
+    let entries = Value::from_iter(and("B").map(entry));
+    let batch = json!({ "resourceType": "Bundle", "type": "batch", "entry": entries });
+    let answer = desk.gateway("m7").post("/fhir", &batch);
+    let statuses = [0, 1, 2, 3].map(|place| &answer["entry"][place]["response"]["status"]);
+    assert_eq!(statuses, ["400", "400", "400", "201 Created"], "{answer}");
+}

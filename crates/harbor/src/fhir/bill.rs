@@ -59,7 +59,7 @@ pub enum Flaw {
     UnlistedCode(u16),
     #[error("item {0} needs a quantity above 0, with at most three decimal places")]
     Quantity(u16),
-    #[error("item {0} is counted in minutes or hours, and a contract's fee is for a unit")]
+    #[error("item {0} must be counted exactly, and in units or days, since a fee is for a unit")]
     Measure(u16),
     #[error("item {0} has a modifier without a code")]
     Modifier(u16),
@@ -118,7 +118,7 @@ pub(super) fn map(
     let mut said = whole.clone();
     entries.detach(&mut said);
     let document = text.filter(|_| said == *sent).map_or_else(|| said.to_string(), str::to_owned);
-    let mut resource = Resource::parse(document.as_bytes())?;
+    let (mut resource, refusal) = Resource::read(document.as_bytes())?;
     for (role, reference) in resource.parties() {
         reference
             .aliases
@@ -138,10 +138,12 @@ pub(super) fn map(
     let name = Name::of(&reference);
     let claim = ClaimId { region, patient, provider, payer, id: name.id() };
     let (purpose, copy_of) = (purpose(&resource, &reference, &claim)?, copy_of(&resource, &claim));
-    let edition = Some(Name::of(&format!("{} {}", sent["id"], sent["meta"])));
+    let edition = entry.edition(&format!("{} {}", sent["id"], sent["meta"]), &purpose);
+    let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
+    let refusal = refusal.map(|flaw| flaw.to_string());
     let (reference, document) = (Some(reference), document.into_bytes());
     let submit = Submit { reference, document, ..Submit::new(claim, lines) };
-    Ok(Bill { submit, purpose, entry, name, shares: None, edition, copy_of })
+    Ok(Bill { submit, purpose, entry, name, shares: None, aliases, edition, refusal, copy_of })
 }
 
 fn purpose(resource: &Resource, own: &str, claim: &ClaimId) -> Result<Purpose, Flaw> {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use borsh::BorshSerialize;
+use ledgerline_client::{Options, Transaction};
 use serde::de::IgnoredAny;
 use serde_json::Value;
 
@@ -12,7 +14,7 @@ use super::bundle::Entries;
 use super::resource::{REPLACING, Reference, name_of};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::Name;
-use crate::{Bill, Delivery, Directory};
+use crate::{Bill, Delivery, Directory, Error, Operation};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the resource at line {line}: {flaw}")]
@@ -77,13 +79,30 @@ impl<'a> File<'a> {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }
         for (place, claim) in claims {
-            let (known, arrival) = self.entries[bills.len()];
-            let entry =
-                Entry { known, made: made(claim), arrival, delivery: self.delivery.clone() };
+            let (turn, delivery) = (bills.len(), self.delivery.clone());
+            let (known, arrival) = self.entries[turn];
+            let entry = Entry { known, made: made(claim), arrival, turn, delivery };
             let bill = map(claim, (!is_bundle).then_some(text), beside, entry, directory);
             bills.push(bill.map_err(|flaw| in_entry(place, flaw))?);
         }
         Ok(())
+    }
+}
+
+/// Notes that the Claims in a text have arrived, so that they keep their place among later ones even
+/// if they cannot be mapped yet.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Receive {
+    pub text: String,
+}
+
+impl Operation for Receive {
+    const NAME: &str = "receive";
+
+    type Output = ();
+
+    async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
+        File::new(&self.text).delivery().note(transaction.client(), Options::default()).await
     }
 }
 
@@ -138,9 +157,10 @@ fn enter(
     // A void says little else by which it could be told from an earlier one that was rejected.
     let edition = is_void.then(|| format!("{} {}", claim["id"], claim["meta"]));
     let content = Name::of_all(&(&own, content_of(said), edition));
-    let known = tally.next(content, own.as_deref().unwrap_or_default(), is_original);
-    let identifier = Name::of_all(&(own, is_original));
-    delivery.add_entry(known, made(claim));
+    let account = own.as_deref().unwrap_or_default();
+    let known = tally.next(content, account, is_original);
+    let identifier = Name::of_all(&(&own, is_original));
+    delivery.add_entry(known, made(claim), account, is_void);
     if !is_void {
         delivery.add_part(identifier);
     }

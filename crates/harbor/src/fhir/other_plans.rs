@@ -63,8 +63,11 @@ pub(super) fn remainder(
         let response = response.ok_or(Flaw::Secondary)?;
         let paid = response.paid().ok_or(Flaw::Secondary)?;
         unpaid = unpaid.saturating_sub(paid);
-        let before = remainder.map_or(u64::MAX, |it| it.cents.into());
-        let left = response.patients_share().unwrap_or(before.saturating_sub(paid));
+        let left = response.patients_share().unwrap_or(unpaid);
+        // No later plan undoes its write-off, unless it has only turned the claim away.
+        if paid > 0 || left > 0 {
+            unpaid = unpaid.min(left);
+        }
         let lines = claim.item.iter().map(|item| response.share_of(item.sequence.get()));
         remainder = Some(Remainder { cents: capped(left.min(unpaid)), lines: lines.collect() });
     }
@@ -112,13 +115,19 @@ fn benefit(entries: &[Adjudication]) -> Option<u64> {
     sum(entries, |category| category.has("benefit"))
 }
 
-/// What is in X12's group for the patient, or else what is eligible and is not the plan's to pay.
+/// What is in X12's group for the patient, or is called their liability, or else what is eligible
+/// and is not the plan's to pay.
 fn patients_share(entries: &[Adjudication]) -> Option<u64> {
     let group = |category: &Concept| category.code_in(GROUPS);
     if entries.iter().any(|entry| group(&entry.category).is_some()) {
         return sum(entries, |category| group(category).as_deref() == Some("PR")).or(Some(0));
     }
-    Some(sum(entries, |category| category.has("eligible"))?.saturating_sub(benefit(entries)?))
+    let unpaid = || Some(sum(entries, |it| it.has("eligible"))?.saturating_sub(benefit(entries)?));
+    sum(entries, |category| category.has("memberliability")).or_else(unpaid)
+}
+
+fn cost_sharing(entries: &[Adjudication]) -> Option<u64> {
+    sum(entries, |it| ["deductible", "copay", "coinsurance"].iter().any(|code| it.has(code)))
 }
 
 impl Response {
@@ -153,7 +162,10 @@ impl Response {
         let eligible = |entries: &[Adjudication]| sum(entries, |it| it.has("eligible"));
         let unpaid =
             || Some(eligible(&self.total).or(self.by_item(eligible))?.saturating_sub(self.paid()?));
-        self.by_item(patients_share).or_else(|| patients_share(&self.total)).or_else(unpaid)
+        let of_items = self.item.iter().filter_map(|item| cost_sharing(&item.adjudication));
+        let shared = cost_sharing(&self.total).or(of_items.reduce(|sum, next| sum + next));
+        let said = self.by_item(patients_share).or_else(|| patients_share(&self.total));
+        said.or_else(unpaid).or(shared)
     }
 
     fn share_of(&self, sequence: u16) -> Cents {

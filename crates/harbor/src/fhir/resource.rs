@@ -16,11 +16,11 @@ use crate::{Cents, Claim, LINES, Line, Procedure, Units, is_date};
 /// The relationships by which one Claim takes the place of another.
 pub(super) const REPLACING: [&str; 2] = ["prior", "replaces"];
 
-/// How UCUM, X12 and people write the spans of time that are shorter than a day.
-const TIMES: [&str; 14] = [
-    "s", "sec", "second", "seconds", "min", "mins", "minute", "minutes", "mj", "h", "hr", "hrs",
-    "hour", "hours",
-];
+const UCUM: &str = "http://unitsofmeasure.org";
+
+/// How X12 and people write measures, in the singular.
+const MEASURES: &str = "s sec second min minute mj h hr hour wk week mo month \
+    ml cc l milliliter millilitre liter litre ug mcg mg g kg microgram milligram gram iu";
 
 /// The most that is shown of a hospital's own names: the bytes of each, and the entries of a list.
 const NAME_BYTES: usize = 1_024;
@@ -129,6 +129,7 @@ struct Period {
 struct Quantity {
     value: f64,
     unit: Option<String>,
+    system: Option<String>,
     code: Option<String>,
     comparator: Option<IgnoredAny>,
 }
@@ -165,6 +166,12 @@ pub(crate) fn shown_by(claim: &Claim) -> Result<Resource, String> {
 impl Resource {
     /// Accepts only a request for payment, or to cancel one, whose meaning is certain.
     pub fn parse(document: &[u8]) -> Result<Resource, Flaw> {
+        let (resource, refusal) = Resource::read(document)?;
+        refusal.map_or(Ok(resource), Err)
+    }
+
+    /// Also accepts a sound request that cannot be priced, and says why not.
+    pub(super) fn read(document: &[u8]) -> Result<(Resource, Option<Flaw>), Flaw> {
         #[derive(Deserialize)]
         #[serde(rename_all = "camelCase")]
         struct Any {
@@ -180,11 +187,18 @@ impl Resource {
             reference.resolve(role, &contained)?;
         }
         resource.check()?;
-        if !resource.is_cancelled() {
-            resource.check_payee(&contained)?;
-            resource.remainder = remainder(&resource, &resource.insurance, &contained)?;
+        let priced = if resource.is_cancelled() { Ok(()) } else { resource.price(&contained) };
+        Ok((resource, priced.err()))
+    }
+
+    fn price(&mut self, contained: &[Value]) -> Result<(), Flaw> {
+        let is_measured = |item: &&Item| item.quantity.as_ref().is_some_and(|it| !it.is_count());
+        if let Some(item) = self.item.iter().find(is_measured) {
+            return Err(Flaw::Measure(item.sequence.get()));
         }
-        Ok(resource)
+        self.check_payee(contained)?;
+        self.remainder = remainder(self, &self.insurance, contained)?;
+        Ok(())
     }
 
     fn check_payee(&self, contained: &[Value]) -> Result<(), Flaw> {
@@ -254,6 +268,12 @@ impl Resource {
         name_of(self.identifier.first(), self.id.as_deref())
     }
 
+    /// What its name would be without its first identifiers.
+    pub fn other_names(&self) -> impl Iterator<Item = String> {
+        let identifiers = self.identifier.iter().skip(1).take(NAMES).filter_map(Identifier::token);
+        identifiers.chain(name_of(None, self.id.as_deref()))
+    }
+
     /// The fields that name it, its type and its parties, as far as they are valid FHIR. A contained
     /// party is named by its identifier.
     pub fn names(&self) -> impl Iterator<Item = (&'static str, Value)> {
@@ -289,16 +309,6 @@ impl Item {
     }
 
     fn units(&self) -> Result<Units, Flaw> {
-        if let Some(Quantity { unit, code, comparator, .. }) = &self.quantity {
-            let is_time =
-                |it: &String| TIMES.contains(&&*it.trim_matches([' ', '.']).to_lowercase());
-            if unit.iter().chain(code).any(is_time) {
-                return Err(Flaw::Measure(self.sequence.get()));
-            }
-            if comparator.is_some() {
-                return Err(Flaw::Quantity(self.sequence.get()));
-            }
-        }
         let quantity = self.quantity.as_ref().map_or(1.0, |quantity| quantity.value);
         Units::try_from(quantity).map_err(|_| Flaw::Quantity(self.sequence.get()))
     }
@@ -309,6 +319,24 @@ impl Item {
         let net = self.net.as_ref().map(|net| net.value);
         let amount = net.or(self.unit_price.as_ref().map(product));
         amount.and_then(cents).ok_or(Flaw::Amount(self.sequence.get()))
+    }
+}
+
+impl Quantity {
+    /// Whether a fee for each unit can be multiplied by it. In UCUM, what is only counted is in braces.
+    fn is_count(&self) -> bool {
+        let is_measure = |text: &String| {
+            let text = text.to_lowercase().replace("(s)", "");
+            let word = text.trim_matches([' ', '.']);
+            MEASURES.split(' ').any(|it| word == it || word.strip_suffix('s') == Some(it))
+        };
+        let is_counted = |code: &str| {
+            ["1", "d"].contains(&code) || (code.starts_with('{') && code.ends_with('}'))
+        };
+        let ucum = self.code.as_deref().filter(|_| self.system.as_deref() == Some(UCUM));
+        self.comparator.is_none()
+            && ucum.is_none_or(is_counted)
+            && !self.unit.iter().chain(&self.code).any(is_measure)
     }
 }
 

@@ -26,7 +26,7 @@ const RENEWALS: usize = 4;
 const DECISIONS: [Decision; 3] = [Decision::Processed, Decision::Denied, Decision::Reversal];
 
 /// Makes what is to be kept of a decision, from its claim and its time.
-type Keep<T> = fn(&Version, Decision, SystemTime) -> T;
+type Keep<'a, T> = &'a (dyn Fn(&Version, Decision, SystemTime) -> T + Sync);
 
 pub(super) struct Period {
     times: Range<SystemTime>,
@@ -40,7 +40,11 @@ impl Period {
     }
 
     /// In no order. A claim that is approved has to wait until it is paid.
-    pub async fn decisions<T>(&self, only: Option<&str>, keep: Keep<T>) -> Result<Vec<T>, Error> {
+    pub async fn decisions<T>(
+        &self,
+        only: Option<&str>,
+        keep: Keep<'_, T>,
+    ) -> Result<Vec<T>, Error> {
         let mut contracts = contracts(self.snapshot().client());
         contracts.retain(|it| only.is_none_or(|only| only == it.payer || only == it.provider));
         let all = contracts.iter().flat_map(|between| DECISIONS.map(|it| (between, it)));
@@ -52,7 +56,7 @@ impl Period {
         &self,
         between: &ContractId,
         decision: Decision,
-        keep: Keep<T>,
+        keep: Keep<'_, T>,
     ) -> Result<Vec<T>, Error> {
         let (mut found, mut listing) = (Vec::new(), self.listing(between, decision));
         loop {

@@ -1,6 +1,6 @@
 //! Remittances are made from the ledger's records, so either party can make them, and gets the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -11,7 +11,7 @@ use ledgerline_x12::{
 use sha2::{Digest, Sha256};
 
 use super::decisions::Period;
-use crate::{ClaimId, ContractId, Error, Line, LineRuling, Reason, Version, document};
+use crate::{ClaimId, ContractId, Directory, Error, Line, LineRuling, Reason, Version, document};
 
 /// An 835, and what it comes to.
 #[derive(Clone, Debug)]
@@ -24,12 +24,16 @@ pub struct Remitted {
 
 /// An 835 for each insurer and payee, of what was paid, denied or voided in `period`, which must be
 /// over in `snapshot`. With `only`, it is of the claims to which that member is a party as well.
+/// With a `directory`, no 837 is used whose parties that does not list as its claim's.
 pub async fn remittances(
     snapshot: &Snapshot,
     period: Range<SystemTime>,
     only: Option<&str>,
+    directory: Option<&Directory>,
 ) -> Result<Vec<Remitted>, Error> {
-    let entries = Period::new(snapshot, period.clone()).decisions(only, Entry::new).await?;
+    let keep = |version: &Version, decision, at| Entry::new(version, decision, at, directory);
+    let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
+    tell_apart(&mut entries);
     Ok(write_all(entries, period))
 }
 
@@ -37,19 +41,44 @@ pub async fn remittances(
 struct Entry {
     at: SystemTime,
     id: ClaimId,
+    reference: Option<String>,
     payer: Party,
     payee: Party,
     advice: Advice,
 }
 
 impl Entry {
-    fn new(version: &Version, decision: Decision, at: SystemTime) -> Entry {
-        let (id, sent) = (version.id.clone(), sent(version));
+    fn new(
+        version: &Version,
+        decision: Decision,
+        at: SystemTime,
+        directory: Option<&Directory>,
+    ) -> Entry {
+        let (id, reference) = (version.id.clone(), version.claim.record.reference.clone());
+        let is = |party: &Party, member| {
+            directory.is_none_or(|it| it.members.get(&party.id) == Some(member))
+        };
+        let sent =
+            sent(version).filter(|it| is(&it.provider, &id.provider) && is(&it.payer, &id.payer));
         let (payer, payee) = match &sent {
             Some(claim) => (claim.payer.clone(), claim.provider.clone()),
             None => (named(&id.payer), named(&id.provider)),
         };
-        Entry { at, id, payer, payee, advice: advice(version, sent, decision) }
+        Entry { at, id, reference, payer, payee, advice: advice(version, sent, decision) }
+    }
+}
+
+/// Two billing systems may have one number for two claims. Each of those is given its own instead.
+fn tell_apart(entries: &mut [Entry]) {
+    let number = |Entry { id, payee, advice, .. }: &Entry| {
+        [&id.payer, &id.provider, &payee.id, &advice.account].map(String::clone)
+    };
+    let mut references = BTreeMap::<_, BTreeSet<_>>::new();
+    for entry in entries.iter() {
+        references.entry(number(entry)).or_default().insert(entry.reference.clone());
+    }
+    for entry in entries.iter_mut().filter(|entry| references[&number(entry)].len() > 1) {
+        entry.advice.account = entry.id.id.to_string();
     }
 }
 
