@@ -18,3 +18,6 @@ lie oldest first, one request adds up at most 262,144 of them, and the subtotal 
 `a_late_vote_heeds_just_those_spilled_commits_that_it_conflicts_with`, in `recovery::held_up`.
 
 **Cost.** Spilling writes about 50 bytes and the key once more for each key that was only read. The store has two new spaces.
+
+**Found by an independent check.** Nothing wrong. It left a comparison with a plain list, over late commits, spills and seals:
+`commits_that_come_late_and_are_spilled_and_sealed_read_as_they_would_from_a_list`.

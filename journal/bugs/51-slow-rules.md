@@ -14,3 +14,7 @@ checked only as far as 2,000,000 steps, and the rest is asked for again.
 in `voting_attacks::work`, and on real replicas `a_member_cannot_stop_a_shard_with_parts_whose_rules_are_slow_to_check`.
 
 **Cost.** It changes rule 1: a transaction with hundreds of records that each go through very long lists has to be split.
+
+**Found by an independent check.** Under a full list of fees, an honest ruling on 9 lines takes 20,000 steps for its 17,000 bytes, and the longest correction 123,000 for 45,000. So a crowd
+that kept ticks long had them all aborted. A long tick now gives any part 262,144 steps, and charges for them:
+`a_part_whose_rules_take_a_few_more_steps_than_it_has_bytes_is_checked_in_a_long_tick`.

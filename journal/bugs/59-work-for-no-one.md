@@ -15,6 +15,14 @@ checks, and once one of those runs long, whoever has had the least time goes nex
 
 **Cost.** One reading of the clock for each message, vote and check. In a tick that runs long, parts of different members are voted on out of order, which aborts more of those that conflict.
 
+**Found by an independent check.** The stopwatch itself let a crowd stop a shard. 102 members took turns, each sending three small requests every 5 s, for scans that cost about 130 MiB.
+Nothing was saved for 17 and 20 s in two runs, against 0.07 s, and a replica lost its lease. One such job ended the shift, so the next began a fresh tick, and the rule for long ticks never
+refused it. It also left the replicas one message a tick, and each newcomer got a longer head start than the last. Now dear jobs share half of the time (`policy/dear.rs`), each side gets
+its half of a shift whatever the other took, and the head start does not grow. The longest pause is then 0.4 to 0.6 s. At ten times that rate, with six replicas on four busy cores, it was 1.2 s,
+and 0.2 s when only three of them were attacked. The cost is that requests of over 2 MiB are refused while others' take half of a replica's time. The tests are
+`once_dear_requests_have_had_half_of_the_time_only_small_ones_are_served`, two more in `policy::rota`, and on real replicas
+`a_crowd_that_takes_turns_with_dear_requests_pauses_no_one_for_a_second`.
+
 ## In decoding
 
 **How it showed.** Eight members left frames of 260,000 empty keys one byte short on 28 connections each, and then sent the last bytes.

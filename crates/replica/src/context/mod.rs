@@ -20,7 +20,7 @@ use crate::policy::{Policy, Rota, Stopwatch, Work};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;
-use crate::state::Ledger;
+use crate::state::{Ledger, Reach};
 pub(crate) use background::{Finding, PAGES_AT_ONCE};
 pub use format::DISK_FORMAT;
 pub use screen::{Screen, Screened};
@@ -103,6 +103,18 @@ impl<S: Store + ?Sized> Context<S> {
 
     pub fn wake_by(&mut self, time: Timestamp) {
         self.wake = self.wake.min(time);
+    }
+
+    /// Reads the stopwatch between two jobs of a [`Rota`].
+    pub fn lap(&mut self) -> Duration {
+        let time = (self.stopwatch)();
+        self.policy.end_job(time, self.now);
+        time
+    }
+
+    /// How much a member's request with so many `ranges` may pass at this moment.
+    pub fn reach(&self, ranges: usize) -> Reach {
+        self.policy.ration_bytes(self.now).map_or(Reach::USUAL, |it| Reach::within(it, ranges))
     }
 
     /// Has the next tick come at once, if a shift has left work for it.

@@ -34,7 +34,7 @@ impl<S: Store> Replica<S> {
         self.cx.verifier.verify_expected();
         self.drop_outdated();
         let mut arrived = inbox.drain(..).map(|(from, message)| (from.party(), (from, message)));
-        while let Some((from, message)) = self.messages.next((self.cx.stopwatch)(), &mut arrived) {
+        while let Some((from, message)) = self.messages.next(self.cx.lap(), &mut arrived) {
             self.meter_forgeries(from, message);
         }
         drop(arrived);

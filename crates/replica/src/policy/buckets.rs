@@ -47,7 +47,7 @@ impl Work {
     }
 
     /// Members are many, so their quotas add up to far more than a tick can do.
-    fn is_of_the_crowd(self, party: Party) -> bool {
+    pub(super) fn is_of_the_crowd(self, party: Party) -> bool {
         matches!((self, party), (Work::Reading | Work::Checking, Party::Member(_)))
     }
 

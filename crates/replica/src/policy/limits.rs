@@ -109,6 +109,11 @@ pub(super) const LONGEST_JOB: Duration = Duration::from_millis(250);
 /// A request that has been put off in so many ticks is dropped, as the network might have done.
 pub(crate) const SHIFTS_WAITED: u64 = 20;
 
+/// A job that reads more than this is dear. Members' dear jobs may take half of the time, and be so
+/// far ahead of that. Beyond it, a request is cut short where it would become one.
+pub(super) const DEAR_BYTES: usize = 2 << 20;
+pub(super) const DEAR_BURST: Duration = Duration::from_millis(100);
+
 // Work.
 
 /// What a party may have in a second, and how much of it at once.
@@ -157,7 +162,10 @@ pub(super) const FREE_CHECKING_BYTES: u64 = 32 << 10;
 pub(super) const CHANGE_WORK_BYTES: usize = 4 << 20;
 
 /// The same, for one step of a table's rules. The most that a part may take is about a whole burst.
-pub(super) const STEP_WORK_BYTES: usize = 8;
+pub(crate) const STEP_WORK_BYTES: usize = 8;
+
+/// The steps that any part may take, however pressed the replica is.
+pub(crate) const FEW_STEPS: usize = DEAR_BYTES / STEP_WORK_BYTES;
 
 /// The same, to pass one transaction on the way to those that a peer has asked for. Anyone can make
 /// up aborted ones.

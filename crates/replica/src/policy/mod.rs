@@ -11,10 +11,12 @@
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
 //! | `room` | the memory that its transactions take |
 //! | `buckets` | the reading and verifying that it asks for |
+//! | `dear` | the time that its largest requests take, together with all other members' |
 //!
 //! Behind them all stands `rota`, which goes by the time that a party's work has really taken.
 
 mod buckets;
+mod dear;
 mod limits;
 mod lock_time;
 mod pauses;
@@ -36,14 +38,14 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES, IDLE_GRACES,
-    IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    SHARED_ROOM_BYTES, STEP_WORK_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
+    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
+    IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, PATIENT_ROUND_TRIPS,
+    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
     WAIT_GRACES,
 };
 pub(crate) use limits::{
-    FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, TRANSACTION_BYTES,
-    whole_room_bytes,
+    FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES,
+    TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
@@ -137,6 +139,7 @@ pub(crate) struct Policy {
     room: room::Room<SHARED_ROOM_BYTES>,
     room_before_commit: room::Room<{ SHARED_ROOM_BYTES / 3 }>,
     buckets: buckets::Buckets,
+    dear: dear::DearJobs,
 }
 
 impl Policy {
@@ -153,6 +156,7 @@ impl Policy {
             room,
             room_before_commit: Default::default(),
             buckets,
+            dear: dear::DearJobs::default(),
         }
     }
 
@@ -449,6 +453,24 @@ impl Policy {
 
     pub fn spend(&mut self, party: Party, work: Work, amount: usize, now: Timestamp) {
         self.buckets.spend(party, work, amount as u64, now);
+        if work.is_of_the_crowd(party) {
+            self.dear.note(amount);
+        }
+    }
+
+    /// One job has ended at this `time` by the stopwatch, and the next begins.
+    pub fn end_job(&mut self, time: Duration, now: Timestamp) {
+        self.dear.end_job(time, now);
+    }
+
+    /// The most that a member's request may read, if dear jobs have had their share of the time.
+    pub fn ration_bytes(&self, now: Timestamp) -> Option<usize> {
+        self.dear.have_had_their_share(now).then_some(DEAR_BYTES)
+    }
+
+    /// Whether that is so, or this tick is long.
+    pub fn is_pressed(&self, now: Timestamp) -> bool {
+        self.dear.have_had_their_share(now) || self.buckets.is_tick_long(now)
     }
 
     /// Spends one unit if the party may, and says whether it did.

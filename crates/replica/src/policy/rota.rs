@@ -4,6 +4,7 @@
 //! the order in which it came. If that takes long, the rest is queued by party, and whoever has had the
 //! least time goes next (start-time fair queueing). What is left when the shift ends waits for the next.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -20,9 +21,10 @@ struct Queue<T> {
     jobs: BTreeMap<Party, VecDeque<(u64, T)>>,
     /// The time that each party has had since the rota was last empty, in microseconds.
     had: BTreeMap<Party, i64>,
-    /// Those that have jobs, by that.
-    turns: BTreeSet<(i64, Party)>,
-    /// What the party that was served last had had. No one gains by having been idle for long.
+    /// Those that have jobs, by that. Of equals, the last to come goes first: it is no part of a burst.
+    turns: BTreeSet<(i64, Reverse<u64>, Party)>,
+    /// The most that a party had had when it was served. No one gains by having been idle for long.
+    /// It never falls, or each newcomer would have a longer head start than the last.
     level: i64,
     /// The time that it has had of this shift.
     share: Duration,
@@ -42,15 +44,15 @@ impl<T> Queue<T> {
             let least = self.level - HEAD_START.as_micros() as i64;
             let had = self.had.entry(party).or_insert(least);
             *had = least.max(*had);
-            self.turns.insert((*had, party));
+            self.turns.insert((*had, Reverse(job.0), party));
         }
         jobs.push_back(job);
     }
 
     /// The party has no further turn until it has been [charged](Self::charge).
     fn pop(&mut self) -> Option<(Party, T)> {
-        let (had, party) = self.turns.pop_first()?;
-        self.level = had;
+        let (had, _, party) = self.turns.pop_first()?;
+        self.level = self.level.max(had);
         Some((party, self.jobs.get_mut(&party)?.pop_front()?.1))
     }
 
@@ -58,17 +60,17 @@ impl<T> Queue<T> {
         self.share += took;
         let had = self.had.entry(party).or_default();
         *had += took.min(LONGEST_JOB).as_micros() as i64;
-        if self.jobs[&party].is_empty() {
-            self.jobs.remove(&party);
+        if let Some((came, _)) = self.jobs[&party].front() {
+            self.turns.insert((*had, Reverse(*came), party));
         } else {
-            self.turns.insert((*had, party));
+            self.jobs.remove(&party);
         }
     }
 
     fn retain(&mut self, mut keeps: impl FnMut(&(u64, T)) -> bool) {
         self.jobs.values_mut().for_each(|jobs| jobs.retain(&mut keeps));
         self.jobs.retain(|_, jobs| !jobs.is_empty());
-        self.turns.retain(|(_, party)| self.jobs.contains_key(party));
+        self.turns.retain(|(.., party)| self.jobs.contains_key(party));
     }
 }
 
@@ -118,7 +120,7 @@ impl<T> Rota<T> {
         } else {
             let shift = self.shifts;
             arrived.for_each(|(party, job)| self.queue_of(party).push(party, (shift, job)));
-            (run < SHIFT).then(|| self.take_turn(time)).flatten()
+            self.take_turn(time, run)
         };
         if next.is_none() {
             self.end_shift();
@@ -126,10 +128,12 @@ impl<T> Rota<T> {
         next
     }
 
-    fn take_turn(&mut self, time: Duration) -> Option<T> {
+    /// Each queue gets its half even if one long job of the other has used up the shift.
+    fn take_turn(&mut self, time: Duration, run: Duration) -> Option<T> {
         let mut queues = [&mut self.replicas, &mut self.members];
         queues.sort_by_key(|queue| queue.share);
-        let (party, job) = queues.into_iter().find_map(Queue::pop)?;
+        let mut open = queues.into_iter().filter(|queue| run < SHIFT || queue.share < SHIFT / 2);
+        let (party, job) = open.find_map(Queue::pop)?;
         self.serving = Some((party, time));
         Some(job)
     }
@@ -198,6 +202,30 @@ mod tests {
         }
         let waiting: usize = rota.members.jobs.values().map(VecDeque::len).sum();
         assert!(waiting <= 20 * crowd().count());
+    }
+
+    #[test]
+    fn one_long_job_takes_nothing_from_the_other_half_of_a_shift() {
+        let replica = Party::Replica(replica(0, 1));
+        for (slow, quick) in [(member(0), replica), (replica, member(0))] {
+            let mut rota = Rota::default();
+            shift(&mut rota, vec![(slow, 100); 5]);
+            let done = shift(&mut rota, vec![(quick, 1); 30]);
+            assert_eq!(done.iter().filter(|job| job.0 == quick).count(), 25);
+        }
+    }
+
+    #[test]
+    fn a_newcomer_has_no_longer_a_head_start_for_coming_after_many_others() {
+        let (mut rota, honest) = (Rota::default(), (member(500), 1));
+        shift(&mut rota, vec![(member(0), 10); 100]);
+        let mut done = shift(&mut rota, vec![honest, honest, (member(1), 50)]);
+        for number in 2..200 {
+            let newcomer = (number < 30).then_some([(member(number), 50); 9]);
+            done.extend(shift(&mut rota, newcomer.into_iter().flatten().collect()));
+        }
+        let place = done.iter().rposition(|job| *job == honest).unwrap();
+        assert!(place < 35, "{place} jobs went first");
     }
 
     #[test]

@@ -51,7 +51,7 @@ impl Checks {
         self.rota.retain(SHIFTS_WAITED, |_| true);
         let mut arrived =
             std::mem::take(&mut self.arrived).into_iter().map(|it| (it.from.party(), it));
-        while let Some(request) = self.rota.next((cx.stopwatch)(), &mut arrived) {
+        while let Some(request) = self.rota.next(cx.lap(), &mut arrived) {
             self.examine(cx, txns, told, request, true);
         }
         cx.end_shift(&self.rota);
@@ -199,7 +199,8 @@ struct Inspection<'a> {
 
 impl Inspection<'_> {
     fn of<'a>(cx: &'a Context, check: &Check) -> Result<Inspection<'a>, CutShort> {
-        if cx.ledger.locks().crowd(&check.scans, Reach::USUAL) {
+        let reach = cx.reach(check.scans.len());
+        if cx.ledger.locks().crowd(&check.scans, reach) {
             return Err(CutShort);
         }
         let settled = cx.closed().max(cx.sealed()).max(cx.ledger.metadata().frontier);
@@ -216,11 +217,11 @@ impl Inspection<'_> {
             Inspection { cx, at, unsealed_from, finding, newest, awaited: Vec::new() };
         let reads = check.reads.iter().map(|(key, version)| (key, Some(*version)));
         let keys = reads.chain(check.counters.iter().map(|key| (key, None)));
-        cx.ledger.look_at_each(keys, Reach::USUAL, |key, seen| match seen {
+        cx.ledger.look_at_each(keys, reach, |key, seen| match seen {
             Some(version) => inspection.key(key, version),
             None => inspection.weigh_writes(key, Sight::Open),
         })?;
-        check.scans.iter().try_for_each(|scan| inspection.range(scan))?;
+        check.scans.iter().try_for_each(|scan| inspection.range(scan, reach))?;
         Ok(inspection)
     }
 
@@ -254,11 +255,11 @@ impl Inspection<'_> {
         }
     }
 
-    fn range(&mut self, scan: &Scan) -> Result<(), CutShort> {
+    fn range(&mut self, scan: &Scan, reach: Reach) -> Result<(), CutShort> {
         let ledger = &self.cx.ledger;
         let written = ledger.locks().written_in(&scan.range);
         written.for_each(|key| self.weigh_writes(key, Sight::Everything));
-        if self.finding == Finding::Clear && !ledger.still_holds(scan, Reach::USUAL)? {
+        if self.finding == Finding::Clear && !ledger.still_holds(scan, reach)? {
             self.note(Finding::Stale);
         }
         Ok(())

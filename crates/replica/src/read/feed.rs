@@ -74,9 +74,13 @@ pub(super) fn feed_page(
         return Err(Refusal::NotKept);
     }
     let member = charter.member(member);
-    let span = span(cx, query, |key| scope.shows(key, member));
+    let most_bytes = cx.policy.ration_bytes(cx.now).unwrap_or(usize::MAX);
+    let span = span(cx, query, most_bytes, |key| scope.shows(key, member));
     let kind = scope.kind();
     cx.spend_work(from.party(), span.bytes_read);
+    if span.bytes_read > most_bytes {
+        return Err(Refusal::Throttled);
+    }
     if span.last < query.from.epoch {
         return Err(Refusal::NotKept);
     }
@@ -84,13 +88,17 @@ pub(super) fn feed_page(
     fill(cx, span, kind)
 }
 
-fn span(cx: &Context, query: &FeedQuery, shows: impl Fn(&str) -> bool) -> Span {
+/// It is not whole if it has read over `most_bytes`.
+fn span(cx: &Context, query: &FeedQuery, most_bytes: usize, shows: impl Fn(&str) -> bool) -> Span {
     let (changed, last) = (BTreeSet::new(), query.from.epoch - 1);
     let mut span = Span { changed, last, weight: 0, bytes_read: 0 };
     let (from, before) =
         (schema::history(query.from.epoch, 0), schema::history(query.through + 1, 0));
     cx.ledger.store().scan(None, &from, &before, &mut |row, value| {
         span.bytes_read += value.len();
+        if span.bytes_read > most_bytes {
+            return ControlFlow::Break(());
+        }
         if let Some(seal) = page_format::seal_in(row, value) {
             return span.extend(seal.report.epoch, seal.report.count);
         }

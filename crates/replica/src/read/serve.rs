@@ -14,7 +14,7 @@ use super::line::{Calls, Line};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::safety::vote_rules::Lock;
-use crate::state::{CutShort, Reach};
+use crate::state::CutShort;
 use crate::txn::Transactions;
 
 const PARKED_READS: usize = 16_384;
@@ -347,7 +347,9 @@ impl Reads {
             Target::Range { .. } | Target::Changes(_) => None,
         };
         if let Some((key, time)) = unsealed.filter(|_| at.is_none()) {
-            cx.ledger.add_up(key, time).map_err(|CutShort| refuse_scan(cx, read.from))?;
+            cx.ledger
+                .add_up(key, time, cx.reach(0))
+                .map_err(|CutShort| refuse_scan(cx, read.from))?;
         }
         let answer = match target {
             Target::Counter { key, at: time } if at.is_none() => {
@@ -357,7 +359,7 @@ impl Reads {
                 Answer::Entry(cx.ledger.entry(at, key))
             }
             Target::Range { range, limit } => {
-                let scanned = cx.ledger.scan(at, range, *limit as usize, Reach::USUAL);
+                let scanned = cx.ledger.scan(at, range, *limit as usize, cx.reach(1));
                 let (rows, more) = scanned.map_err(|CutShort| refuse_scan(cx, read.from))?;
                 Answer::Rows { rows, more }
             }

@@ -134,8 +134,8 @@ impl Verdict {
         Verdict::within(part.bytes(), charter, shard, header, part)
     }
 
-    /// To run out of steps is a violation only at the limit.
-    fn within(
+    /// The same, unless that takes over `most` steps. To run out is a violation only at the limit.
+    pub fn within(
         most: usize,
         charter: &Charter,
         shard: ShardId,

@@ -72,7 +72,7 @@ impl Locks {
         let add = |sum: usize, key| {
             self.work_bytes.update(|work| work + ROW_WORK_BYTES);
             let locks = self.on(key).map_or(0, |on| on.count(Access::Read)).max(1);
-            Some(sum + locks).filter(|sum| *sum <= reach.locks())
+            Some(sum + locks).filter(|sum| *sum <= reach.locks)
         };
         keys.try_fold(0, add).is_none()
     }

@@ -427,8 +427,8 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// Goes through the spilled adds to `key` up to `time`, if it has any, so that a look at it is quick.
-    pub fn add_up(&self, key: &Key, time: Timestamp) -> Result<(), CutShort> {
-        self.add_up_within(key, time, Reach::USUAL.loaded_bytes())
+    pub fn add_up(&self, key: &Key, time: Timestamp, reach: Reach) -> Result<(), CutShort> {
+        self.add_up_within(key, time, reach.loaded_bytes)
     }
 
     fn add_up_within(&self, key: &Key, time: Timestamp, most_bytes: usize) -> Result<(), CutShort> {
@@ -501,7 +501,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     fn total_before(&self, counter: &Key, before: Stamp) -> Result<i128, CutShort> {
-        let stored = self.with_spilled_adds(counter, before, Reach::USUAL.loaded_bytes())?;
+        let stored = self.with_spilled_adds(counter, before, Reach::USUAL.loaded_bytes)?;
         let adds = self.unsealed_writes(counter);
         self.work_bytes.update(|work| work + KEY_WORK_BYTES + adds.len() * WRITE_WORK_BYTES);
         let earlier = adds.iter().take_while(|(stamp, _)| *stamp < before);
@@ -586,7 +586,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         reach: Reach,
         mut look: impl FnMut(&'a Key, T),
     ) -> Result<(), CutShort> {
-        let until_bytes = self.loaded_bytes.get().saturating_add(reach.loaded_bytes());
+        let until_bytes = self.loaded_bytes.get().saturating_add(reach.loaded_bytes);
         for (key, about) in keys {
             let bytes_left = until_bytes.checked_sub(self.loaded_bytes.get()).ok_or(CutShort)?;
             self.add_up_within(key, Timestamp::NEVER, bytes_left)?;
@@ -599,7 +599,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.loaded_bytes.update(|loaded| loaded + bytes);
     }
 
-    pub(super) fn note_work(&self, bytes: usize) {
+    pub fn note_work(&self, bytes: usize) {
         self.work_bytes.update(|work| work + bytes);
     }
 

@@ -12,7 +12,7 @@ use ledgerline_protocol::{
     scan_version,
 };
 
-use super::ledger::{Ledger, SEEK_WORK_BYTES, first_after};
+use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, first_after};
 use super::schema;
 use crate::io::{ROW_WORK_BYTES, Store, Visit};
 
@@ -29,23 +29,29 @@ const LOADED_BYTES: usize = 128 << 20;
 const STRIDE_ROWS: usize = 128;
 const STRIDE_BYTES: usize = 256 << 10;
 
-/// How much a scan may pass, as a multiple of the usual.
+/// How much a request may pass.
 #[derive(Clone, Copy)]
-pub(crate) struct Reach(usize);
+pub(crate) struct Reach {
+    /// In each of its ranges.
+    range_bytes: usize,
+    pub(super) loaded_bytes: usize,
+    pub(super) locks: usize,
+}
 
 impl Reach {
-    pub const USUAL: Reach = Reach(1);
+    pub const USUAL: Reach =
+        Reach { range_bytes: RANGE_WORK_BYTES, loaded_bytes: LOADED_BYTES, locks: LOCKS_IN_RANGES };
+
+    /// So many `bytes` of reading for all its `ranges` together, and as many for its keys.
+    pub fn within(bytes: usize, ranges: usize) -> Reach {
+        let locks = bytes / KEY_WORK_BYTES;
+        Reach { range_bytes: bytes / ranges.max(1), loaded_bytes: bytes, locks }
+    }
 
     pub fn doubled(self) -> Reach {
-        Reach(self.0.saturating_mul(2))
-    }
-
-    pub(super) fn loaded_bytes(self) -> usize {
-        self.0.saturating_mul(LOADED_BYTES)
-    }
-
-    pub(super) fn locks(self) -> usize {
-        self.0.saturating_mul(LOCKS_IN_RANGES)
+        let [range_bytes, loaded_bytes, locks] =
+            [self.range_bytes, self.loaded_bytes, self.locks].map(|it| it.saturating_mul(2));
+        Reach { range_bytes, loaded_bytes, locks }
     }
 }
 
@@ -188,8 +194,8 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
-    fn walk(&self, at: Option<Epoch>, Reach(times): Reach) -> Walk<'_, S> {
-        let until_bytes = times.saturating_mul(RANGE_WORK_BYTES).saturating_add(self.work_bytes());
+    fn walk(&self, at: Option<Epoch>, reach: Reach) -> Walk<'_, S> {
+        let until_bytes = reach.range_bytes.saturating_add(self.work_bytes());
         Walk { ledger: self, at, until_bytes }
     }
 

@@ -80,8 +80,8 @@ impl Appeals {
     }
 
     /// See [`Locks::crowd`].
-    pub fn crowd(&self, scans: &[Scan]) -> bool {
-        !self.open.is_empty() && self.keys.crowd(scans, Reach::USUAL)
+    pub fn crowd(&self, scans: &[Scan], reach: Reach) -> bool {
+        !self.open.is_empty() && self.keys.crowd(scans, reach)
     }
 
     pub fn end(&mut self, stamp: Stamp) {

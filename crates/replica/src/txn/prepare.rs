@@ -14,7 +14,8 @@ use super::waiting::{Rivals, keep_place};
 use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{
-    Objection, SPARE_PART_BYTES, TRANSACTION_BYTES, Work, verdict_work_bytes, weight,
+    FEW_STEPS, Objection, SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, Work,
+    verdict_work_bytes, weight,
 };
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
@@ -209,7 +210,7 @@ impl Transactions {
         }
         self.due.extend(cx.policy.take_turns(cx.now));
         let mut rota = std::mem::take(&mut self.rota);
-        while let Some(stamp) = rota.next((cx.stopwatch)(), iter::from_fn(|| self.next_due(cx))) {
+        while let Some(stamp) = rota.next(cx.lap(), iter::from_fn(|| self.next_due(cx))) {
             self.settle(cx, stamp);
         }
         cx.end_shift(&rota);
@@ -344,7 +345,8 @@ impl Transactions {
         let awaited = pending.awaited_writer;
         let mut rivals = Rivals::of(cx, stamp, part);
         rivals.obstacle = rivals.obstacle.max(appealed.map(Obstacle::Earlier));
-        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part, Reach::USUAL)) {
+        let reach = cx.reach(part.scans.len());
+        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part, reach)) {
             Ruling::Behind(writer) if !may_await(cx, header, writer, awaited) => {
                 abort(Reason::StaleRead)
             }
@@ -365,7 +367,7 @@ impl Transactions {
         }
     }
 
-    /// What rule 1 costs shows only afterwards, so a tick that is long already does only what is cheap.
+    /// What rule 1 costs shows only afterwards, so a replica that is pressed does only what is cheap.
     fn afford_verdict(
         &mut self,
         cx: &mut Context,
@@ -375,8 +377,12 @@ impl Transactions {
         let kept = &mut self.load_or_add(cx, header).pending.verdict;
         if kept.is_none() {
             cx.policy.check(Party::Member(header.author()), part, cx.now)?;
-            if !cx.policy.may_scan(cx.now) && part.charter_record().is_none() {
-                let verdict = Verdict::if_cheap(&cx.charter, cx.me.shard, header, part);
+            if cx.policy.is_pressed(cx.now) && part.charter_record().is_none() {
+                let most = part.bytes().max(FEW_STEPS);
+                let verdict = Verdict::within(most, &cx.charter, cx.me.shard, header, part);
+                let steps = verdict.map_or(most, |verdict| verdict.steps());
+                // Its bytes have paid for as many steps. The rest is charged after its vote.
+                cx.ledger.note_work(steps.saturating_sub(part.bytes()) * STEP_WORK_BYTES);
                 *kept = Some(verdict.ok_or(Objection::Abort(Reason::Throttled))?);
             }
         }

@@ -75,10 +75,8 @@ fn subject(message: &Message) -> Option<Stamp> {
 }
 
 /// The rows that hold a spilled transaction's committed writes, where reads find them.
-fn write_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
-    let stamp = transaction.header.stamp();
-    let writes = transaction.committed_part().into_iter().flat_map(|part| part.writes());
-    writes.map(move |(key, write)| {
+fn write_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Change> {
+    part.writes().map(move |(key, write)| {
         let row = match write {
             Write::Add(_) => schema::spilled_add(key, stamp),
             _ => schema::stamped(schema::SPILLED_WRITES, key.as_str(), stamp),
@@ -107,10 +105,9 @@ fn read_rows(stamp: Stamp, part: &Part) -> impl Iterator<Item = Change> {
 fn all_rows(transaction: &Transaction) -> impl Iterator<Item = Change> {
     let stamp = transaction.header.stamp();
     let row = schema::spilled(transaction.is_committed(), stamp);
-    let reads = transaction.committed_part().map(|part| read_rows(stamp, part));
-    write_rows(transaction)
-        .chain(reads.into_iter().flatten())
-        .chain([schema::put(row, transaction)])
+    let committed = transaction.committed_part().into_iter();
+    let rows = committed.flat_map(move |it| write_rows(stamp, it).chain(read_rows(stamp, it)));
+    rows.chain([schema::put(row, transaction)])
 }
 
 fn undo(change: Change) -> Change {
@@ -324,3 +321,6 @@ impl Transactions {
         transactions
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -10,7 +10,6 @@ use crate::context::Context;
 use crate::io::{Event, Timer};
 use crate::policy::{Objection, Work};
 use crate::safety::vote_rules::{self, Freshness, Lock, Obstacle, Ruling, Vote};
-use crate::state::Reach;
 
 /// What the locks that conflict with a part come to.
 #[derive(Default)]
@@ -44,7 +43,7 @@ impl Rivals {
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
 pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
     let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
-    if may_check && freshness(cx, part, Reach::USUAL) == Freshness::Current {
+    if may_check && freshness(cx, part, cx.reach(part.scans.len())) == Freshness::Current {
         cx.policy.reservations(cx.now).reserve(header.author(), part, cx.now);
     }
 }
@@ -100,7 +99,8 @@ impl Transactions {
         if !part.scans.is_empty() {
             cx.policy.check(Party::Member(header.author()), part, cx.now)?;
             let (locks, scans) = (cx.ledger.locks(), &part.scans);
-            if locks.crowd(scans, Reach::USUAL) || self.appeals.crowd(scans) {
+            let reach = cx.reach(scans.len());
+            if locks.crowd(scans, reach) || self.appeals.crowd(scans, reach) {
                 cx.events.note(Event::ScanCutShort);
                 return Err(Objection::Abort(Reason::Throttled));
             }

@@ -139,6 +139,25 @@ fn a_member_or_a_crowd_has_only_a_few_parts_checked_at_once_if_their_rules_are_s
     }
 }
 
+/// As a ruling on a claim of a few lines does, under a long list of fees.
+#[test]
+fn a_part_whose_rules_take_a_few_more_steps_than_it_has_bytes_is_checked_in_a_long_tick() {
+    let mut world = world_with_tariffs();
+    world.run_for(ms(100));
+    let slow = (8..20).map(|member| (MemberId(member), bills(200, 8, "a:,")));
+    let drafts = slow.chain([(HONEST, bills(2, 9, "b:1,"))]).zip(1..);
+    let parts = drafts.map(|((author, draft), later_ms)| {
+        let ts = world.now() - ms(50 - later_ms);
+        (author, prepare(&world.build_at(author, &draft, ts)))
+    });
+    let parts = parts.collect();
+    let replies = flood(&mut world, parts);
+    assert!(
+        matches!(&replies[..], [.., last_slow, honest] if is_throttled(last_slow) && !is_throttled(honest)),
+        "{replies:?}"
+    );
+}
+
 #[test]
 fn a_hand_over_whose_rules_are_slow_is_checked_a_part_at_a_time_and_all_taken() {
     let (mut world, [rejoiner, silent, .., liar]) = (world_with_tariffs(), seats(0));
@@ -305,6 +324,25 @@ fn work_that_takes_longer_than_its_price_is_put_off_and_others_go_before_it() {
         assert!(world.count(victim, Event::PutOff) >= 7);
         world.settle();
     }
+}
+
+/// No member is over its quota, and together they are short of a long tick.
+#[test]
+fn once_dear_requests_have_had_half_of_the_time_only_small_ones_are_served() {
+    let hardware = Hardware { job: ms(50), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, members: 20, ..Setup::default() });
+    let large = Write::Put(Value::from(vec![0; limits::VALUE_BYTES]));
+    (0..2).for_each(|it| _ = world.run(ATTACKER, writing([key(it)].into_iter(), &large)));
+    world.run(HONEST, draft([], [("rec/r0/small/1", put(""))]));
+    world.run_until_sealed(world.now());
+    let target = Target::Range { range: KeyRange::prefix("rec/r0/small/").into(), limit: 9 };
+    let small = Request::Read { tag: 0, query: Query { target, at: None }, full: true };
+    let crowd = (8..18).map(|member| (MemberId(member), first_row()));
+    let replies = flood(&mut world, crowd.chain([(MemberId(19), small)]).collect());
+    let served = Vec::from_iter(replies.iter().map(|reply| !is_throttled(reply)));
+    assert_eq!(served, [&[true; 5][..], &[false; 5], &[true]].concat());
+    world.run_for(ms(200));
+    assert!(!is_throttled(&flood(&mut world, vec![(RIVAL, first_row())])[0]));
 }
 
 /// A restart has emptied the cache, and the version of each record lies beside its document.

@@ -1,0 +1,226 @@
+//! Where a commit lies, in memory, in the spill or in the store's data, changes no answer.
+
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::quality::FixedState;
+use ledgerline_protocol::{Contents, Entry, Item, Key, Timestamp, Version};
+
+use super::*;
+use crate::io::{BackgroundRead, Fetch, Rows, Scanned, Store, StoreError, Visit};
+use crate::state::schema::Stored;
+use crate::state::{Handle, Ledger, Locks, Reach};
+
+/// Some begin as others do.
+const RECORDS: [&str; 5] = ["a/1/1", "a/1/10", "a/1/2", "a/10/1", "a/2/1"];
+const PREFIXES: [&str; 3] = ["a/", "a/1/", "a/10/"];
+const COUNTERS: [&str; 2] = ["c/1", "c/10"];
+
+/// It has only its newest state.
+#[derive(Default)]
+struct Map(BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Store for Map {
+    fn get(&self, _: Option<Epoch>, key: &[u8]) -> Option<Vec<u8>> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, _: Option<Epoch>, from: &[u8], before: &[u8], visit: &mut Visit<'_>) {
+        let mut rows = self.0.range(from.to_vec()..).take_while(|(key, _)| ***key < *before);
+        let _ = rows.try_for_each(|(key, value)| visit(key, value));
+    }
+
+    fn scan_within(
+        &self,
+        at: Option<Epoch>,
+        range: Range<&[u8]>,
+        _: usize,
+        visit: &mut Visit<'_>,
+    ) -> Scanned {
+        self.scan(at, range.start, range.end, visit);
+        Scanned::default()
+    }
+
+    fn write(&mut self, batch: Vec<Change>) {
+        for change in batch {
+            if let Change::DeleteRange { from, before } = &change {
+                self.0.retain(|key, _| key < from || key >= before);
+            }
+            for (key, value) in change.rows() {
+                self.0.remove(key);
+                self.0.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+            }
+        }
+    }
+
+    fn fetch(&self, _: Vec<Vec<u8>>, _: usize) -> Fetch {
+        Box::new(Vec::new)
+    }
+
+    fn is_cold(&self) -> bool {
+        false
+    }
+
+    fn is_behind(&self) -> bool {
+        false
+    }
+
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
+    fn durable(&self) -> Option<Epoch> {
+        None
+    }
+
+    fn check(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    fn read_in_background(&self, _: Epoch, _: BackgroundRead) {}
+    fn pin(&mut self, _: Epoch) {}
+    fn unpin(&mut self, _: Epoch) {}
+    fn flush(&mut self) {}
+}
+
+fn range(draw: u64) -> KeyRange {
+    let bound = |draw: u64| RECORDS.get(draw as usize % 12).map(|key| Key::from(*key));
+    let prefix = PREFIXES[draw as usize % PREFIXES.len()].into();
+    KeyRange { prefix, after: bound(draw >> 8), through: bound(draw >> 16) }
+}
+
+fn part(draw: u64) -> Arc<Part> {
+    let item = |(key, place): (&str, u64)| {
+        let (read, is_counter) = (Some(Version::Absent), COUNTERS.contains(&key));
+        let add = Some(Write::Add(draw as i16 as i64));
+        let (read, write) = match (draw >> (5 * place) & 31, is_counter) {
+            (0, _) => (read, None),
+            (1, true) => (read, add),
+            (2..12, true) => (None, add),
+            (1, false) => (read, Some(Write::Delete)),
+            (2, false) => (None, Some(Write::Put(draw.to_le_bytes().into()))),
+            _ => return None,
+        };
+        Some(Item::new(key, read, write))
+    };
+    let items = RECORDS.into_iter().chain(COUNTERS).zip(0..).filter_map(item).collect();
+    let scan = |draw| Scan { range: range(draw), version: Default::default() };
+    let scans = [draw >> 36, draw >> 39].map(scan).into_iter().filter(|_| draw >> 61 == 0);
+    Arc::new(Part::new(Contents { items, scans: scans.collect(), ..Contents::default() }))
+}
+
+fn stamp(ts: u64) -> Stamp {
+    Stamp { ts: Timestamp(ts), ..Stamp::default() }
+}
+
+struct Model {
+    ledger: Ledger<Map>,
+    /// Each with its lock, unless it is spilled.
+    unsealed: BTreeMap<Stamp, (Arc<Part>, Option<Handle>)>,
+    sealed: BTreeMap<Key, Stored>,
+    sealed_through: u64,
+}
+
+impl Model {
+    fn commit(&mut self, stamp: Stamp, part: Arc<Part>) {
+        self.ledger.note_commit(stamp, &part);
+        let mut handle = Handle::default();
+        self.ledger.locks_mut().change(stamp, &part, &mut handle, Lock::None, Lock::Committed);
+        self.unsealed.insert(stamp, (part, Some(handle)));
+    }
+
+    /// Spills a commit, or brings it back.
+    fn shift(&mut self, stamp: Stamp) {
+        let (ledger, (part, lock)) = (&mut self.ledger, self.unsealed.get_mut(&stamp).unwrap());
+        let rows = write_rows(stamp, part).chain(read_rows(stamp, part));
+        if let Some(mut handle) = lock.take() {
+            ledger.locks_mut().change(stamp, part, &mut handle, Lock::Committed, Lock::None);
+            part.writes().for_each(|(key, _)| ledger.note_spilled_write(key));
+            ledger.write_spilled(Epoch(1), rows.collect());
+        } else {
+            ledger.delete_spilled(rows.map(undo).collect());
+            let handle = lock.insert(Handle::default());
+            ledger.locks_mut().change(stamp, part, handle, Lock::None, Lock::Committed);
+        }
+    }
+
+    fn seal_oldest(&mut self) {
+        let Some((&stamp, (_, lock))) = self.unsealed.first_key_value() else { return };
+        if lock.is_none() {
+            self.shift(stamp);
+        }
+        let ((part, lock), mut rows) = (self.unsealed.remove(&stamp).unwrap(), Rows::default());
+        for (key, write) in part.writes() {
+            let stored = Stored::after(self.sealed.remove(key), stamp, write);
+            schema::push_data(&mut rows, key, stored.as_ref());
+            self.sealed.extend(stored.map(|stored| (key.clone(), stored)));
+        }
+        self.ledger.write(vec![Change::Rows(rows)]);
+        let locks = self.ledger.locks_mut();
+        locks.change(stamp, &part, &mut lock.unwrap(), Lock::Committed, Lock::None);
+        locks.rest();
+        if self.spilled().next().is_none() {
+            self.ledger.clear_spill();
+        }
+        self.sealed_through = stamp.ts.0;
+    }
+
+    fn spilled(&self) -> impl Iterator<Item = (Stamp, &Arc<Part>)> {
+        let spilled = self.unsealed.iter().filter(|(_, (_, lock))| lock.is_none());
+        spilled.map(|(stamp, (part, _))| (*stamp, part))
+    }
+
+    fn entry(&self, key: &Key, time: Timestamp) -> Entry {
+        let due = self.unsealed.iter().filter(|(stamp, _)| stamp.ts <= time);
+        let writes = due.filter_map(|(it, (part, _))| Some((*it, part.item(key)?.write.clone()?)));
+        let stored = Stored::after_all(self.sealed.get(key).cloned(), &Vec::from_iter(writes));
+        stored.map_or(Entry::Absent, Entry::from)
+    }
+
+    fn assert_reads(&self, draw: u64) {
+        let key = COUNTERS[draw as usize % COUNTERS.len()].into();
+        let time = Timestamp(self.sealed_through + (draw >> 32) % 2_000);
+        assert_eq!(self.ledger.counter_at(&key, time), self.entry(&key, time));
+        assert_eq!(self.ledger.entry(None, &key), self.entry(&key, Timestamp::NEVER));
+
+        let range = range(draw);
+        let keys = RECORDS.into_iter().filter(|key| range.contains(key)).map(Key::from);
+        let entries = keys.map(|key| self.entry(&key, Timestamp::NEVER));
+        let (rows, _) = self.ledger.scan(None, &range, RECORDS.len(), Reach::USUAL).unwrap();
+        let found = rows.into_iter().map(|it| Entry::Record { stamp: it.stamp, value: it.value });
+        assert!(found.eq(entries.filter(|entry| *entry != Entry::Absent)));
+    }
+
+    /// The spill must say of a late vote what the locks of its commits would have.
+    fn assert_overtaking(&self, mine: Stamp, part: &Part) {
+        let mut locks = Locks::default();
+        for (stamp, part) in self.spilled().filter(|(stamp, _)| *stamp > mine) {
+            locks.change(stamp, part, &mut Handle::default(), Lock::None, Lock::Committed);
+        }
+        let is_overtaken = self.ledger.is_overtaken_by_spilled(mine, part, Reach::USUAL).unwrap();
+        assert_eq!(is_overtaken, locks.obstacle(mine, part).is_some());
+    }
+}
+
+#[test]
+fn commits_that_come_late_and_are_spilled_and_sealed_read_as_they_would_from_a_list() {
+    let (unsealed, sealed, sealed_through) = Default::default();
+    let ledger = Ledger::open(Map::default(), 0);
+    let mut model = Model { ledger, unsealed, sealed, sealed_through };
+    for step in 0..100_000_u64 {
+        let draw = |what: u8| FixedState::default().hash_one((step, what));
+        let any = stamp(model.sealed_through + 1 + draw(0) % 2_000);
+        let next = model.unsealed.range(any..).next().map(|(stamp, _)| *stamp);
+        match (draw(1) % 8, next) {
+            (0..3, _) if next != Some(any) => model.commit(any, part(draw(2))),
+            (3..6, Some(next)) => model.shift(next),
+            _ if model.unsealed.len() as u64 > step / 100 % 30 => {
+                (0..2).for_each(|_| model.seal_oldest());
+            }
+            _ => {}
+        }
+        model.assert_reads(draw(3));
+        model.assert_overtaking(any, &part(draw(4)));
+    }
+}
