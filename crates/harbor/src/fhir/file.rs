@@ -13,7 +13,7 @@ use super::bill::{ENTRIES, map};
 use super::bundle::Entries;
 use super::resource::{REPLACING, Reference, name_of};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
-use crate::notes::Name;
+use crate::notes::{Name, Note};
 use crate::{Bill, Delivery, Directory, Error, Operation};
 
 #[derive(Debug, thiserror::Error)]
@@ -102,6 +102,8 @@ impl Operation for Receive {
     type Output = ();
 
     async fn run(&self, transaction: &Transaction) -> Result<(), Error> {
+        // The notes take transactions of their own, and this one would be refused if it were empty.
+        Note::Arrival(Name::of(&self.text)).read::<u64>(transaction).await?;
         File::new(&self.text).delivery().note(transaction.client(), Options::default()).await
     }
 }
