@@ -57,7 +57,7 @@ fn contradict(first: &Signed, second: &Signed) -> bool {
     let same_question = match (first.statement, second.statement) {
         (Vote { stamp: a, .. }, Vote { stamp: b, .. })
         | (Outcome { stamp: a, .. }, Outcome { stamp: b, .. }) => a == b,
-        // A slow vote may follow an abort, but never goes with a fast vote.
+        // A late vote may follow an abort, but never goes with a fast vote.
         (Vote { stamp: a, decision }, SlowVote { stamp: b })
         | (SlowVote { stamp: b }, Vote { stamp: a, decision }) => {
             a == b && decision == Decision::Commit

@@ -182,7 +182,7 @@ impl Header {
         self.0.0.parts.contains(&(shard, part.digest()))
     }
 
-    /// Whether it may be a change to the charter, which has no fast commit and no slow votes.
+    /// Whether it may be a change to the charter, which has no fast commit and no late votes.
     /// Its mark is that what its shards share is empty and unsalted, and voting rule 1 insists on that.
     pub fn changes_charter(&self) -> bool {
         static OF_A_CHANGE: LazyLock<Digest> = LazyLock::new(|| Shared::default().digest());

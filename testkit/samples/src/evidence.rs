@@ -50,7 +50,7 @@ pub fn votes(header: &Header, shard: ShardId, decision: Decision, signers: usize
     certificate(shard, Statement::Vote { stamp: header.stamp(), decision }, signers).into()
 }
 
-/// First votes from the shard's first seats, and slow votes from the `slow` seats after those.
+/// First votes from the shard's first seats, and late votes from the `slow` seats after those.
 pub fn mixed_votes(
     header: &Header,
     shard: ShardId,
