@@ -474,6 +474,21 @@ mod tests {
         }
     }
 
+    #[test]
+    #[should_panic(expected = "bug 66:")]
+    fn retries_that_keep_coming_do_not_keep_a_first_attempt_in_line() {
+        const RETRY: Priority = Priority { rank: Rank::Begun, ticket: None };
+        let start = Instant::now();
+        let (mut state, mut holder) = overloaded(start);
+        let mut first_attempt = state.join(NEW, &[A], start).unwrap_err();
+        for now in (1..=25).map(|tenths| start + ms(100 * tenths)) {
+            let Ok(retry) = state.join(RETRY, &[A], now) else { break };
+            state.release(std::mem::replace(&mut holder, retry), now);
+        }
+        state.release(holder, start + ms(2_500));
+        assert!(first_attempt.try_recv().is_ok(), "bug 66: it was shed, and 25 retries got slots");
+    }
+
     /// The limit after many round trips, with a caller that would use every slot.
     fn settles_at(shard: &mut Gate, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
         for _ in 0..10_000 {
