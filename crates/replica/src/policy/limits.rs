@@ -25,8 +25,14 @@ pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 
 // Time, in graces: so that a charter for a slower network stretches all of it.
 
-/// How long after its `ts` a part may wait for a key.
+/// How long after its `ts` a part may wait for a key, and the most that slow peers stretch that to.
 pub(super) const WAIT_GRACES: u32 = 2;
+pub(super) const LONGEST_WAIT_GRACES: u32 = 4;
+
+/// How long after its `ts` a write that is waiting still lets earlier parts in, in round trips to our
+/// peers. But it is at most this share of the grace.
+pub(super) const UNDER_WAY_ROUND_TRIPS: f64 = 1.5;
+pub(super) const UNDER_WAY_GRACES: f64 = 0.75;
 
 /// After how long a prepared transaction is finished if it is in no one's way. That is also how long
 /// a part may wait for a slot, which outlasts a holder that waits for a key.

@@ -39,9 +39,9 @@ use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, PATIENT_ROUND_TRIPS,
-    PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
-    WAIT_GRACES,
+    IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
+    PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
+    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES,
@@ -217,9 +217,17 @@ impl Policy {
         self.windows.take_turns(now)
     }
 
-    /// When a part stops waiting for a key, by the shard's clock.
+    /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
     pub fn waits_until(&self, header: &Header) -> Timestamp {
-        header.ts() + self.grace * WAIT_GRACES
+        header.ts() + self.paced(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
+    }
+
+    /// When a `write` that is waiting begins to shut out the parts that are stamped before it. Those that
+    /// had read its keys before it came are still on their way for a round trip. To refuse them would split
+    /// the votes of some, and those would take longer to get out of its way than all of them do.
+    pub fn shuts_at(&self, write: Stamp) -> Timestamp {
+        let under_way = self.round_trip.mul_f64(UNDER_WAY_ROUND_TRIPS);
+        write.ts + under_way.min(self.grace.mul_f64(UNDER_WAY_GRACES))
     }
 
     /// A member that is overdrawn may not `queue` for a key. It gets one that others use only once its

@@ -18,8 +18,8 @@ pub(super) struct Rivals {
     pub obstacle: Option<Obstacle>,
     exist: bool,
     undecided: usize,
-    /// Whether a later write or add is waiting its turn.
-    has_waiting_write: bool,
+    /// The first of the later writes and adds that are waiting their turn.
+    waiting_write: Option<Stamp>,
     /// Whether a later reader has overtaken it.
     has_later_reader: bool,
 }
@@ -31,8 +31,9 @@ impl Rivals {
             rivals.obstacle = rivals.obstacle.max(vote_rules::obstacle(stamp, other, lock));
             rivals.exist |= other != stamp;
             rivals.undecided += usize::from(other != stamp && lock != Lock::Committed);
-            rivals.has_waiting_write |=
-                access != Access::Read && lock == Lock::Queued && other > stamp;
+            if access != Access::Read && lock == Lock::Queued && other > stamp {
+                rivals.waiting_write = rivals.waiting_write.into_iter().chain([other]).min();
+            }
             rivals.has_later_reader |=
                 access == Access::Read && lock != Lock::Queued && other > stamp;
         });
@@ -69,8 +70,9 @@ impl Transactions {
             _ => return Ok(()),
         };
         // Whatever its timestamp, or a stream of backdated readers could starve the write.
-        let would_pass = known.lock == Lock::None
-            && (rivals.has_waiting_write || cx.policy.reservations(cx.now).bar(part));
+        let is_shut_out = rivals.waiting_write.is_some_and(|it| cx.policy.shuts_at(it) <= cx.clock);
+        let would_pass =
+            known.lock == Lock::None && (is_shut_out || cx.policy.reservations(cx.now).bar(part));
         if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {

@@ -6,6 +6,7 @@ mod busy_counters;
 mod cheating;
 mod crowds;
 mod desertion;
+mod distant_calls;
 mod hostile_payers;
 mod hot_keys;
 mod missing_parts;

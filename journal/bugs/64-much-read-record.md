@@ -1,0 +1,29 @@
+# 64. At a real round trip, calls that only read a much-read record fail
+
+**How it showed.** With `--round-trip-ms 70`, half of the calls read one record that changed twice a second. A fifth of all calls ended as conflicts, with no
+attacker. With stallers, half of the record's updates failed too.
+
+**Cause.** A write that waited turned away every reader that was under way, and split the votes of some, which then held it up for longer. It gave up after a fixed 400 ms,
+which at that distance is less than it takes to finish a stalled reader. So updates took longer than the time between them, and the line at the record prefers updates.
+
+**Fix.** In part. A waiting write lets earlier parts in for 1.5 round trips, and a wait for a key lasts for at least 8 round trips, up to 800 ms. Of 9,550 simulated readers
+at 70 ms, these failed:
+
+| | before | after |
+|---|---|---|
+| no liar, no staller | 63 | 0 |
+| stallers | 1,106 | 39 |
+| a silent liar | 2,292 | 30 |
+| both | 3,449 | 900 |
+
+**Open.** Beside a liar every commit takes the slow path. An update then has the record for about 250 ms, and has waited as long for the readers before it, or longer if one
+stalls. Two a second leave next to no time over, in whatever order the line is served. On real processes, at 80 ms and on a machine with three times the work
+that it had cores for, the gain was small: 72% of all calls were saved beside a liar, against 65%, and 72% against 68% with stallers too.
+
+**Test.** `voting_attacks::distant_calls`. The one with a liar and stallers is expected to fail.
+
+**Cost.** More readers get in, so updates wait for longer: beside a liar and stallers 20 of 106 failed, where 16 had. Where a round trip is over 50 ms, a part that waits for one key holds
+its others for longer.
+
+**What failed.** Giving readers a turn, once one had waited for 300 ms, saved nearly all of them beside these two changes. But then 17 of 80 updates failed beside stallers alone, where one had.
+Either change alone was worse than both: the longer wait saved no readers, and letting readers in without it failed more updates.

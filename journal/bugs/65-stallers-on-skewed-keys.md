@@ -1,0 +1,16 @@
+# 65. Stallers on skewed keys fail up to a tenth of honest calls
+
+**How it showed.** `bench --shards 3 --members 256 --rate 1450 --traffic zipf-stalls` ended 10 and 12% of the honest calls as conflicts. Its control saved all.
+
+**Cause.** The hottest key takes 100 updates a second, so a stall of one grace puts 20 calls in its line, and each of those holds a second key. A member is
+charged only after it has stalled, so each hostile one gets at least one stall. In the simulator only the stalls that withhold a part did harm.
+
+**Open.** Until the grace is over, a part that is withheld looks like one that is slow. To end it sooner would let the liar and one slow link abort honest
+transactions. At a round trip of 70 ms the simulator showed stallers doing no more harm than the same calls did when they were seen through: a key then takes only
+a few updates a second, and it is the skew that fails calls.
+
+**Test.** `stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would`, which is expected to fail. Its control saves every call, and stallers cost 2 or 3%.
+
+**What failed.** Over three simulated runs of 20 s, 653 of 37,822 honest calls failed. With overdrawn members refused every key that others use, 550 did, and the same
+with no allowance of lock time at all. That points at the stalls which come before any charge. Neither change was kept, since both fall as hard on an honest member
+that has been charged for an outage. The changes for [bug 64](64-much-read-record.md) made no difference here.

@@ -1,0 +1,253 @@
+//! Whole calls at contended records, most at a round trip of 70 ms. Each reads, asks for votes and tries again
+//! much as the client does, so what is counted is what its caller would be told.
+
+use ledgerline_adversary::{LiarKind, Misbehaviour};
+use ledgerline_commit::{Breadth, Done};
+use ledgerline_protocol::{
+    Answer, Decision, Draft, Key, MemberId, Query, Reason, Submission, Target, Timestamp, Version,
+};
+use ledgerline_sim::{Rule, Setup, Ticket, Weather, World, ms, raw};
+
+use crate::script::*;
+
+/// For how long a call of the usual length makes attempts.
+const SENDS_FOR_MS: u64 = 3_000;
+
+const MEMBERS: u16 = 100;
+
+/// The members from this one on are hostile.
+const FIRST_HOSTILE: u16 = 70;
+
+#[derive(Default)]
+struct Call {
+    member: u16,
+    reads: Vec<Key>,
+    updates: Vec<Key>,
+    stalls: Option<Misbehaviour>,
+    called_at: Timestamp,
+    read_at: Timestamp,
+    attempts: u32,
+    overtaken: u32,
+    was_stale: bool,
+    reading: Vec<Ticket>,
+    voting: Option<Ticket>,
+}
+
+impl Call {
+    fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.reads.iter().chain(&self.updates)
+    }
+
+    fn read(&mut self, world: &mut World) {
+        let (has_lost, since) = (self.attempts > 0, self.called_at);
+        let read = |key: &Key| {
+            let target = match has_lost && self.updates.contains(key) {
+                true => Target::Turn { key: key.clone(), since },
+                false => Target::Key(key.clone()),
+            };
+            let breadth = if has_lost { Breadth::Wide } else { Breadth::Narrow };
+            world.start_read(MemberId(self.member), Query { target, at: None }, breadth)
+        };
+        self.reading = self.keys().map(read).collect();
+        (self.attempts, self.read_at, self.voting) = (self.attempts + 1, world.now(), None);
+    }
+
+    fn draft(&self, world: &World) -> Option<Draft> {
+        let version = |(key, ticket): (&Key, &Ticket)| match world.done(*ticket) {
+            Some(Done::Read(Ok(Answer::Entry(entry)))) => Some((key.clone(), entry.version())),
+            _ => None,
+        };
+        let reads = self.keys().zip(&self.reading).map(version).collect::<Option<_>>()?;
+        let own = Key::from(format!("rec/r0/own/{}-{}", self.member, self.called_at.0));
+        let writes = self.updates.iter().cloned().chain([own]).map(|key| (key, put("new")));
+        Some(Draft { reads, writes: writes.collect(), ..Draft::default() })
+    }
+
+    fn send(&mut self, world: &mut World, draft: &Draft) {
+        let member = MemberId(self.member);
+        let ts = match !self.reads.is_empty() && (self.overtaken == 0 || self.was_stale) {
+            true => world.aim_back(member, self.read_at),
+            false => world.aim(member, self.overtaken),
+        };
+        let submission = world.build_at(member, draft, ts);
+        match self.stalls {
+            Some(how) => world.misbehave(&submission, how),
+            None => self.voting = Some(world.start_commit(&submission)),
+        }
+    }
+
+    /// Says whether it was saved, once it has ended.
+    fn advance(&mut self, world: &mut World) -> Option<bool> {
+        let is_late = world.now() >= self.called_at + ms(SENDS_FOR_MS);
+        if let Some(ticket) = self.voting {
+            let Done::Aborted { reason, .. } = world.done(ticket)? else {
+                return Some(matches!(world.done(ticket), Some(Done::Committed { .. })));
+            };
+            self.was_stale = *reason == Some(Reason::StaleRead);
+            self.overtaken += u32::from(!self.was_stale);
+        } else if !is_late {
+            self.reading.iter().try_for_each(|ticket| world.done(*ticket).map(drop))?;
+            if let Some(draft) = self.draft(world) {
+                self.send(world, &draft);
+                return self.stalls.map(|_| false);
+            }
+        }
+        if !is_late {
+            self.read(world);
+        }
+        is_late.then_some(false)
+    }
+}
+
+fn distant_world() -> World {
+    world_in(Weather { latency: ms(28), jitter: ms(14), ..Weather::default() })
+}
+
+fn world_in(weather: Weather) -> World {
+    let mut world = World::new(Setup { members: MEMBERS, ..Setup::default() });
+    world.set_weather(weather);
+    for member in (0..MEMBERS).map(MemberId) {
+        let first = world.put(member, &format!("rec/r0/own/{}", member.0), "learns the distance");
+        world.start_commit(&first);
+    }
+    world.run_for(ms(1_000));
+    world
+}
+
+/// Makes the call that `offer` has for each millisecond, if any. Returns the share of the honest members'
+/// calls that were saved, of those that only read what is shared, and of those that update it.
+fn run_calls(mut world: World, seconds: u64, offer: impl Fn(u64) -> Option<Call>) -> [f64; 2] {
+    let (mut open, mut saved, mut ended) = (Vec::new(), [0.0; 2], [0.0; 2]);
+    let mut offers = (0..seconds * 1_000).map(offer).peekable();
+    while offers.peek().is_some() || !open.is_empty() {
+        if let Some(mut call) = offers.next().flatten() {
+            call.called_at = world.now();
+            call.read(&mut world);
+            open.push(call);
+        }
+        open.retain_mut(|call| {
+            let Some(is_saved) = call.advance(&mut world) else { return true };
+            let kind = usize::from(call.reads.is_empty());
+            if call.member < FIRST_HOSTILE {
+                saved[kind] += f64::from(is_saved);
+                ended[kind] += 1.0;
+            }
+            false
+        });
+        world.run_for(ms(1));
+    }
+    [0, 1].map(|kind| saved[kind] / ended[kind])
+}
+
+/// A number below `below`, which is the same for each `time` and `purpose`, and has no pattern to it.
+fn scatter(time: u64, purpose: u64, below: u16) -> u16 {
+    let mixed = (time << 8 | purpose | 1 << 40).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (((mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) >> 32) % u64::from(below)) as u16
+}
+
+fn any_way(time: u64) -> Misbehaviour {
+    Misbehaviour::ALL[usize::from(scatter(time, 2, Misbehaviour::ALL.len() as u16))]
+}
+
+fn honest(time: u64) -> Call {
+    Call { member: scatter(time, 1, FIRST_HOSTILE), ..Call::default() }
+}
+
+fn hostile(time: u64, stalls: Option<Misbehaviour>) -> Call {
+    let member = FIRST_HOSTILE + scatter(time, 1, MEMBERS - FIRST_HOSTILE);
+    Call { member, stalls, ..Call::default() }
+}
+
+/// Leaves a reader of [`X`] undecided until the rule is lifted, and has a write wait for it.
+fn write_behind_a_reader(world: &mut World) -> (Rule, Submission, Ticket) {
+    let held = hold_finishers(world);
+    let reader = world.build(ATTACKER, &draft([(X, Version::Absent)], []));
+    seats(0).into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&reader)));
+    world.run_for(ms(20));
+    let write = world.put(HONEST, X, "waits");
+    let ticket = world.start_commit(&write);
+    (held, write, ticket)
+}
+
+#[test]
+fn a_waiting_write_lets_in_the_readers_that_were_under_way_and_no_others() {
+    let mut world = distant_world();
+    let (_, write, _) = write_behind_a_reader(&mut world);
+    let (reads, before) = (draft([(X, Version::Absent)], []), write.header.ts() - ms(1));
+    world.run_for(ms(50));
+    let under_way = world.build_at(RIVAL, &reads, before);
+    world.save(&under_way);
+    let backdated = world.build_at(RIVAL, &reads, before);
+    world.start_commit(&backdated);
+    world.run_for(ms(60));
+    assert_eq!(world.votes(&backdated.header), [Some(Decision::Abort); 6]);
+    assert_eq!(world.votes(&write.header), [None; 6]);
+}
+
+#[test]
+fn a_write_waits_for_longer_where_finishing_takes_longer() {
+    let mut world = distant_world();
+    let (held, _, ticket) = write_behind_a_reader(&mut world);
+    world.run_for(ms(380));
+    world.lift(held);
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
+}
+
+/// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
+fn much_read(deserters: u16) -> [f64; 2] {
+    let mut world = distant_world();
+    world.lie(seats(0)[5], LiarKind::Silent);
+    run_calls(world, 12, |time| {
+        let record = vec![Key::from(X)];
+        match scatter(time, 0, 1_000) {
+            0..2 => Some(Call { updates: record, ..honest(time) }),
+            2..202 => Some(Call { reads: record, ..honest(time) }),
+            lot if lot < 202 + deserters => {
+                Some(Call { reads: record, ..hostile(time, Some(any_way(time))) })
+            }
+            _ => None,
+        }
+    })
+}
+
+#[test]
+fn the_updates_of_a_much_read_record_fail_few_of_its_distant_readers() {
+    let [readers, _] = much_read(0);
+    // If an update turns away the readers that are under way, it is about 0.85.
+    assert!(readers >= 0.95, "{readers} were saved");
+}
+
+#[test]
+#[should_panic(expected = "bug 64:")]
+fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
+    let saved = much_read(12);
+    assert!(saved.iter().all(|share| *share >= 0.995), "bug 64: {saved:?} were saved");
+}
+
+/// Each call updates two records, by Zipf's law, and the hottest has 100 updates a second. Hostile members make
+/// three calls in ten, and leave one in three of those undecided if they `stall`.
+///
+/// The round trip is short. At 70 ms a record takes so few updates that a stall costs it little more than one.
+fn skewed(stall: bool) -> f64 {
+    let world = world_in(Weather { jitter: ms(1), ..Weather::default() });
+    let [_, saved] = run_calls(world, 5, |time| {
+        let rank = |purpose| 1e6_f64.powf(f64::from(scatter(time, purpose, 10_000)) / 1e4) as u64;
+        let mut updates = Vec::from([3, 4].map(|it| Key::from(format!("rec/r0/g/{}", rank(it)))));
+        updates.dedup();
+        Some(match scatter(time, 0, 10) {
+            0 if stall => Call { updates, ..hostile(time, Some(any_way(time))) },
+            0..3 => Call { updates, ..hostile(time, None) },
+            _ => Call { updates, ..honest(time) },
+        })
+    });
+    saved
+}
+
+#[test]
+#[should_panic(expected = "bug 65:")]
+fn stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would() {
+    let [control, saved] = [false, true].map(skewed);
+    assert!(control >= 0.995, "{control} were saved with no staller");
+    assert!(saved >= 0.995, "bug 65: {saved} were saved");
+}
