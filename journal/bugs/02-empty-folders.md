@@ -14,5 +14,11 @@ scrubs only at epochs that it has reached since it started, which shows that its
 `the_last_replica_of_a_shard_that_is_founded_again_stops_and_keeps_its_data`, in `crates/cli/tests/backup/restoring.rs`, and
 `testkit/sim/tests/recovery/starting.rs`.
 
-**Cost.** One more step at the founding. If four operators do found their replicas twice, and the last true copy returns only
-after they have pruned the epoch that follows its own, there is no seal left to compare, and it copies theirs.
+**Cost.** One more step at the founding. A start whose first four answers include three from peers that have never witnessed
+it waits up to a second for the fifth.
+
+**Found by an independent check.** Seals alone missed a second founding in two ways. A true copy that returned before the others
+had a seal served beside them, which made the test above fail once. One that returned after they had pruned the epoch that
+follows its own was overwritten. Now a log records that it has had a lease. Such a replica waits while four peers say that they
+remember all and have never heard of it, and stops if five do. Only the seals protect one whose log is damaged too, or whose key
+has run in the second history.

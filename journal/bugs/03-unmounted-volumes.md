@@ -12,3 +12,8 @@ had witnessed. The exception is the few seconds in which a key retires, when the
 `crates/cli/tests/backup/restoring.rs`, and `a_start_on_empty_disks_founds_nothing_and_does_not_make_the_real_ones_stale`.
 
 **Cost.** A replica that has rejoined gets its lease one round trip later.
+
+**Found by an independent check.** The exception let an old disk pass. A replica on the wrong folder was one of three witnesses,
+beside the liar, and then went back to its own disk, which knew nothing of that. Now it only seconds a position, and it takes two
+such peers to stand in for one witness. The test is `a_witness_on_the_wrong_folder_hides_no_old_disk`. Beside one lost disk and a
+silent liar, the old key's time is no longer sealed while the shard waits.

@@ -155,7 +155,7 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
     change_the_value(&cluster.data_dir(victim).join("store"));
 
     cluster.restart(victim).unwrap();
-    eventually("the scrub has found it", || cluster.log(victim).contains("three peers agree"));
+    eventually("the scrub has found it", || cluster.log(victim).contains("four peers agree"));
     assert_repaired(cluster, load, victim).await;
 }
 

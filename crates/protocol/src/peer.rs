@@ -108,6 +108,8 @@ pub enum Peer {
         after: Option<Stamp>,
     },
     HandOver(HandOver),
+    /// `Witnessed`, from one that has yet to rejoin, and so may go back to a disk that knows nothing of it.
+    Seconded(Position),
 
     /// "These add to counters, and have committed, perhaps without your vote."
     Added(#[borsh(deserialize_with = "at_most::<NAMED_ADDS, _>")] Vec<Stamp>),

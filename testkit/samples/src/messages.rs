@@ -245,6 +245,7 @@ fn on_restarts() -> Named<Peer> {
         ("welcome", Peer::Welcome(welcome)),
         ("position", Peer::Position(position)),
         ("witnessed", Peer::Witnessed(POSITION)),
+        ("seconded", Peer::Seconded(POSITION)),
         ("beacon", Peer::Beacon(beacon)),
         ("want-hand-over", Peer::WantHandOver { fence: TS, after: Some(header().stamp()) }),
         ("hand-over", Peer::HandOver(hand_over)),

@@ -116,6 +116,7 @@ fn peer(peer: &Peer) -> String {
         | Peer::Outcome { outcome: signed, .. }
         | Peer::Ack { signed, .. }
         | Peer::Fallback { signed, .. } => format!("tells {}", statement(&signed.statement)),
+        Peer::Seconded(at) => format!("seconded {}+{}", time(at.started), at.sequence),
         Peer::Witnessed(at) => format!("witnessed {}+{}", time(at.started), at.sequence),
         Peer::Beacon(beacon) => format!(
             "beacon at {}: sealed {}, applied {}, oldest {}, settled {}",

@@ -37,7 +37,7 @@ mod tests {
         (hard.marked_through, hard.seats_from) = (TS, TS);
         let peer = replica(0, 1);
         hard.witnessed.insert(peer.seat, signed(peer, Statement::Position(position)));
-        hard.reported = Epoch(1);
+        (hard.reported, hard.has_had_lease) = (Epoch(1), true);
         hard.handed_over.insert(peer.seat, TS);
         let (stamp, outcomes) = (header.stamp(), Seat::all().map(|seat| (seat, Commit)).collect());
         let committed = Decided::by_vouching(stamp, &outcomes).unwrap();

@@ -145,7 +145,7 @@ pub enum StoreError {
     #[error("the store is damaged: {0}")]
     Damaged(String),
     /// The shard has two histories, and ours may be the last copy of the true one. The replica must stop.
-    #[error("its peers have sealed a history that does not follow from its own epoch {0}")]
+    #[error("its peers have a history that does not follow from its own epoch {0}")]
     Forked(Epoch),
     /// The disk is full or failing. The replica must stop.
     #[error("the store has failed: {0}")]

@@ -56,7 +56,7 @@ impl Lifecycle {
             return false;
         };
         let seated = cx.charter.at(cx.now.max(cx.clock).max(cx.gate.hard_state().seats_from));
-        matches!(**message, Peer::Witnessed(_) | Peer::HandOver(_))
+        matches!(**message, Peer::Witnessed(_) | Peer::Seconded(_) | Peer::HandOver(_))
             && peer.shard == cx.me.shard
             && self.seats(cx).replica(peer).key != seated.replica(peer).key
     }

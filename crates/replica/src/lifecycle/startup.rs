@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{CONSULTED, VOUCH};
+use ledgerline_protocol::quorum::{CONSULTED, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Charter, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Tag, Tally, Timestamp, Welcome,
+    Charter, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Seat, Tag, Tally, Timestamp,
+    Welcome,
 };
 
 use super::Lifecycle;
@@ -42,6 +43,8 @@ struct Answer {
     key: PublicKey,
     clock: Timestamp,
     memory: Memory,
+    /// Whether it has witnessed any position in our seat.
+    knows_us: bool,
     charter: u32,
     /// Whether we had all of its chain, and so could tell what its seal means for the seats.
     is_understood: bool,
@@ -67,6 +70,26 @@ impl Startup {
         };
         let answers = self.answers.iter().filter(|(peer, answer)| counts(*peer, answer));
         answers.map(|(peer, answer)| (peer, answer.memory)).collect()
+    }
+
+    /// The peers that claim to remember all, and have never heard of us although we have had a lease.
+    /// Of its 3 witnesses only the liar and an old disk can say so.
+    fn strangers(&self, cx: &Context, memories: &Tally<Memory>) -> usize {
+        let (hard, tenure) = (cx.gate.hard_state(), &cx.gate.tenure);
+        // A retired key's positions may have been dropped, and a successor may be on that key's disk.
+        let is_seated = hard.fence >= tenure.seated_at() && tenure.retired_at() == Timestamp::NEVER;
+        let must_be_known = hard.has_had_lease && is_seated;
+        let is_stranger = |(peer, answer): &(Seat, &Answer)| {
+            must_be_known && !answer.knows_us && memories.get(*peer) == Some(&Memory::Whole)
+        };
+        self.answers.iter().filter(is_stranger).count()
+    }
+
+    /// Whether our peers may have been founded again without us. Then ours is the true history, which a
+    /// copy would overwrite once they have pruned the seal that contradicts it.
+    fn may_be_among(&self, strangers: usize, has_waited: bool) -> bool {
+        let awaited = if has_waited { 0 } else { REPLICAS - 1 - self.answers.len() };
+        strangers + awaited >= CONSULTED
     }
 
     fn has_waited(&mut self, now: Timestamp) -> bool {
@@ -130,13 +153,13 @@ impl Lifecycle {
             return;
         };
         let (key, is_understood) = (senders.replica(peer).key, charter <= cx.charter.version());
+        let knows_us = position.is_some();
         if let Some(Ok(signed)) = position.map(|signed| cx.verifier.verify(cx.me, signed)) {
             let ours = position_in(&signed).filter(|it| it.started >= cx.gate.tenure.seated_at());
             startup.proven = startup.proven.max(ours.unwrap_or_default());
         }
-        startup
-            .answers
-            .insert(peer.seat, Answer { key, clock, memory, charter, is_understood, seal });
+        let answer = Answer { key, clock, memory, knows_us, charter, is_understood, seal };
+        startup.answers.insert(peer.seat, answer);
         cx.hear_clock(peer, clock);
     }
 
@@ -148,10 +171,18 @@ impl Lifecycle {
         let Some(startup) = &mut self.startup else { return };
         startup.senders = Some(seats);
         let memories = startup.memories(cx, vouchers);
+        let (strangers, has_waited) =
+            (startup.strangers(cx, &memories), startup.has_waited(cx.now));
+        if strangers == REPLICAS - 1 {
+            return cx.ledger.note_fork();
+        }
         // One that knows of its loss needs only clocks, and any peer's is as good as another's.
         let has_enough = match forgot {
             true => startup.answers.len() >= CONSULTED,
-            false => past.is_cleared_by(&memories, startup.has_waited(cx.now)),
+            false => {
+                past.is_cleared_by(&memories, has_waited)
+                    && !startup.may_be_among(strangers, has_waited)
+            }
         };
         if !has_enough {
             if cx.now >= startup.next_hello {

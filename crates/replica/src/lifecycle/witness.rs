@@ -51,8 +51,8 @@ pub(super) fn forget_retired_positions(cx: &mut Context) {
 }
 
 impl Lifecycle {
-    /// `safety/clearing.rs` counts on a newcomer being no witness. Nor is one that has lost its disk,
-    /// which may only be on the wrong folder, unless it is needed in a retiring key's place.
+    /// `safety/clearing.rs` counts on a newcomer being no witness. One that has lost its disk may only be
+    /// on the wrong folder. It answers if it is needed in a retiring key's place, and counts for less.
     fn may_witness(&self, cx: &Context) -> bool {
         let is_retiring = || self.seats(cx).version() < cx.charter.at(cx.now).version();
         cx.gate.stage() == Stage::Running || (self.may_have_forgotten(cx) && is_retiring())
@@ -67,7 +67,9 @@ impl Lifecycle {
         // Holding a later position proves an old disk old just as well.
         if witnessed(cx, peer.seat) >= Some(position) {
             if !cx.is_retired() && self.may_witness(cx) {
-                cx.effects.tell_after_sync(peer, Peer::Witnessed(position));
+                let is_sound = cx.gate.stage() == Stage::Running;
+                let word = if is_sound { Peer::Witnessed } else { Peer::Seconded };
+                cx.effects.tell_after_sync(peer, word(position));
             }
             if let Some(rejoin) = &mut self.rejoin {
                 rejoin.note_position_from(peer.seat, position);

@@ -229,9 +229,11 @@ impl<S: Store> Replica<S> {
             Peer::Position(signed) => lifecycle.on_position(cx, peer, signed),
             Peer::Witnessed(position) => {
                 if let Some(taken) = cx.gate.lease.acknowledge(peer.seat, position) {
+                    cx.gate.note_lease();
                     cx.policy.note_round_trip(cx.now.since(taken));
                 }
             }
+            Peer::Seconded(position) => cx.gate.lease.second(peer.seat, position),
             Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
             Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
             Peer::Part { header, part } => txns.on_part(cx, &header, part),

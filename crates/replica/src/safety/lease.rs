@@ -4,6 +4,9 @@
 //! A starting replica hears from 4 of its 5 peers, and so from an honest one among those 3. If its disk
 //! has lost more than that second, that peer's witnessed position proves it. `clearing.rs` has the
 //! rule, and what becomes of it beside a lost disk or a change of keys.
+//!
+//! A peer that has yet to rejoin may go back to another disk, and forget. So it takes 2 of those to stand
+//! in for the third witness. Either one of them lies or no one does, and then the other 2 are honest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +26,8 @@ pub(crate) struct Lease {
     sent: VecDeque<(Position, Timestamp)>,
     /// When the newest position that each peer has witnessed was taken.
     witnessed: Tally<Timestamp>,
+    /// The same, with the peers that have only seconded it.
+    answered: Tally<Timestamp>,
     expires: Timestamp,
 }
 
@@ -38,18 +43,36 @@ impl Lease {
 
     pub(super) fn forget(&mut self, peer: Seat) {
         self.witnessed.remove(peer);
-        let taken = self.witnessed.reached_by(WITNESSES);
-        self.expires = taken.map_or(Timestamp::default(), |taken| taken + LEASE);
+        self.answered.remove(peer);
+        self.renew();
     }
 
     /// Says when the position was taken, if it has just renewed the lease.
     pub fn acknowledge(&mut self, peer: Seat, position: Position) -> Option<Timestamp> {
-        let taken = self.sent.iter().find(|(sent, _)| *sent == position).map(|(_, taken)| *taken);
-        if let Some(newest) = taken.max(self.witnessed.get(peer).copied()) {
+        let expired = self.expires;
+        if let Some(newest) = self.taken(position).max(self.witnessed.get(peer).copied()) {
             self.witnessed.insert(peer, newest);
         }
-        let taken = self.witnessed.reached_by(WITNESSES)?;
-        (std::mem::replace(&mut self.expires, taken + LEASE) < taken + LEASE).then_some(taken)
+        self.second(peer, position);
+        (expired < self.expires).then(|| self.expires - LEASE)
+    }
+
+    pub fn second(&mut self, peer: Seat, position: Position) {
+        if let Some(newest) = self.taken(position).max(self.answered.get(peer).copied()) {
+            self.answered.insert(peer, newest);
+        }
+        self.renew();
+    }
+
+    fn taken(&self, position: Position) -> Option<Timestamp> {
+        self.sent.iter().find(|(sent, _)| *sent == position).map(|(_, taken)| *taken)
+    }
+
+    fn renew(&mut self) {
+        let seconded = self.answered.reached_by(WITNESSES + 1);
+        let seconded = seconded.min(self.witnessed.reached_by(WITNESSES - 1));
+        let taken = self.witnessed.reached_by(WITNESSES).max(seconded);
+        self.expires = taken.map_or(Timestamp::default(), |taken| taken + LEASE);
     }
 }
 
@@ -76,5 +99,18 @@ mod tests {
             assert_eq!(lease.expires, expires, "after peer {peer} witnessed {sequence}");
         }
         assert!(lease.holds(second(20)) && !lease.holds(second(21)));
+    }
+
+    #[test]
+    fn it_takes_two_peers_that_second_it_to_stand_in_for_one_witness() {
+        for (witnesses, seconds, holds) in [(2, 1, false), (2, 2, true), (1, 4, false)] {
+            let (mut lease, position) = (Lease::default(), Position::default());
+            lease.note_sent(position, Timestamp(1));
+            Seat::all().take(seconds).for_each(|peer| lease.second(peer, position));
+            for peer in Seat::all().skip(seconds).take(witnesses) {
+                lease.acknowledge(peer, position);
+            }
+            assert_eq!(lease.holds(Timestamp(1)), holds, "{witnesses} and {seconds}");
+        }
     }
 }

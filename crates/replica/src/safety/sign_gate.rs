@@ -50,6 +50,8 @@ pub(crate) struct HardState {
     pub witnessed: Tally<Signed>,
     /// The latest fence for which it has given each peer a hand-over.
     pub handed_over: Tally<Timestamp>,
+    /// Peers have witnessed this very log, so some of them know of it.
+    pub has_had_lease: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -174,6 +176,7 @@ impl Gate {
         self.stage = Stage::Rejoining;
         let hard = self.change();
         (hard.stale, hard.fence) = (true, hard.fence.max(fence));
+        hard.has_had_lease = false;
     }
 
     /// Our disk is current for later times. What we said up to `fence` is sealed, whatever it was.
@@ -233,6 +236,12 @@ impl Gate {
         self.change().position.sequence += 1;
         self.lease.note_sent(self.hard.position, now);
         self.hard.position
+    }
+
+    pub fn note_lease(&mut self) {
+        if !self.hard.has_had_lease {
+            self.change().has_had_lease = true;
+        }
     }
 
     pub fn witness(&mut self, position: Verified<Signed>) {

@@ -116,8 +116,8 @@ struct PageRequest {
 }
 
 impl PageRequest {
-    /// The digest that 3 peers give. It may be that only 2 have the page, so those will do once there
-    /// is no one left to wait for, unless 2 others differ.
+    /// The digest that 3 peers give. It may be that only 2 have the page, so those will do once a third
+    /// has said that it lacks it and there is no one left to wait for, unless 2 others differ.
     fn vouched_digest(&self, cx: &Context, is_late: bool) -> Option<Digest> {
         let digests = self.answers.by(|answer| *answer);
         let is_awaited = |peer: ReplicaId| {
@@ -126,7 +126,8 @@ impl PageRequest {
         };
         let is_unopposed = digests.agreed_by(digests.len()).is_some();
         let is_over = (is_unopposed && !cx.me.peers().any(is_awaited)) || self.is_over(is_late);
-        let needed = if is_over { VOUCH } else { SOURCES };
+        let is_scarce = self.answers.count(Option::is_none) > 0;
+        let needed = if is_over && is_scarce { VOUCH } else { SOURCES };
         let digest = *digests.agreed_by(SOURCES).or(digests.agreed_by(needed))?;
         let others = digests.by(|other| (*other != digest).then_some(*other));
         let is_contested = others.agreed_by(digests.count(|it| *it == digest)).is_some();

@@ -14,8 +14,8 @@ use crate::state::page_format::Cut;
 /// Epochs between pages. At a megabyte a page, a terabyte takes about three weeks.
 const EPOCHS_PER_PAGE: u32 = 2;
 
-/// The peers that must agree against a page. A liar and one altered row are too few.
-const CONDEMNING: usize = VOUCH + 1;
+/// The peers that must agree against a page. A liar, an altered row and a copy of that are too few.
+const CONDEMNING: usize = VOUCH + 2;
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -102,7 +102,7 @@ impl Syncer {
             cx.events.note(Event::PageScrubbed);
             cx.ledger.set_scrubbing(self.scrub.check.take().and_then(|check| check.next));
         } else if check.theirs.agreed_by(CONDEMNING).is_some() {
-            cx.ledger.condemn("three peers agree on a page that differs from ours");
+            cx.ledger.condemn("four peers agree on a page that differs from ours");
         } else if digest != Some(check.ours) && !std::mem::replace(&mut check.asked_all, true) {
             for other in cx.me.peers().filter(|other| *other != peer) {
                 cx.effects

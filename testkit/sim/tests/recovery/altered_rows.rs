@@ -63,3 +63,58 @@ fn a_copy_does_not_take_a_page_from_those_two_while_others_answer() {
         assert_eq!(world.stored_row(copier, KEY), saved);
     }
 }
+
+/// The copier's store is refilled while it gets no page from the `unheard`. Says whether it ever holds
+/// the altered row.
+fn is_misled(world: &mut World, copier: ReplicaId, unheard: &[ReplicaId]) -> bool {
+    let [l, r, ..] = cast();
+    stop_asking_for_pages(world, r);
+    alter_at_l_and_r(world);
+    let (altered, unheard) = (world.stored_row(l, KEY), unheard.to_vec());
+    assert_eq!(world.stored_row(r, KEY), altered);
+    world.drop_if(move |it| {
+        let is_page = matches!(it.peer(), Some(Peer::Page { .. } | Peer::NoPage { .. }));
+        is_page && it.is_to(copier) && unheard.iter().any(|peer| it.is_from(*peer))
+    });
+    world.damage_store(copier);
+    world.start(copier);
+    world.run_within(ms(10_000), |world| world.stored_row(copier, KEY) == altered)
+}
+
+#[test]
+fn nor_while_the_others_are_cut_off_or_outnumbered() {
+    let [_, _, copier, others @ ..] = cast();
+    for unheard in [&others[..], &others[1..]] {
+        assert!(!is_misled(&mut with_a_sealed_record(), copier, unheard));
+    }
+}
+
+/// To the copier this is a silent liar, a peer that is down, and the only two that have the epoch.
+#[test]
+#[should_panic(expected = "bug 90:")]
+fn nor_while_one_of_the_others_is_behind_and_two_are_cut_off() {
+    let mut world = with_a_sealed_record();
+    let [_, _, copier, behind, unheard @ ..] = cast();
+    keep_seals_from(&mut world, &[behind]);
+    assert!(!is_misled(&mut world, copier, &unheard), "bug 90: it has copied the altered row");
+}
+
+#[test]
+fn a_row_that_has_been_copied_once_condemns_no_sound_store() {
+    let mut world = with_a_sealed_record();
+    let [l, r, misled, sound @ ..] = cast();
+    stop_asking_for_pages(&mut world, r);
+    let saved = alter_at_l_and_r(&mut world);
+    world.roll_back(misled, &world.disk_image(l));
+    world.damage_log(misled);
+    stop_asking_for_pages(&mut world, misled);
+    world.rule(move |packet| match packet.peer() {
+        Some(Peer::Page { .. }) if sound.iter().any(|it| packet.is_from(*it)) => {
+            Fate::Delay(ms(50))
+        }
+        _ => Fate::Pass,
+    });
+    world.start(misled);
+    let differs = |world: &World| sound.iter().any(|it| world.stored_row(*it, KEY) != saved);
+    assert!(!world.run_within(ms(60_000), differs), "a sound replica has emptied its store");
+}

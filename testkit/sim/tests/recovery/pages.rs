@@ -267,10 +267,15 @@ fn a_copy_ends_though_its_only_two_sources_have_pruned_unequally() {
     // A replica prunes only what its peers' beacons say that they have applied.
     drop_peer_to(&mut world, slow, |peer| matches!(peer, Peer::Beacon(_)));
     world.run_until(|world| world.count(quick, Event::HistoryPruned) > 8);
-    world.drop_if(move |packet| {
-        packet.is_to(empty)
-            && !(packet.is_from(slow) || packet.is_from(quick))
-            && matches!(packet.peer(), Some(Peer::Beacon(_) | Peer::Page { .. }))
+    // The other three seem not to have the data.
+    world.rule(move |packet| {
+        let is_others = packet.is_to(empty) && !(packet.is_from(slow) || packet.is_from(quick));
+        match packet.peer().filter(|_| is_others) {
+            Some(Peer::Beacon(_)) => return Fate::Drop,
+            Some(&Peer::Page { tag, .. }) => packet.message = Peer::NoPage { tag }.into(),
+            _ => {}
+        }
+        Fate::Pass
     });
 
     world.damage_store(empty);

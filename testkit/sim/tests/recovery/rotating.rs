@@ -1,6 +1,6 @@
 //! Restarts and old disks while a healthy replica's key is rotated, beside a liar.
 
-use ledgerline_protocol::{Peer, Phase, ReplicaId, Request, Timestamp};
+use ledgerline_protocol::{Memory, Peer, Phase, ReplicaId, Request, Signed, Statement, Timestamp};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, World, ms, raw};
 
@@ -196,4 +196,116 @@ fn a_successor_makes_do_with_three_hand_overs_only_beside_two_lost_disks() {
     world.run_for(ms(10_000));
     assert_eq!(world.phase(rotated), Some(Phase::Rejoining));
     world.settle();
+}
+
+fn all_serve(world: &World) -> bool {
+    cast().iter().all(|it| world.is_seated(*it) && world.phase(*it) == Some(Phase::Serving))
+}
+
+/// No one lies. Only the old key could be the fourth to seal its time, and it has been turned away.
+#[test]
+#[should_panic(expected = "bug 91:")]
+fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
+    let (mut world, [one, other, ..], begins) = rotating();
+    run_to(&mut world, begins - ms(100));
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    [one, other].into_iter().for_each(|replica| world.damage_log(replica));
+    world.run_for(ms(310_000));
+    cast().into_iter().for_each(|replica| world.start(replica));
+    assert!(world.run_within(ms(60_000), all_serve), "bug 91: the shard has stopped for good");
+}
+
+/// No one lies. The second key is rotated before the first one's successor has rejoined.
+#[test]
+#[should_panic(expected = "bug 91:")]
+fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
+    let (mut world, [lost, _, _, second, ..], _) = rotating();
+    let hand_overs = stop_hand_overs(&mut world);
+    await_successor(&mut world, Phase::Rejoining);
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, second);
+    let begins = terms.begins();
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    run_to(&mut world, begins + ms(100));
+    world.run_until(|world| world.is_seated(second));
+    world.wipe(lost);
+    world.start(lost);
+    world.lift(hand_overs);
+    assert!(world.run_within(ms(60_000), all_serve), "bug 91: the shard has stopped for good");
+}
+
+/// Each of the five honest replicas is the first to return in turn, and the rest follow in either order.
+#[test]
+fn an_old_disk_beside_a_liar_does_not_pass_in_any_order_of_restarts_around_a_rotation() {
+    let cuts = [0, 600, 1_200, 2_400, 4_000].into_iter();
+    for (cut_ms, order) in cuts.flat_map(|cut_ms| (0..10).map(move |order| (cut_ms, order))) {
+        let (mut world, [l, r, ..], begins) = rotating();
+        hide_rs_positions(&mut world);
+        if order % 3 == 0 {
+            rewrite_peer_from(&mut world, l, |peer| {
+                if let Peer::Welcome(welcome) = peer {
+                    welcome.memory = Memory::Lost;
+                }
+            });
+        }
+        let image = world.disk_image(r);
+        run_to(&mut world, begins - ms(300) + ms(cut_ms));
+        let times = world.statements(r).iter().filter(|it| !is_position(it));
+        let signed_until = times.map(|it| it.statement.time(world.charter())).max().unwrap();
+        let mut honest = cast()[1..].to_vec();
+        honest.iter().for_each(|replica| world.crash(*replica));
+        world.roll_back(r, &image);
+        honest.rotate_left(order % 5);
+        if order >= 5 {
+            honest.reverse();
+        }
+        for replica in honest {
+            world.start(replica);
+            world.run_for(ms(1_500));
+        }
+        world.run_for(ms(3_000));
+        let (health, is_found_out) = (world.health(r), world.count(r, Event::FoundStale) > 0);
+        let is_harmless = health.phase == Phase::Starting || health.fence >= signed_until;
+        assert!(is_found_out || is_harmless, "after a cut at {cut_ms} ms, in order {order}");
+        world.heal();
+        assert!(world.run_within(ms(60_000), all_serve), "at {cut_ms} ms, in order {order}");
+        world.settle();
+    }
+}
+
+fn is_position(signed: &Signed) -> bool {
+    matches!(signed.statement, Statement::Position(_))
+}
+
+/// While the key retires, R's positions reach only the liar, A, and B on an empty folder. B is back on its
+/// own disk, which knows nothing of them, before R's is put back.
+#[test]
+fn a_witness_on_the_wrong_folder_hides_no_old_disk() {
+    let (mut world, [_, r, _, _, b, c], begins) = rotating();
+    let [unheard, _] = hide_rs_positions(&mut world);
+    world.lift(unheard);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    let volume = world.disk_image(b);
+    world.wipe(b);
+    stop_hand_overs(&mut world);
+    world.start(b);
+    drop_positions(&mut world, r, &[c, cast()[2]]);
+    world.run_for(ms(500));
+    let image = world.disk_image(r);
+    world.run_for(ms(5_000));
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, [r]);
+    let has_voted = world.vote(r, &submission.header).is_some();
+
+    world.crash(r);
+    world.roll_back(b, &volume);
+    start_and_await(&mut world, b);
+    world.roll_back(r, &image);
+    world.start(r);
+    world.run_for(ms(3_000));
+    let has_passed =
+        world.phase(r) != Some(Phase::Starting) && world.count(r, Event::FoundStale) == 0;
+    assert!(!(has_voted && has_passed), "it has forgotten a vote, and passes for current");
 }

@@ -98,8 +98,9 @@ fn a_replica_witnesses_nothing_until_it_has_rejoined() {
     let [_, r, ..] = cast();
     world.wipe(r);
     drop_peer(&mut world, |peer| matches!(peer, Peer::HandOver(_)));
-    let witnessing =
-        world.hold_if(move |it| it.is_from(r) && matches!(it.peer(), Some(Peer::Witnessed(_))));
+    let witnessing = world.hold_if(move |it| {
+        it.is_from(r) && matches!(it.peer(), Some(Peer::Witnessed(_) | Peer::Seconded(_)))
+    });
     world.run_for(ms(100));
     let before = world.held(witnessing).len();
     world.start(r);
@@ -128,21 +129,71 @@ fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
 }
 
 /// As if five operators had founded their replicas a second time. A world allows only one history, so
-/// R's disk comes from another.
+/// R's disk comes from another. The second has run for as long as `wait` has let it.
+fn return_to_a_second_founding(setup: Setup, has_its_log: bool, wait: impl Fn(&mut World, &World)) {
+    let [_, r, ..] = cast();
+    let mut first = World::new(setup.clone());
+    let header = save(&mut first, KEY, "saved");
+    first.run_until_sealed(header.ts() + ms(5_000));
+    let (image, row) = (first.disk_image(r), first.stored_row(r, KEY));
+
+    let mut second = World::booting(setup);
+    second.take_over(r);
+    wait(&mut second, &first);
+    second.roll_back(r, &image);
+    if !has_its_log {
+        second.damage_log(r);
+    }
+    second.start(r);
+    let has_stopped = second.run_within(ms(20_000), |world| world.phase(r).is_none());
+    assert_eq!((has_stopped, second.stored_row(r, KEY)), (true, row));
+}
+
 #[test]
 fn a_replica_whose_seals_contradict_its_peers_stops_and_keeps_its_data() {
-    let [_, r, ..] = cast();
-    let first = with_a_sealed_record();
-    let (image, row) = (first.disk_image(r), first.stored_row(r, KEY));
-    for ahead in [ms(0), ms(20_000)] {
-        let mut second = World::booting(Setup::default());
-        second.take_over(r);
-        second.run_for(first.now().since(second.now()) + ahead);
-        second.roll_back(r, &image);
-        second.start(r);
-        second.run_until(|world| world.phase(r).is_none());
-        assert_eq!(second.stored_row(r, KEY), row);
+    for (has_its_log, ahead_ms) in [(true, 0), (true, 20_000), (false, 0), (false, 20_000)] {
+        return_to_a_second_founding(Setup::default(), has_its_log, |second, first| {
+            second.run_for(first.now().since(second.now()) + ms(ahead_ms));
+        });
     }
+}
+
+#[test]
+fn so_does_one_that_returns_before_the_second_founding_has_a_seal() {
+    return_to_a_second_founding(Setup::default(), true, |second, first| {
+        stop_seals(second);
+        second.run_for(first.now().since(second.now()));
+    });
+}
+
+#[test]
+fn so_does_one_that_returns_when_the_seal_after_its_own_has_been_pruned() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 64;
+    return_to_a_second_founding(setup, true, |second, first| {
+        second.run_for(first.now().since(second.now()) + 200 * second.charter().timing().epoch());
+    });
+}
+
+/// B and C have never been witnesses of R, the liar denies it, and A's disk is from before it was one.
+#[test]
+fn a_liar_and_an_old_disk_cannot_make_a_replica_take_its_shard_for_another() {
+    let mut world = World::booting(Setup::default());
+    let [l, r, a, b, c, _] = cast();
+    let image = world.disk_image(a);
+    world.corrupt(l);
+    let unheard = drop_positions(&mut world, r, &[b, c]);
+    world.run_for(ms(3_000));
+    assert_eq!(world.phase(r), Some(Phase::Serving));
+    deny_positions(&mut world, l);
+    world.crash(r);
+    world.roll_back(a, &image);
+    let starting = drop_peer_to(&mut world, a, |peer| matches!(peer, Peer::Welcome(_)));
+    [a, r].into_iter().for_each(|replica| world.start(replica));
+    world.run_for(ms(3_000));
+    [unheard, starting].into_iter().for_each(|rule| world.lift(rule));
+    assert_all_serve_within_a_minute(&mut world, &cast());
+    world.settle();
 }
 
 #[test]
