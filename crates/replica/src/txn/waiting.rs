@@ -79,7 +79,9 @@ impl Transactions {
             keep_place(cx, header, part);
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() {
-            cx.policy.share_key(header, true, cx.now, cx.clock)?;
+            // An outage overdraws an honest member too, and a much-read key is never free by chance.
+            let queued = cx.policy.share_key(header, true, cx.now, cx.clock);
+            queued.inspect_err(|_| keep_place(cx, header, part))?;
             self.require_unswamped(cx, header, part, rivals.undecided)?;
             let tab = &mut self.load_or_add(cx, header).pending.tab;
             cx.policy.queue(header.author(), tab, rivals.undecided, cx.now);

@@ -247,3 +247,17 @@ fn a_member_that_has_its_own_writes_turned_away_reserves_only_so_many_keys() {
     assert_eq!(Vec::from_iter((0..20).filter(is_reserved)), [0, 1, 2, 3]);
     world.settle();
 }
+
+/// It was cut off from a shard while someone waited for its key in another, which looks just like a stall.
+#[test]
+fn a_member_that_is_overdrawn_can_still_write_a_much_read_record() {
+    let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+    let stranded = world.build(HONEST, &draft([], [(Y, put("")), ("rec/r1/g/y", put(""))]));
+    world.prepare(&stranded, seats(0));
+    world.run(RIVAL, draft([], [(Y, put("waits"))]));
+    let is_charged = |it: &_| world.count(*it, Event::Stalled) > 0;
+    assert!(seats(0).iter().all(is_charged));
+
+    let (took, _) = Stream { world, stalls: false, begun: 0 }.write();
+    assert!(took < ms(2_000), "{took:?}");
+}
