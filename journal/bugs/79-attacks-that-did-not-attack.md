@@ -14,3 +14,13 @@ In the second the liar sends heartbeats, and one of the four who stay is never a
 without the key that its time falls to, and the test asserts that this key has voted.
 
 **Test.** Those two. Each has a planted bug that it must catch.
+
+**Found by an independent check.** Seven more planted bugs went uncaught. In none was the shipped code at fault.
+
+- Five tests did not reach their guard. Keys that were padded in front shrank in the history, so no page ended by its size. A
+  full backlog had room again once its first parts were voted on. One waiter's work was too little to overdraw the next author,
+  outside a long tick. A forger's page was never the first to come. And the feed's liar swapped a value only by chance. Each
+  now stages just that.
+- Two guards have a second line behind them: a replica has no lease until it has rejoined, and does not start until it has its
+  peers' charter. Their rows now take out both lines, and either edit alone is harmless to the test. The first also needed a
+  test of its own, since a beacon happened to sync the hand-over.

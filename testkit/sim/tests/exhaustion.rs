@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
@@ -214,6 +215,26 @@ fn the_work_of_queueing_a_part_is_not_charged_to_the_next_author() {
         save(&mut world, HONEST, &writing([key], &Write::Delete));
     }
     assert!(world.count(replica(0, 0), Event::Waited) >= 20);
+
+    // That is too little to overdraw a member, except in a tick that the waiters then make long.
+    let (began, mut writes) = (world.now() - ms(1), Vec::new());
+    for (member, place) in crowd().skip(20).take(20).zip(0..) {
+        let ts = began + Duration::from_micros(2 * place);
+        let waiter = prepare(world.build_at(member, &scans, ts));
+        world.send(raw(member), replica(0, 0), waiter);
+        if place % 4 == 0 {
+            let draft = writing([format!("rec/r0/other/{}", member.0).into()], &Write::Delete);
+            let write = world.build_at(HONEST, &draft, ts + Duration::from_micros(1));
+            writes.push(write.header.clone());
+            world.send(raw(HONEST), replica(0, 0), prepare(write));
+        }
+    }
+    world.run_for(ms(20));
+    let replies = crowd().skip(20).flat_map(|member| world.inbox(raw(member)));
+    assert!(replies.filter_map(|it| it.reply()).any(is_throttled), "the tick was not long");
+    for write in writes {
+        assert_eq!(world.vote(replica(0, 0), &write), Some(Decision::Commit));
+    }
 }
 
 #[test]

@@ -1,16 +1,18 @@
 //! The change feed, as scripts. The world checks every page that a client believes against what
 //! committed; these add who may see what, where pages end, and what liars and lost disks do.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
-    Answer, Change, Draft, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Place, Query, Refusal,
-    Reply, Request, ShardId, TableTerms, Target, Timing, Version, Write, limits,
+    Answer, Change, Draft, Epoch, FeedPage, FeedQuery, Key, Kind, MemberId, Message, Place, Query,
+    Refusal, Reply, Request, ShardId, TableTerms, Target, Timing, Version, Write, limits,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, raw, replica};
+use ledgerline_sim::{Fate, Setup, World, raw, replica};
 
 const READER: MemberId = MemberId(1);
 const WRITER: MemberId = MemberId(7);
@@ -147,6 +149,32 @@ fn no_liar_in_any_seat_adds_or_hides_a_change() {
             assert_eq!(changes(&mut world, "mail", through).len(), 3, "{kind} in seat {seat}");
         }
     }
+}
+
+#[test]
+fn a_liar_cannot_swap_a_value_under_the_true_digest() {
+    let swaps = Rc::new(Cell::new(0));
+    for liar in ShardId(0).replicas() {
+        let mut world = world();
+        send(&mut world, "m1", 0..1, b"true");
+        let through = seal(&mut world);
+        world.corrupt(liar);
+        let swaps = swaps.clone();
+        world.rule(move |packet| {
+            if packet.is_from(liar)
+                && let Message::Reply(reply) = &mut packet.message
+                && let Reply::Answer { answer: Some(Answer::Changes(page)), .. } = reply
+                && let Some((_, value)) = &mut page.changes[0].record
+            {
+                *value = "false".into();
+                swaps.update(|it| it + 1);
+            }
+            Fate::Pass
+        });
+        let (_, value) = changes(&mut world, "mail", through).remove(0).record.unwrap();
+        assert_eq!(value, "true".into());
+    }
+    assert!(swaps.get() > 0, "no liar was asked for the page itself");
 }
 
 #[test]

@@ -159,6 +159,32 @@ fn attack_30_a_position_from_before_a_wipe_does_not_prove_a_later_disk_old() {
 }
 
 #[test]
+fn a_replica_does_not_serve_until_its_hand_over_is_durable() {
+    // Each of these comes at another moment between two heartbeats, which sync the log too.
+    for late_ms in (0..200).step_by(40) {
+        let mut world = World::new(Setup::default());
+        let [_, r, ..] = cast();
+        // With nothing settled it has no news for a beacon, and so no other cause to sync.
+        stop_finishers(&mut world);
+        let undecided = world.put(AUTHOR, KEY, "undecided");
+        world.prepare(&undecided, cast());
+        let held = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::HandOver(_))));
+        world.wipe(r);
+        world.start(r);
+        world.run_until(|world| world.held(held).len() >= 5);
+        world.run_for(ms(late_ms));
+        world.lift(held);
+        world.run_until(|world| world.phase(r) == Some(Phase::Serving));
+        // Time for a sync that has begun to end.
+        world.run_for(ms(10));
+        world.crash(r);
+        start_and_await(&mut world, r);
+        assert_eq!(world.count(r, Event::FoundStale), 1, "{late_ms} ms late");
+        world.settle();
+    }
+}
+
+#[test]
 fn attack_30_a_position_that_the_liar_made_up_proves_nothing() {
     let mut world = World::new(Setup::default());
     let [l, r, ..] = cast();

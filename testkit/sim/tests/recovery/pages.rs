@@ -56,7 +56,8 @@ fn the_signatures_on_seals_do_not_decide_where_a_page_ends() {
         (packet.is_from(d) || packet.is_from(r)) && matches!(packet.peer(), Some(Peer::Report(_)))
     });
     for epoch in 0..80 {
-        let key = |number| format!("rec/r0/g/{number:0200}").into();
+        // History leaves out what a key shares with the one before, so the padding comes last.
+        let key = |number| format!("rec/r0/g/{number}-{:0196}", 0).into();
         let writes = (0..50 + epoch * 37 % 100).map(|number| (key(number), Write::Delete));
         let submission =
             world.build(AUTHOR, &Draft { writes: writes.collect(), ..Draft::default() });
@@ -66,6 +67,14 @@ fn the_signatures_on_seals_do_not_decide_where_a_page_ends() {
     world.run_until_sealed(world.now());
 
     let at = world.health(a).applied;
+    let query = PageQuery { at, selection: Selection::History { epoch: Epoch(1), row: 0 } };
+    world.send(l, a, Peer::WantPage { tag: 0, query, full: true });
+    world.run_for(ms(20));
+    let bytes = world.inbox(l).iter().find_map(|packet| match packet.peer()? {
+        Peer::Page { tag: 0, page: Some(page), .. } => Some(encode(page).len()),
+        _ => None,
+    });
+    assert!(bytes >= Some(1 << 20), "it is not their size that ends pages: {bytes:?}");
     for epoch in (1..30).map(Epoch) {
         let digests = history_digests(&mut world, l, epoch, at);
         assert_eq!(digests.len(), 5);

@@ -7,7 +7,7 @@ use ledgerline_protocol::{
     Decision, Draft, Listed, MemberId, Peer, Phase, ReplicaId, Value, Write, limits,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Fate, Setup, World, ms};
 
 use crate::script::*;
 
@@ -161,10 +161,14 @@ fn attack_37_a_transaction_that_is_sealed_and_pruned_during_the_copy_is_not_miss
 
 #[test]
 fn a_wiped_replica_is_rebuilt_exactly_beside_every_kind_of_liar() {
-    for kind in LiarKind::ALL {
+    for (kind, is_quickest) in LiarKind::ALL.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut world = World::new(Setup::default());
         let [l, r, ..] = cast();
         world.lie(l, kind);
+        world.rule(move |packet| match packet.peer() {
+            Some(Peer::Page { .. }) if is_quickest && !packet.is_from(l) => Fate::Delay(ms(5)),
+            _ => Fate::Pass,
+        });
         let header = save(&mut world, KEY, "saved");
         world.run_until_sealed(header.ts() + ms(5_000));
         world.wipe(r);

@@ -146,11 +146,15 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
 fn a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room() {
     let mut world = World::new(Setup { shards: 4, ..Setup::default() });
     (1..4).flat_map(seats).for_each(|replica| world.crash(replica));
-    for number in 0..1_000 {
-        let (key, far) = (format!("rec/r0/g/{number}"), format!("rec/r{}/g/far", 1 + number % 3));
-        plant(&mut world, HONEST, &draft([], [(&key, put("")), (&far, Write::Delete)]), 0);
+    // The second wave takes the places of those that were voted on.
+    for wave in [0..1_000, 1_000..1_100] {
+        for number in wave {
+            let key = format!("rec/r0/g/{number}");
+            let far = format!("rec/r{}/g/far", 1 + number % 3);
+            plant(&mut world, HONEST, &draft([], [(&key, put("")), (&far, Write::Delete)]), 0);
+        }
+        world.run_for(ms(20));
     }
-    world.run_for(ms(20));
     let local = world.put(HONEST, X, "needs only shard 0");
     assert_eq!(refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&local))), None);
     // Several dead shards do fill its window here, until the finishers have given up.
