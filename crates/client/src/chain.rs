@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{FutureExt, select_ok, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE, VOUCH};
 use ledgerline_protocol::{
@@ -26,7 +26,8 @@ const RESUBMIT_AFTER: Duration = Duration::from_millis(100);
 /// How long four replicas that have a new link wait for a fifth.
 const FIFTH_HOLDER_AWAITED_FOR: Duration = Duration::from_secs(1);
 
-/// How long to wait for what a liar can withhold: a fifth answer, or a link that only it claims.
+/// How long to wait for what a liar can withhold: a fifth answer, or a link that only it claims. A second
+/// shard, which may be down, gets as long.
 const STRAGGLER_AWAITED_FOR: Duration = Duration::from_millis(250);
 
 /// A client that has asked no shard for this long may have lost its connections, and missed a change.
@@ -46,6 +47,8 @@ pub(crate) struct Survey {
     /// The version of the longest chain that two replicas claim, and of the longest that any does.
     vouched: u32,
     claimed: u32,
+    /// Four replicas have no more than this.
+    conceded: u32,
     pub samples: Vec<Sample>,
 }
 
@@ -129,28 +132,41 @@ impl Client {
         Ok(())
     }
 
-    /// The chain of charters, once it is as long as the replicas of some shard say that theirs is.
-    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call,
-    /// unless that shard had two replicas out.
+    /// The chain of charters, once four replicas of some shard say that theirs is no longer.
+    /// It holds every change that [`amend`](Self::amend) had returned to anyone before this call.
     pub async fn newest_charter(&self) -> Result<Arc<Charter>, Error> {
         let versions = || (self.charter().version(), self.charter().at(self.now()).version());
         loop {
             let (known, governing) = versions();
-            let surveys = self.charter().shards().map(|shard| self.survey(shard).boxed());
-            let (survey, _) = select_ok(surveys).await?;
-            self.correct_clock(&survey.samples);
+            let surveys = self.survey_two_shards().await?;
             // A link proves itself, so even one replica's claim is worth a short wait.
-            if survey.vouched > known {
+            if surveys.iter().any(|it| it.vouched > known) {
                 timeout(TIMEOUT, self.until_past(known)).await.or(Err(Outage::TimedOut))?;
-            } else if survey.claimed > known {
+            } else if surveys.iter().any(|it| it.claimed > known) {
                 _ = timeout(STRAGGLER_AWAITED_FOR, self.until_past(known)).await;
             }
-            // Otherwise some of those who answered may no longer hold their seats.
+            // Some of those who answered may have lost their seats. They must not even tell the time,
+            // or they could put our clock back to when they had them.
+            if versions() != (known, governing) {
+                continue;
+            }
+            let survey = surveys.iter().find(|it| it.conceded <= known).ok_or(Outage::TimedOut)?;
+            self.correct_clock(&survey.samples);
             if versions() == (known, governing) {
                 self.currency().confirm();
                 return Ok(self.charter().clone());
             }
         }
+    }
+
+    /// Of the first two shards to answer, since an old file may name a whole quorum of retired keys.
+    async fn survey_two_shards(&self) -> Result<Vec<Survey>, Error> {
+        let asked: FuturesUnordered<_> =
+            self.charter().shards().map(|it| self.survey(it)).collect();
+        let mut surveys = asked.filter_map(|survey| std::future::ready(survey.ok())).fuse();
+        let first = surveys.next().await.ok_or(Outage::NoQuorum(ShardId(0)))?;
+        let second = timeout(STRAGGLER_AWAITED_FOR, surveys.next()).await.unwrap_or_default();
+        Ok([first].into_iter().chain(second).collect())
     }
 
     async fn until_past(&self, version: u32) {
@@ -161,7 +177,7 @@ impl Client {
 
     /// Spares a client that is in use from ever having to wait for the charter again.
     pub(crate) fn renew_charter(&self, survey: &Survey) {
-        if self.has_learnt_charter() && survey.vouched <= self.charter().version() {
+        if self.has_learnt_charter() && survey.conceded <= self.charter().version() {
             self.currency().confirm();
         }
     }
@@ -187,7 +203,8 @@ impl Client {
         let (mut versions, samples): (Vec<_>, _) =
             answers.map(|(health, sample)| (health.charter, sample)).unzip();
         versions.sort_unstable_by(|a, b| b.cmp(a));
-        Ok(Survey { vouched: versions[VOUCH - 1], claimed: versions[0], samples })
+        let conceded = versions[versions.len() - OVERLAP];
+        Ok(Survey { vouched: versions[VOUCH - 1], claimed: versions[0], conceded, samples })
     }
 
     /// Commits a signed proposal on every shard, and returns the chain with it as its newest link.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, Shared, TryFutureExt};
 use ledgerline_protocol::quorum::{OVERLAP, RESPONSIVE};
 use ledgerline_protocol::{ClockOffset, Health, ReplicaId, ShardId, Timestamp};
 
@@ -162,7 +162,9 @@ impl Client {
     }
 
     async fn ask_the_time(&self, shard: ShardId) -> bool {
-        let Ok(Ok(survey)) = tokio::time::timeout(PATIENCE, self.survey(shard)).await else {
+        // Only the newest charter says whose word on the time counts.
+        let survey = self.learn_charter(PATIENCE).and_then(|()| self.survey(shard));
+        let Ok(Ok(survey)) = tokio::time::timeout(PATIENCE, survey).await else {
             return false;
         };
         self.renew_charter(&survey);

@@ -31,8 +31,11 @@ const FARTHEST: Duration = Duration::from_millis(300);
 /// A limit starts here, and grows to this much more than twice what is in use.
 const HEADROOM: f64 = 8.0;
 
-/// The lowest that the limit on all attempts goes. A shard's goes down to 1.
+/// The lowest that the limit on all attempts goes in an overload. A shard's goes down to 1.
 const WHOLE_FLOOR: f64 = 3.0;
+
+/// More than a hiccup leaves in the line of a client that asks for little.
+const LONG_LINE: usize = 16;
 
 /// A burst or a hiccup is waited out, for this long. Once something has had to be shed, a long line would
 /// make everything late, so the newest go first until the shedding stops. None is shed any sooner for
@@ -113,6 +116,8 @@ struct Gate {
     /// One for each rank.
     lines: [VecDeque<Waiter>; 2],
     shed_at: Option<Instant>,
+    /// When new work last had a turn.
+    served_at: Option<Instant>,
     /// When a round trip last missed the target.
     slow_at: Option<Instant>,
     distance: Option<(Duration, Instant)>,
@@ -328,8 +333,8 @@ fn is_recent(time: Option<Instant>, now: Instant) -> bool {
 
 impl Default for Gate {
     fn default() -> Gate {
-        let (in_use, lines, shed_at, slow_at, distance) = Default::default();
-        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, slow_at, distance }
+        let (in_use, lines, shed_at, served_at, slow_at, distance) = Default::default();
+        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, served_at, slow_at, distance }
     }
 }
 
@@ -352,14 +357,35 @@ impl Gate {
             self.lines[Rank::New as usize].pop_front();
             self.shed_at = Some(now);
         }
-        [Rank::Begun, Rank::New].into_iter().find_map(|rank| {
-            let has_room = (self.in_use as f64) < self.room(rank);
-            let line = &mut self.lines[rank as usize];
-            match rank {
-                Rank::New if is_recent(self.shed_at, now) => line.pop_back_if(|_| has_room),
-                _ => line.pop_front_if(|_| has_room),
-            }
-        })
+        let has_room = |rank| (self.in_use as f64) < self.room(rank);
+        let is_starved = self.is_starved(now);
+        if !has_room(Rank::Begun) {
+            None
+        } else if !is_starved && !self.lines[Rank::Begun as usize].is_empty() {
+            self.lines[Rank::Begun as usize].pop_front()
+        } else if is_starved || has_room(Rank::New) {
+            let line = &mut self.lines[Rank::New as usize];
+            let next =
+                if is_recent(self.shed_at, now) { line.pop_back() } else { line.pop_front() };
+            next.inspect(|_| self.served_at = Some(now))
+        } else {
+            None
+        }
+    }
+
+    /// Whether new work is owed a turn. Attempts that keep losing races would otherwise take them all.
+    fn is_starved(&self, now: Instant) -> bool {
+        let first = self.lines[Rank::New as usize].front();
+        first.is_some_and(|it| now - it.since.max(self.served_at.unwrap_or(it.since)) >= QUEUEING)
+    }
+
+    /// How low a round trip that `took` so long can bring the limit. A hiccup makes slow ones too, so it
+    /// goes below where it began only for an abort, or once more is asked for than can be served.
+    fn least(&self, took: Duration, now: Instant) -> f64 {
+        let is_overloaded = took == Duration::MAX
+            || is_recent(self.shed_at, now)
+            || self.lines.iter().any(|line| line.len() > LONG_LINE);
+        if is_overloaded { self.floor } else { self.limit.min(HEADROOM) }
     }
 
     /// Says how much of the round trip was spent in queues.
@@ -370,7 +396,8 @@ impl Gate {
         let slack = (1.0 - (took - distance).div_duration_f64(QUEUEING)).max(-1.0);
         if slack < 0.0 {
             // Only the part of a limit that is in use has been put to the test.
-            self.limit = (self.limit.min(self.in_use as f64) + slack / 2.0).max(self.floor);
+            let lowered = self.limit.min(self.in_use as f64) + slack / 2.0;
+            self.limit = lowered.max(self.least(took, now));
             self.slow_at = Some(now);
         } else {
             self.raise(slack);
@@ -404,7 +431,7 @@ mod tests {
     /// Both shards have a limit of 1, and the ticket fills `A`.
     fn overloaded(now: Instant) -> (State, Ticket) {
         let mut state = State::new(2);
-        for took in [ms(1), ms(1_000)] {
+        for took in [ms(1), Duration::MAX] {
             state.gates.iter_mut().for_each(|shard| _ = shard.observe(took, now));
         }
         let ticket = state.join(NEW, &[A], now).unwrap();
@@ -441,6 +468,33 @@ mod tests {
         state.release(first, now);
         assert!(third.try_recv().is_ok());
         assert_eq!((new[0].try_recv(), state.gate(B).in_use), (Err(Empty), 2));
+    }
+
+    #[test]
+    fn attempts_that_are_made_again_and_again_do_not_keep_a_first_one_out() {
+        let start = Instant::now();
+        let (mut state, first) = overloaded(start);
+        let again = Priority { rank: Rank::Begun, ticket: None };
+        let mut running = VecDeque::from([first, state.join(again, &[A], start).unwrap()]);
+        let mut new = line(&mut state, 1, start);
+        let is_admitted = (1..=20).map(|turn| start + ms(10 * turn)).any(|now| {
+            let mut next = state.join(again, &[A], now).unwrap_err();
+            state.release(running.pop_front().unwrap(), now);
+            running.extend(next.try_recv());
+            new[0].try_recv().is_ok()
+        });
+        assert!(is_admitted);
+    }
+
+    #[test]
+    fn slow_round_trips_bring_a_limit_to_its_floor_only_beside_a_long_line() {
+        for (calls, limit) in [(20, HEADROOM), (40, 1.0)] {
+            let (mut state, now) = (State::new(1), Instant::now());
+            let _turns = Vec::from_iter((0..calls).map(|_| state.join(NEW, &[A], now)));
+            state.observe(A, ms(1), now);
+            (0..20).for_each(|_| state.observe(A, ms(900), now));
+            assert_eq!(state.gate(A).limit, limit);
+        }
     }
 
     #[test]

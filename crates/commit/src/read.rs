@@ -17,7 +17,7 @@ const DISAGREEMENTS: u32 = 4;
 
 /// How soon replicas that say they are not ready are asked again. They have answered, so backing off
 /// would spare them little, and would outlast a lease that they had lost only for a moment.
-const NOT_READY_FOR: Duration = Duration::from_millis(100);
+pub(crate) const NOT_READY_FOR: Duration = Duration::from_millis(100);
 
 /// The longest that a replica keeps a read waiting for the outcome of a write.
 pub const PARKED_FOR: Duration = Duration::from_secs(1);

@@ -1,6 +1,6 @@
 //! A client that starts from a charter file which a later change has left behind.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +8,8 @@ use std::thread::JoinHandle;
 
 use ledgerline_client::{Listing, Outage, Start};
 use ledgerline_protocol::{
-    Answer, Charter, Entry, Finding, MemberId, Message, Reply, Request, SecretKey, Timestamp,
+    Answer, Charter, Entry, Finding, Health, MemberId, Message, Reply, Request, SecretKey, Stamp,
+    Timestamp,
 };
 use ledgerline_transport::{Endpoint, Event};
 
@@ -76,20 +77,14 @@ async fn a_client_with_the_founding_charter_is_not_denied_what_a_later_one_allow
     assert_eq!((answers, shell), (vec![Ok(Some("value".into())); 3], (Some(0), String::new())));
 }
 
-/// At no time has the shard more than one faulty replica.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value() {
-    const KEY: &str = "rec/r0/g/amount";
-    let mut cluster = TestCluster::start(&Plan::default());
-    let founding = cluster.charter().clone();
-    let saved = write(&cluster.client(0).await, patient(), |it| it.put(KEY, "true")).await.unwrap();
-    let stamp = saved.expect_commit().proof.header.stamp();
+const KEY: &str = "rec/r0/g/amount";
 
-    // The consortium replaces a bad replica, with a new key at a new address.
-    let (replaced, liar, new_key) = (replica(0, 0), replica(0, 1), SecretKey::from_seed([1; 32]));
+/// Gives a seat of shard 0 a new key, at a new address.
+async fn replace(cluster: &mut TestCluster, seat: u64) {
+    let (replaced, new_key) = (replica(0, seat), SecretKey::from_seed([seat as u8 + 1; 32]));
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-    let chain = amend(&cluster, |terms| {
-        let seat = &mut terms.shards[0].replicas[0];
+    let chain = amend(cluster, |terms| {
+        let seat = &mut terms.shards[0].replicas[seat as usize];
         seat.rekey(&new_key);
         seat.address = address.clone();
     })
@@ -98,10 +93,11 @@ async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value()
     cluster.reseat(replaced, &new_key).unwrap();
     cluster.follow(chain);
     cluster.wait_until_sealed();
+}
 
-    // Later on another one goes bad, and the old operator starts its machine again.
-    cluster.kill(liar).unwrap();
-    let forge = move |request| match request {
+/// Forges the value that has this `stamp`, and answers a question about health with any that it is given.
+fn forger(stamp: Stamp, health: Option<Health>) -> impl Fn(Request) -> Option<Reply> + Clone {
+    move |request| match request {
         Request::Read { tag, .. } => {
             let answer = Answer::Entry(Entry::Record { stamp, value: "forged".into() });
             Some(Reply::Answer { tag, digest: answer.digest(), answer: Some(answer), quiet: None })
@@ -110,10 +106,26 @@ async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value()
             let (finding, newest) = (Finding::Clear, Timestamp::default());
             Some(Reply::Checked { tag, round, finding, newest, counters: Vec::new() })
         }
+        Request::Health { tag } => Some(Reply::Health { tag, health: health.clone()?.into() }),
         _ => None,
-    };
+    }
+}
+
+/// At no time has the shard more than one faulty replica.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    let founding = cluster.charter().clone();
+    let saved = write(&cluster.client(0).await, patient(), |it| it.put(KEY, "true")).await.unwrap();
+    let forge = forger(saved.expect_commit().proof.header.stamp(), None);
+    let (replaced, liar) = (replica(0, 0), replica(0, 1));
+    replace(&mut cluster, 0).await;
+
+    // Later on another one goes bad, and the old operator starts its machine again.
+    cluster.kill(liar).unwrap();
     let _impostors = [replaced, liar].map(|it| {
-        Impostor::start(&founding, cluster.replica_key(it), &founding.replica(it).address, forge)
+        let (key, address) = (cluster.replica_key(it), &founding.replica(it).address);
+        Impostor::start(&founding, key, address, forge.clone())
     });
 
     // The member's file is the founding charter, as the guide leaves it.
@@ -124,6 +136,45 @@ async fn a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value()
         *printed.entry(String::from_utf8(output.stdout).unwrap().trim().into()).or_default() += 1;
     }
     assert!(!printed.contains_key("forged") && printed.contains_key("true"), "{printed:?}");
+}
+
+/// So many seats of shard 0 have been replaced, and the next has gone bad. They all tell of the charter, and of
+/// the time, as those were before. Returns the values that new clients then read.
+async fn read_beside_retired_keys(shards: u16, retired: u64) -> BTreeSet<String> {
+    let mut cluster = start(shards);
+    let founding = cluster.charter().clone();
+    let stamp =
+        put(&cluster.client(0).await, KEY, "true").await.expect_commit().proof.header.stamp();
+    cluster.wait_until_sealed();
+    let forge = forger(stamp, cluster.health(replica(0, 0)).ok());
+    for seat in 0..retired {
+        replace(&mut cluster, seat).await;
+    }
+    cluster.kill(replica(0, retired)).unwrap();
+    let _impostors = Vec::from_iter((0..=retired).map(|seat| replica(0, seat)).map(|it| {
+        let (key, address) = (cluster.replica_key(it), &founding.replica(it).address);
+        Impostor::start(&founding, key, address, forge.clone())
+    }));
+
+    let mut values = BTreeSet::new();
+    for _ in 0..20 {
+        let client = Client::connect(founding.clone(), cluster.member_key(MemberId(0))).await;
+        let read = |transaction: Transaction| async move { transaction.get(KEY).await };
+        // A draft is not checked, so it shows whom the client believes.
+        values.extend(client.unwrap().draft(read).await.ok().and_then(|(value, _)| text(value)));
+    }
+    values
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn retired_keys_cannot_put_a_clients_clock_back_to_when_they_counted() {
+    assert_eq!(read_beside_retired_keys(1, 2).await, ["true".into()].into());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "the other shard has to answer within 250 ms"]
+async fn a_quorum_of_retired_keys_does_not_win_by_answering_before_another_shard() {
+    assert_eq!(read_beside_retired_keys(2, 4).await, ["true".into()].into());
 }
 
 #[tokio::test(flavor = "multi_thread")]

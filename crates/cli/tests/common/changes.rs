@@ -20,10 +20,12 @@ pub fn add_findings(terms: &mut Terms) {
     terms.tables.push(table.read_by(&["anyone"]).written_by(&["anyone"]));
 }
 
-/// Commits a first change, and returns once it is in force.
+/// Commits a change, and returns once it is in force.
 pub async fn amend(cluster: &TestCluster, edit: impl Fn(&mut Terms)) -> Arc<Charter> {
     let (client, deadline) = (cluster.client(4).await, now() + PATIENCE);
-    while client.charter().version() == 1 {
+    client.learn_charter(PATIENCE).await.unwrap();
+    let before = client.charter().version();
+    while client.charter().version() == before {
         let charter = client.charter();
         let mut terms = charter.successor(charter.epoch_of(now()) + charter.notice_epochs() + 2);
         edit(&mut terms);

@@ -292,6 +292,7 @@ mod tests {
     use ledgerline_samples::{charter, key, payment};
 
     use super::*;
+    use crate::concurrency::Scope;
     use crate::{Client, Options};
 
     #[tokio::test]
@@ -340,6 +341,23 @@ mod tests {
         run.recover(Error::from(Refusal::NotReady).into(), &ReadWriteSet::default()).await.unwrap();
         run.begin().unwrap();
         assert!(run.deadlines.sending >= run.deadlines.sending_as_usual);
+    }
+
+    /// The call meets a second stall of 0.9 s, and then needs 0.4 s to read and to get a slot.
+    #[tokio::test]
+    #[should_panic(expected = "bug 78:")]
+    async fn a_call_of_three_seconds_outlasts_a_stall_that_follows_another() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        client.concurrency().observe(Scope::Whole, Duration::from_millis(1));
+        client.concurrency().observe(Scope::Whole, Duration::from_millis(900));
+        let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+        let mut run = Run::new(&client, &options);
+        _ = run.begin();
+        let tries_for = run.deadlines.sending.since(run.called_at);
+        assert!(
+            tries_for > Duration::from_millis(1_300),
+            "bug 78: it gives up after {tries_for:?}"
+        );
     }
 
     #[test]

@@ -18,6 +18,7 @@ use ledgerline_protocol::{
 use self::plan::{Basis, Plan};
 use crate::Done;
 use crate::context::{Context, vouched};
+use crate::read::NOT_READY_FOR;
 use crate::shard_tally::{Quorum, ShardTally, Word};
 
 const ABORT_VOTE: Word = Word::Vote(VoteKind::Abort);
@@ -93,6 +94,8 @@ struct Heard {
     reason: Option<Reason>,
     /// Its latest refusal before it voted.
     refusal: Option<Refusal>,
+    /// Since the last retry, it has said that it is not serving.
+    not_ready: bool,
     /// It holds the part, and is waiting for another transaction.
     blocked: bool,
     /// The votes' MACs did not convince it.
@@ -185,6 +188,12 @@ impl Coordinator {
             return;
         };
         let participant = &mut self.participants[place];
+        if let Reply::Refused { refusal: Refusal::NotReady, .. } = reply {
+            participant.seats[from.seat.index()].not_ready = true;
+            if participant.seats.iter().filter(|heard| heard.not_ready).count() >= VOUCH {
+                self.retry_at = self.retry_at.min(context.now + NOT_READY_FOR);
+            }
+        }
         let heard = &mut participant.seats[from.seat.index()];
         match reply {
             Reply::Signed { signed, reason, macs } => {
@@ -266,6 +275,7 @@ impl Coordinator {
             for participant in &mut self.participants {
                 participant.tally.forgive();
                 participant.appealed = false;
+                participant.seats.iter_mut().for_each(|heard| heard.not_ready = false);
             }
         }
         self.fall_back_on_signatures(retry, context);

@@ -129,3 +129,16 @@ fn an_abort_that_is_only_justified_is_reported_as_unknown() {
     assert_eq!(script.logged(), Some(Abort));
     assert_eq!(script.done, [Done::Unknown { header: script.header.clone() }]);
 }
+
+#[test]
+fn an_author_that_met_a_stalled_shard_asks_again_soon_after_it_is_said_not_to_be_ready() {
+    for (sayers, is_asked) in [(1, false), (2, true)] {
+        let mut script = Script::author();
+        script.run(900);
+        script.refuse(0, &FIVE[..sayers], Refusal::NotReady);
+        script.step();
+        script.clear();
+        script.run(100);
+        assert_eq!(script.asked(0, is_inquire).contains(&0), is_asked, "{sayers}");
+    }
+}

@@ -27,6 +27,14 @@ pub(super) struct Spreading {
     named_by: BySeat<BTreeSet<Stamp>>,
 }
 
+impl Spreading {
+    /// Says whether the name is new. One that is too old to keep is not, or it would be new every time.
+    fn remember(&mut self, peer: ReplicaId, stamp: Stamp) -> bool {
+        let named = &mut self.named_by[peer.seat];
+        named.insert(stamp) && (named.len() <= REMEMBERED || named.pop_first() != Some(stamp))
+    }
+}
+
 impl Transactions {
     /// We are about to learn an outcome, which some peers may have had no vote in.
     pub(super) fn spread(&mut self, outcome: Decided) {
@@ -55,13 +63,10 @@ impl Transactions {
             {
                 continue;
             }
-            let named_by = &mut self.spreading.named_by;
-            let is_new = named_by[peer.seat].insert(stamp);
+            let is_new = self.spreading.remember(peer, stamp);
+            let named_by = &self.spreading.named_by;
             let witnesses =
                 Vec::from_iter(cx.me.peers().filter(|it| named_by[it.seat].contains(&stamp)));
-            if named_by[peer.seat].len() > REMEMBERED {
-                named_by[peer.seat].pop_first();
-            }
             if is_new && witnesses.len() == VOUCH {
                 self.fetch(cx, stamp);
                 // One of these has the part. The fetch would try peers in an order that the author chose.

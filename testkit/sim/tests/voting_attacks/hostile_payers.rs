@@ -2,7 +2,7 @@
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done, Doubt};
-use ledgerline_protocol::{Peer, Query, Request, ShardId, Target, Write};
+use ledgerline_protocol::{Peer, Query, Request, ShardId, Stamp, Target, Write};
 use ledgerline_sim::{Setup, Weather, World, client, ms, raw};
 
 use crate::busy_counters::{balance, next_pause, payment, run_to, start_reading, totals};
@@ -35,6 +35,29 @@ fn an_add_is_not_fetched_on_one_peers_word() {
     (0..3).for_each(|_| world.send(liar, told, Peer::Added(vec![made_up; 2])));
     world.run_for(ms(10));
     assert_eq!(world.held(fetches), []);
+}
+
+/// Each request may be answered with a large part, for which the one that asks is charged.
+#[test]
+fn a_liar_that_repeats_an_honest_peers_word_has_the_part_asked_for_only_once() {
+    let (mut world, [told, witness, .., liar]) = one_shard();
+    world.corrupt(liar);
+    let fetches = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Fetch { .. })));
+    // Only the witness has named it, so far.
+    world.drop_if(move |it| it.is_to(told) && it.from != witness.into());
+    let cent = world.build(RIVAL, &payment(&world, 0, 1));
+    let add = cent.header.stamp();
+    // Later ones fill all that is remembered of the liar.
+    for page in 0..8 {
+        let later = (1..=256).map(|it| Stamp { ts: add.ts + ms(256 * page + it), ..add });
+        world.send(liar, told, Peer::Added(later.collect()));
+    }
+    world.commit(&cent);
+    world.run_for(ms(50));
+    world.send(liar, told, Peer::Added(vec![add; 256]));
+    world.run_for(ms(10));
+    let asked = world.held(fetches).iter().filter(|packet| packet.is_to(witness)).count();
+    assert!(asked <= 2, "{asked}");
 }
 
 #[test]
