@@ -14,8 +14,15 @@ so it does this again. See [following the chain](../../docs/protocol/charter.md#
 **Test.** `a_replica_that_was_replaced_cannot_help_a_later_liar_to_forge_a_value`, and
 `without_any_quorum_a_client_does_not_fall_back_on_its_file`.
 
+**Found by an independent check.** Two retired keys and a liar told a new client that it was still the time before their
+retirement. It fetched the whole chain, went by the old version, and believed them. And a quorum of one shard's retired keys won by
+answering first. Now no one tells the time until the chain has stopped growing, four replicas must have no longer a chain, and a
+second shard is heard. See `retired_keys_cannot_put_a_clients_clock_back_to_when_they_counted` and the slow
+`a_quorum_of_retired_keys_does_not_win_by_answering_before_another_shard`. Whoever holds four keys that the file names, and can keep
+the other shards from the client, still deceives it. That looks exactly like an outage of those shards, and only a newer file helps.
+
 **Cost.** A first call takes one more round trip, and dials every replica where it dialled one shard. It waits 250 ms more if
-the shard has two replicas out, or a liar claims a link. While no shard has a quorum, a new client cannot even read a
+the shard has two replicas out, or a liar claims a link, or no second shard answers. While no shard has a quorum, a new client cannot even read a
 snapshot, or open a feed from `now` or `kept`. In Python, opening one then blocks for 5 s, where it was 1 s.
 
 **What failed.** At first no feed could be opened in an outage, and an independent check lost a follower that restarted in

@@ -14,6 +14,9 @@ two have named. An add that is stamped before a pause is refused once the pause 
 the add wait for a key. At a round trip of 70 ms it need only withhold a part. A debit that is covered is saved all the same, but
 an overdraft then ends as a conflict, and not as a denial.
 
+**Found by an independent check.** A liar that had filled what is remembered of it could repeat one honest peer's name, and each
+repeat had a part asked for: 256 for one message. A name that is too old to keep now counts for nothing.
+
 **Test.** `client::paying`, and `voting_attacks::hostile_payers`, in which two tests are expected to fail.
 
 **Cost.** Beginning a round takes two round trips where it took one, and its headroom leaves out the last few seconds' credits, so an

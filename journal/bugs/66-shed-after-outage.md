@@ -23,14 +23,15 @@ The independent check that first showed it now passes with the same seed. `ledge
 replicas waited for a core 1.7 and 4.6 times as long as they ran. At 10 times, one promised call of 6,854 was refused, its
 reads having taken 1.8 s of its 3, and none was unknown. Before, 40 were refused at 9 times.
 
-**Open.** An independent check still had calls on keys of their own shed, just after faults, on a machine with three or four
-runnable threads for each core: 1 of 815 and 11 of 823 beside four replicas, and none in the same run without faults. Each time
-the client had many calls retrying on hot keys, and other members were served. Retries may fill twice a limit, and a first
-attempt waits until less than the limit is in use, so at a low limit they can keep it in line until it is shed.
-`retries_that_keep_coming_do_not_keep_a_first_attempt_in_line` shows that, and is expected to fail. That it is the cause in
-those runs is likely, and not proved.
+**Found by an independent check.** Calls on keys of their own were still shed just after faults, on a very busy machine: 1 of 815
+and 11 of 823 beside four replicas. Retries may fill twice a limit, so at a low limit they kept first attempts in line. And one stall
+brought a limit down to 1, however little the client asked for. Now a first attempt gets a turn at least every 100 ms while slots change
+hands, and a limit goes below 8 only beside a long line, shedding, or an abort for lateness. See
+`retries_that_keep_coming_do_not_keep_a_first_attempt_in_line` and `slow_round_trips_bring_a_limit_to_its_floor_only_beside_a_long_line`.
+Those two runs were not made again. What remains is [bug 78](78-refused-after-a-stall.md).
 
 **Cost.** In a real overload a call learns that it is shed after 2 s, where it was 200 ms. For some seconds after a slow
 attempt, calls try again for 2 s of their 5, and not 3.
 At about twice what one shard could serve, on a busy machine, two runs saved 4,400 and 5,100 a second, against 4,100 and
 5,600 before, and left none unknown.
+Those runs were before the last change, by which many light clients that overload a shard together hold back later.

@@ -17,8 +17,15 @@ a shard as for one with no quorum, and the slow commits of the outage do not cut
 and none. Those three were contended calls that met the second stop, and had used the 1.8 s in which a call of 3 s may be
 sent. So stops of nearly a second can still fail the check.
 
+**Found by an independent check.** On two busy cores the same stops had 22 calls refused, most of them in line for a slot. With the
+limits mended, as bug 66 tells, and with commits asking again as soon as reads do, 6 were.
+
+**Open.** Those six had met the second stop. A call sends nothing in the last 40% of its time, or 60% after a slow commit, so that it
+does not end as unknown. Sending later would only trade refusals for unknown outcomes.
+`a_call_of_three_seconds_outlasts_a_stall_that_follows_another` is expected to fail.
+
 **Test.** `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back`, and
 `slow_attempts_do_not_cut_short_the_wait_for_a_shard_that_is_not_ready`.
 
-**Cost.** While replicas are not ready, each waiting read asks them ten times a second. A call that has waited for them may
+**Cost.** While replicas are not ready, each waiting read or commit asks them ten times a second. A call that has waited for them may
 be sent later, and so more easily end as unknown.

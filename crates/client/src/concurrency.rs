@@ -529,7 +529,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "bug 66:")]
     fn retries_that_keep_coming_do_not_keep_a_first_attempt_in_line() {
         const RETRY: Priority = Priority { rank: Rank::Begun, ticket: None };
         let start = Instant::now();
@@ -540,7 +539,7 @@ mod tests {
             state.release(std::mem::replace(&mut holder, retry), now);
         }
         state.release(holder, start + ms(2_500));
-        assert!(first_attempt.try_recv().is_ok(), "bug 66: it was shed, and 25 retries got slots");
+        assert!(first_attempt.try_recv().is_ok(), "it was shed, and 25 retries got slots");
     }
 
     /// The limit after many round trips, with a caller that would use every slot.
