@@ -128,9 +128,17 @@ fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
     assert!(is_found_out || !has_voted, "bug 83: it has forgotten a vote, and passes for current");
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Return {
+    Plainly,
+    /// Its key has run in the second founding too.
+    Known,
+    WithDamagedLog,
+}
+
 /// As if five operators had founded their replicas a second time. A world allows only one history, so
-/// R's disk comes from another. R `is_known` in the second if its key has run there too.
-fn return_to_a_second_founding(setup: Setup, is_known: bool, wait: impl Fn(&mut World, &World)) {
+/// R's disk comes from another.
+fn return_to_a_second_founding(setup: Setup, how: Return, wait: impl Fn(&mut World, &World)) {
     let [_, r, ..] = cast();
     let mut first = World::new(setup.clone());
     let header = save(&mut first, KEY, "saved");
@@ -138,12 +146,15 @@ fn return_to_a_second_founding(setup: Setup, is_known: bool, wait: impl Fn(&mut 
     let (image, row) = (first.disk_image(r), first.stored_row(r, KEY));
 
     let mut second = World::booting(setup);
-    if is_known {
+    if how == Return::Known {
         second.run_for(ms(500));
     }
     second.take_over(r);
     wait(&mut second, &first);
     second.roll_back(r, &image);
+    if how == Return::WithDamagedLog {
+        second.damage_log(r);
+    }
     second.start(r);
     let has_stopped = second.run_within(ms(20_000), |world| world.phase(r).is_none());
     assert_eq!((has_stopped, second.stored_row(r, KEY)), (true, row));
@@ -151,8 +162,9 @@ fn return_to_a_second_founding(setup: Setup, is_known: bool, wait: impl Fn(&mut 
 
 #[test]
 fn a_replica_whose_seals_contradict_its_peers_stops_and_keeps_its_data() {
-    for (is_known, ahead_ms) in [(true, 0), (true, 20_000), (false, 0), (false, 20_000)] {
-        return_to_a_second_founding(Setup::default(), is_known, |second, first| {
+    let ways = [Return::Plainly, Return::Known, Return::WithDamagedLog];
+    for (how, ahead_ms) in ways.into_iter().flat_map(|how| [(how, 0), (how, 20_000)]) {
+        return_to_a_second_founding(Setup::default(), how, |second, first| {
             second.run_for(first.now().since(second.now()) + ms(ahead_ms));
         });
     }
@@ -160,7 +172,7 @@ fn a_replica_whose_seals_contradict_its_peers_stops_and_keeps_its_data() {
 
 #[test]
 fn so_does_one_that_returns_before_the_second_founding_has_a_seal() {
-    return_to_a_second_founding(Setup::default(), false, |second, first| {
+    return_to_a_second_founding(Setup::default(), Return::Plainly, |second, first| {
         stop_seals(second);
         second.run_for(first.now().since(second.now()));
     });
@@ -170,7 +182,7 @@ fn so_does_one_that_returns_before_the_second_founding_has_a_seal() {
 fn so_does_one_that_returns_when_the_seal_after_its_own_has_been_pruned() {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 64;
-    return_to_a_second_founding(setup, false, |second, first| {
+    return_to_a_second_founding(setup, Return::Plainly, |second, first| {
         second.run_for(first.now().since(second.now()) + 200 * second.charter().timing().epoch());
     });
 }
