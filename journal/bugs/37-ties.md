@@ -38,6 +38,11 @@ replica down. Those have fixes of their own.
 `the_seals_go_on_after_two_lost_disks_or_one_beside_a_dead_replica`, in `testkit/sim/tests/recovery`. The starved writers are
 in `testkit/sim/tests/voting_attacks/missing_parts.rs`. The tests of appeals and late votes now stand three against one.
 
+**Found by an independent check.** A write kept its place only where it had queued. So a crowd that showed a reader to one replica after
+another won it one place an attempt, and it took up to 3.8 s. It now keeps its place wherever it has been prepared for half a grace,
+and takes 0.6 s: `nor_does_a_reader_that_is_shown_to_one_replica_after_another`. The liar also aborted a distant author's
+writes, which is [bug 97](97-distant-author.md).
+
 **Cost.** Beside a liar nearly every commit takes a second round. With the new quorum alone, three alternating runs of
 `bench --rate 10000 --seconds 15 --liars mixed --hostile-percent 6` took the p50 from 45 or 46 ms to between 98 and 108, and the
 p99 from under 90 ms to between 175 and 205. 12,000 a second no longer held. Replicas used about a third more processor time,

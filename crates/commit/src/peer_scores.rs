@@ -283,7 +283,7 @@ impl PeerScores {
         !score.is_gone() && !score.is_unreliable()
     }
 
-    /// Notes whether `replica` had voted for a transaction by the time that it was saved.
+    /// Notes whether `replica` had voted for a transaction by the time that it was decided.
     pub fn served(&mut self, replica: ReplicaId, well: bool, now: Timestamp) {
         let score = self.score(replica);
         if now.since(score.judged_at) >= VOTES_JUDGED_APART {

@@ -65,7 +65,7 @@ impl World {
         let mut world = World::booting(setup);
         let replicas: Vec<ReplicaId> = world.charter.replicas().collect();
         world.run_until(|world| replicas.iter().all(|id| world.phase(*id) == Some(Phase::Serving)));
-        // Until they have heard that of each other, they would vote slow.
+        // So that they have heard that of each other.
         world.run_for(Duration::from_millis(5));
         world
     }

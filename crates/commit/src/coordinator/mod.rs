@@ -294,7 +294,13 @@ impl Coordinator {
             }
         }
         match self.outcome {
-            Some((Decision::Abort, _)) => return Some(self.aborted()),
+            Some((Decision::Abort, _)) => {
+                // Our wait for a sixth vote may be what let someone else's `Log` get there first.
+                if matches!(self.logged, Some(Basis::Commit)) {
+                    self.judge_voters(context);
+                }
+                return Some(self.aborted());
+            }
             Some(_) if self.goal == Goal::Outcome => {
                 return Some(self.committed(None, context));
             }

@@ -22,7 +22,6 @@ macro_rules! events {
 events! {
     VotedCommit "voted_commit",
     VotedAbort "voted_abort",
-    /// Cast a first commit vote as a slow one, since only four replicas seemed to be voting.
     /// Was shown votes that justify neither decision.
     Appealed "appealed",
     /// Voted commit after an appeal, having voted abort.
@@ -70,7 +69,6 @@ events! {
     /// Relayed MACs did not convince it.
     MacsGarbled "macs_garbled",
     FinisherStarted "finisher_started",
-    /// A part came with its outcome, from an author that had passed us over.
     PartFetched "part_fetched",
     OutcomeFetched "outcome_fetched",
     FallbackView1 "fallback_view_1",

@@ -101,10 +101,6 @@ impl Tab {
         self.prepared_at = Some(now);
     }
 
-    pub fn has_queued(&self) -> bool {
-        self.queued_at.is_some()
-    }
-
     pub fn is_in_the_way(&self) -> bool {
         self.is_in_the_way
     }
@@ -370,6 +366,11 @@ impl Policy {
         if is_overdue && !tab.lacked_by.contains(&witness) {
             tab.lacked_by.push(witness);
         }
+    }
+
+    /// Whether it has queued here, or been prepared for so long that it may be queued elsewhere.
+    pub fn may_have_waited(&self, tab: &Tab, now: Timestamp) -> bool {
+        tab.queued_at.is_some() || tab.prepared_at.is_some_and(|it| now.since(it) > self.stall())
     }
 
     /// Gives back all that is on a tab.

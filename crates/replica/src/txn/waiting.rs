@@ -128,13 +128,13 @@ impl Transactions {
         Ok(())
     }
 
-    /// A part that has had to queue has been aborted. Once its grace is over, the liar and one replica
-    /// that lacks it can do that, before its wait has run out or just as its turn has come. Any sooner,
-    /// it was its author's doing or another shard's denial, which must not shut readers out.
+    /// A part that has waited is aborted. Once its grace is over, the liar and one replica that lacks it can do
+    /// that, while it waits for a reader here or at any other replica. Any sooner, it was its author's
+    /// doing or another shard's denial, which must not shut readers out.
     pub(super) fn keep_place_if_cut_short(&self, cx: &mut Context, header: &Header) {
         let known = &self.table[&header.stamp()];
         if let (Lock::Queued | Lock::Prepared, Some(part)) = (known.lock, &known.part)
-            && known.pending.tab.has_queued()
+            && cx.policy.may_have_waited(&known.pending.tab, cx.now)
             && cx.is_past_grace(header)
         {
             keep_place(cx, header, part);

@@ -7,7 +7,7 @@ use ledgerline_protocol::Decision::Abort;
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
     Header, MemberId, Message, Refusal, ReplicaId, Reply, Request, ShardId, Statement, Subject,
-    Write,
+    Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
@@ -193,6 +193,36 @@ fn nor_do_the_readers_alone() {
     assert!(slowest < ms(2_500), "{saved} writes were saved, and the slowest took {slowest:?}");
 }
 
+/// Only the replica that holds the reader has the write wait, and each attempt meets it at another.
+#[test]
+fn nor_does_a_reader_that_is_shown_to_one_replica_after_another() {
+    let mut world = World::new(Setup { members: 100, ..Setup::default() });
+    let [reached @ .., lacker, liar] = seats(0);
+    world.take_over(liar);
+    world.run_for(ms(4_000));
+    world.drop_if(move |packet| packet.involves(client(HONEST)) && packet.involves(lacker));
+
+    let [read, write] = [draft([(X, Absent)], []), draft([], [(X, Write::Delete)])];
+    let (grace, mut began, mut failures) = (world.charter().timing().grace(), world.now(), 0);
+    for (member, holder) in (20..100).map(MemberId).zip(reached.into_iter().cycle()) {
+        let ts = world.aim(HONEST, failures);
+        let reader = world.build_at(member, &read, Timestamp(ts.0 - 1));
+        world.send(raw(member), holder, prepare(&reader));
+        let attempt = world.build_at(HONEST, &write, ts);
+        let ticket = world.start_commit(&attempt);
+        world.run_for((ts + grace).since(world.now()));
+        while world.done(ticket).is_none() {
+            abort_with(&mut world, &attempt.header, lacker);
+            world.run_for(Duration::from_micros(100));
+        }
+        let took = world.now().since(began);
+        assert!(took < ms(2_000), "it has taken {took:?}, and {} attempts", failures + 1);
+        let is_saved = matches!(world.done(ticket), Some(Done::Committed { .. }));
+        world.run_for(ms(250));
+        (began, failures) = if is_saved { (world.now(), 0) } else { (began, failures + 1) };
+    }
+}
+
 /// The reader chooses when it lets go, and does so just too late for the write to be logged first.
 #[test]
 fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
@@ -251,4 +281,42 @@ fn a_liar_alone_cannot_abort_the_writes_of_an_author_that_passes_a_replica_over(
         matches!(world.wait(ticket), Done::Aborted { .. })
     };
     assert_eq!((10..42).filter(is_aborted).count(), 0, "of 32 writes were aborted");
+}
+
+/// How many of 20 writes the liar has aborted, if their author is so far off and cannot reach one replica.
+fn aborted_at_a_distance(one_way: Duration) -> usize {
+    let (mut world, [.., lacker, liar]) = one_shard();
+    world.corrupt(liar);
+    world.rule(move |it| match it.involves(client(HONEST)) {
+        true if it.involves(lacker) => Fate::Drop,
+        true => Fate::Delay(one_way),
+        false => Fate::Pass,
+    });
+    let is_aborted = |number: &u32| {
+        let key = format!("rec/r0/g/{number}");
+        world.get(HONEST, key.as_str());
+        let ts = world.aim(HONEST, 1);
+        let write = world.build_at(HONEST, &draft([], [(&key, put(""))]), ts);
+        let ticket = world.start_commit(&write);
+        world.run_for((ts + world.charter().timing().grace()).since(world.now()));
+        world.send(liar, lacker, inquire(&write.header));
+        world.run_for(ms(3));
+        abort_with(&mut world, &write.header, lacker);
+        matches!(world.wait(ticket), Done::Aborted { .. })
+    };
+    (0..20).filter(is_aborted).count()
+}
+
+/// Its `Log` would be in time, if it did not wait for the sixth vote first.
+#[test]
+fn an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits() {
+    let aborted = aborted_at_a_distance(ms(80));
+    assert!(aborted <= 2, "{aborted} were aborted");
+}
+
+#[test]
+#[should_panic(expected = "bug 97:")]
+fn a_liar_cannot_abort_the_writes_of_an_author_that_is_a_grace_away_and_misses_one_replica() {
+    let aborted = aborted_at_a_distance(ms(130));
+    assert!(aborted <= 2, "bug 97: {aborted} were aborted");
 }
