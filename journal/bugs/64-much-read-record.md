@@ -25,5 +25,9 @@ that it had cores for, the gain was small: 72% of all calls were saved beside a 
 **Cost.** More readers get in, so updates wait for longer: beside a liar and stallers 20 of 106 failed, where 16 had. Where a round trip is over 50 ms, a part that waits for one key holds
 its others for longer.
 
+**Found by an independent check.** The longer wait let hostile readers keep a write out for longer ([bug 98](98-queued-readers.md)). It also leaves less time
+for an abort. Of 1,350 simulated attempts at hot keys beside a silent liar, each with only the least reserve of 1.5 s, 100 had no outcome in time at a round trip of 300 ms,
+where all had had one. All had one at 250 ms, or with 2 s, and a client that has met such slow outcomes reserves up to 2.5 s.
+
 **What failed.** Giving readers a turn, once one had waited for 300 ms, saved nearly all of them beside these two changes. But then 17 of 80 updates failed beside stallers alone, where one had.
 Either change alone was worse than both: the longer wait saved no readers, and letting readers in without it failed more updates.

@@ -121,13 +121,19 @@ impl Reservations {
 
     /// That of the first key in `range` that is reserved.
     pub fn owner_in(&self, range: &KeyRange) -> Option<MemberId> {
-        let first = self.kept.range::<str, _>((range.start(), Bound::Unbounded)).next();
-        first.filter(|(key, _)| range.contains(key.as_str())).map(|(_, kept)| kept.owner)
+        self.kept_in(range).next().map(|(_, kept)| kept.owner)
+    }
+
+    fn kept_in(&self, range: &KeyRange) -> impl Iterator<Item = (&Key, &Kept)> {
+        let onward = self.kept.range::<str, _>((range.start(), Bound::Unbounded));
+        onward.take_while(|(key, _)| range.contains(key.as_str()))
     }
 
     /// Whether a part only reads a key that is reserved. Writes are never kept out.
     pub fn bar(&self, part: &Part) -> bool {
+        let writes = |key| part.item(key).is_some_and(|item| item.access() == Access::Write);
+        let mut scanned = part.scans.iter().flat_map(|scan| self.kept_in(&scan.range));
         with(part, Access::Read).any(|key| self.kept.contains_key(key))
-            || part.scans.iter().any(|scan| self.owner_in(&scan.range).is_some())
+            || scanned.any(|(key, _)| !writes(key))
     }
 }

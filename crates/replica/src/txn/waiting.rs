@@ -71,12 +71,14 @@ impl Transactions {
         };
         // Whatever its timestamp, or a stream of backdated readers could starve the write.
         let is_shut_out = rivals.waiting_write.is_some_and(|it| cx.policy.shuts_at(it) <= cx.clock);
+        // A reservation bars a reader that has queued too, or those behind one attempt would hold up the next.
         let would_pass =
-            known.lock == Lock::None && (is_shut_out || cx.policy.reservations(cx.now).bar(part));
+            known.lock == Lock::None && is_shut_out || cx.policy.reservations(cx.now).bar(part);
         if would_pass || awaited.is_some_and(|it| it.is_stuck()) {
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() && cx.clock >= cx.policy.waits_until(header) {
             keep_place(cx, header, part);
+            self.wake_queued_readers(cx, part);
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() {
             // An outage overdraws an honest member too, and a much-read key is never free by chance.
@@ -91,6 +93,13 @@ impl Transactions {
         } else {
             Ok(())
         }
+    }
+
+    /// Those that wait for other keys must meet a write's reservation now, and not when their waits end.
+    fn wake_queued_readers(&mut self, cx: &Context, write: &Part) {
+        cx.ledger.locks().conflicts(write, |other, access, lock| {
+            self.due.extend((access == Access::Read && lock == Lock::Queued).then_some(other));
+        });
     }
 
     /// Objects to a part whose locks are too many to go through. They are counted, and not visited.

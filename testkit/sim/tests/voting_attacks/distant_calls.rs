@@ -1,10 +1,13 @@
 //! Whole calls at contended records, most at a round trip of 70 ms. Each reads, asks for votes and tries again
 //! much as the client does, so what is counted is what its caller would be told.
 
+use std::time::Duration;
+
 use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Answer, Decision, Draft, Key, MemberId, Query, Reason, Submission, Target, Timestamp, Version,
+    Write,
 };
 use ledgerline_sim::{Rule, Setup, Ticket, Weather, World, ms, raw};
 
@@ -194,6 +197,48 @@ fn a_write_waits_for_longer_where_finishing_takes_longer() {
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
 }
 
+/// Fifty deserters a second read [`X`]. Each also writes one of three keys, so that they wait for each other.
+fn run_beside_queued_readers(world: &mut World, is_over: impl Fn(&World) -> bool) {
+    while !is_over(world) {
+        let time = world.now().0 / 1_000;
+        if time.is_multiple_of(20) {
+            let key = format!("rec/r0/g/{}", scatter(time, 3, 3));
+            let member = MemberId(hostile(time, None).member);
+            let ts = world.aim(member, 0);
+            let reader = draft([(X, Version::Absent)], [(&key, put(""))]);
+            let reader = world.build_at(member, &reader, ts);
+            world.misbehave(&reader, any_way(time));
+        }
+        world.run_for(ms(1));
+    }
+}
+
+/// Deletes the key, so that what they read stays current.
+fn write_among_queued_readers(world: &mut World) -> Duration {
+    let began = world.now() + ms(1_300);
+    run_beside_queued_readers(world, |world| world.now() >= began);
+    for failures in 0..6 {
+        let ts = world.aim(HONEST, failures);
+        let write = world.build_at(HONEST, &draft([], [(X, Write::Delete)]), ts);
+        let ticket = world.start_commit(&write);
+        run_beside_queued_readers(world, |world| world.done(ticket).is_some());
+        if let Some(Done::Committed { .. }) = world.done(ticket) {
+            return world.now().since(began);
+        }
+    }
+    panic!("the write is starved");
+}
+
+#[test]
+fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_seconds() {
+    for latency in [ms(28), ms(40)] {
+        let mut world = world_in(Weather { latency, jitter: latency / 2, ..Weather::default() });
+        world.lie(seats(0)[5], LiarKind::Silent);
+        let times = [(); 6].map(|()| write_among_queued_readers(&mut world));
+        assert!(times.iter().all(|took| *took < ms(2_000)), "{times:?}");
+    }
+}
+
 /// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
 fn much_read(deserters: u16) -> [f64; 2] {
     let mut world = distant_world();
@@ -222,6 +267,7 @@ fn the_updates_of_a_much_read_record_fail_few_of_its_distant_readers() {
 #[should_panic(expected = "bug 64:")]
 fn a_much_read_record_is_read_and_updated_at_a_distance_while_other_readers_desert() {
     let saved = much_read(12);
+    assert!(saved[0] >= 0.75 && saved[1] >= 0.4, "{saved:?} is worse than the known bug");
     assert!(saved.iter().all(|share| *share >= 0.995), "bug 64: {saved:?} were saved");
 }
 
@@ -249,5 +295,6 @@ fn skewed(stall: bool) -> f64 {
 fn stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would() {
     let [control, saved] = [false, true].map(skewed);
     assert!(control >= 0.995, "{control} were saved with no staller");
+    assert!(saved >= 0.9, "{saved} is worse than the known bug");
     assert!(saved >= 0.995, "bug 65: {saved} were saved");
 }

@@ -119,6 +119,7 @@ fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
     let read = totals(world.wait(reader));
     world.lift(held);
     world.settle();
+    assert_ne!(read, Err(Doubt::TooFew));
     assert!(read.is_ok(), "bug 49: the reader ended in {read:?}");
 }
 
@@ -147,5 +148,7 @@ fn read_at_a_distance(withholds: bool) -> Result<Vec<i128>, Doubt> {
 #[should_panic(expected = "bug 49:")]
 fn an_add_whose_part_is_withheld_does_not_keep_a_distant_counter_from_being_read() {
     assert_eq!(read_at_a_distance(false), Ok(vec![1]));
-    assert_eq!(read_at_a_distance(true), Ok(vec![0]), "bug 49: the add outlasted the pause");
+    let read = read_at_a_distance(true);
+    assert!(!matches!(read, Err(Doubt::Stale { .. })), "bug 49: the add outlasted the pause");
+    assert_eq!(read, Ok(vec![0]));
 }

@@ -6,7 +6,8 @@ use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, MemberId, Peer, Query, Reason, Request, ShardId, Target, Write,
+    Answer, Check, Decision, Draft, Entry, KeyRange, MemberId, Peer, Query, Reason, Request, Scan,
+    ShardId, Target, Write, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
@@ -260,4 +261,39 @@ fn a_member_that_is_overdrawn_can_still_write_a_much_read_record() {
 
     let (took, _) = Stream { world, stalls: false, begun: 0 }.write();
     assert!(took < ms(2_000), "{took:?}");
+}
+
+#[test]
+fn a_write_whose_wait_runs_out_turns_away_the_readers_that_are_waiting_for_other_keys() {
+    let (mut world, all) = one_shard();
+    hold_finishers(&mut world);
+    let stalled = world.build(ATTACKER, &draft([(X, Absent)], []));
+    world.prepare(&stalled, all);
+    let write = world.put(HONEST, X, "waits");
+    let ticket = world.start_commit(&write);
+    world.run_for(ms(300));
+    let blocker = world.put(ATTACKER, Y, "stalls too");
+    world.prepare(&blocker, all);
+    let reader = world.build(ATTACKER, &draft([(X, Absent)], [(Y, put(""))]));
+    all.into_iter().for_each(|to| world.send(raw(ATTACKER), to, prepare(&reader)));
+    assert!(matches!(world.wait(ticket), Done::Aborted { .. }));
+    world.run_for(ms(10));
+    assert_eq!(world.votes(&reader.header), [Some(Decision::Abort); 6]);
+}
+
+#[test]
+fn a_scan_is_kept_out_by_a_reserved_key_in_its_range_only_if_it_does_not_write_that_key() {
+    let (mut world, _) = one_shard();
+    let scan = Scan { range: KeyRange::prefix("rec/r0/g/"), version: scan_version(&[]) };
+    let one = Draft { scans: vec![scan.clone()], ..draft([], [(X, put(""))]) };
+    let both = Draft { scans: vec![scan], ..draft([], [(X, put("")), (Y, put(""))]) };
+    let late = world.build(HONEST, &both);
+    world.run_for(ms(10));
+    world.run(RIVAL, draft([(X, Absent)], []));
+    assert_eq!(world.abort_reason(&late), Reason::Overtaken);
+
+    let kept_out = world.build(RIVAL, &one);
+    assert_eq!(world.abort_reason(&kept_out), Reason::Overtaken);
+    world.run(HONEST, both);
+    world.settle();
 }

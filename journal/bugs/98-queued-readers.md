@@ -1,0 +1,18 @@
+# 98. Readers that queued behind one attempt at a write held up the next
+
+**How it showed.** An independent check of the fix for [bug 64](64-much-read-record.md) had hostile readers of a record also write one of three other keys, so that they
+waited for each other. In the simulator, beside a silent liar, a write of the record then took up to 3.1 s at a round trip of 70 ms, and over 6 s at 100 ms. Before that
+fix it took 1.4 s and 3.3 s. The promise is 2 s.
+
+**Cause.** A reservation barred only the readers that had yet to queue. Those that had queued behind the write stayed when its wait ran out, and could wait for almost as
+long as its next attempt could. That attempt failed too, the reservation lapsed, and the honest writer was soon made to rest.
+
+**Fix.** A reservation bars a reader that is already waiting, and a write whose wait runs out has those readers judged again at once. The same writes take up to 1.1 s and 1.5 s.
+
+**Test.** `readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_seconds`, and
+`a_write_whose_wait_runs_out_turns_away_the_readers_that_are_waiting_for_other_keys`.
+
+**Cost.** An honest reader that queued behind a write which gives up must try again. In the open test of bug 64, 97% of the readers are saved, where 98% were.
+
+**What failed.** Barring only the readers that would go on waiting still starved the write at 150 ms. Finishing a reader early if it got in past a waiting write gained
+next to nothing, and failed more honest readers.
