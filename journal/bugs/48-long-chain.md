@@ -11,5 +11,10 @@ The whole text is now built in one pass, which takes 0.3 s for 200 links.
 
 **Test.** `a_change_to_a_long_chain_writes_only_its_own_link`, and the timed `writing_out_a_long_chain_takes_less_than_a_lease`.
 
+**Found by an independent check.** The files were read as one text. So an emptied last link went unnoticed, and the replica started
+without it. Damage to any link was blamed on `charter.toml`, and neither removing that nor copying the whole chain over it let the
+replica start. Each link is now read by itself, and named if it fails. Those that `charter.toml` or the given chain has already are
+passed over, and a given chain that is longer than `charter.toml` is written whole. The tests are beside the first.
+
 **Cost.** A data folder has a new kind of file. Reading a chain still verifies every link, at about 25 ms each, which delays a
 start and stalls nothing that is running. [The limits](../../docs/limits.md#changing-the-charter) say so.

@@ -1,42 +1,48 @@
 //! A replica's data folder.
 
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use ledgerline_protocol::{Charter, SecretKey, Timestamp};
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
-use ledgerline_transport::FileError;
+use ledgerline_transport::{FileError, read_charter};
 
 use crate::{Config, ServerError};
 
-/// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many links
-/// the kept one has.
+/// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many of its
+/// links need not be written again.
 pub(crate) fn longest_chain(
     data_dir: &Path,
     given: Arc<Charter>,
 ) -> Result<(Arc<Charter>, usize), ServerError> {
-    let Some(kept) = kept_chain(data_dir).map_err(ServerError::KeptCharter)? else {
-        return Ok((given, 0));
+    let path = DataFolder::charter_in(data_dir);
+    let kept = path.exists().then(|| read_charter(&path));
+    let (begun, is_kept) = match kept.transpose().map_err(ServerError::KeptCharter)? {
+        Some(kept) if kept.extends(&given) => (Arc::new(kept), true),
+        Some(kept) if !given.extends(&kept) => return Err(ServerError::OtherCharter(path)),
+        // The files of the links that were given go unread, so they cannot be relied on afterwards.
+        _ => (given, false),
     };
-    let links = links_of(&kept);
-    match kept {
-        kept if kept.extends(&given) => Ok((Arc::new(kept), links)),
-        kept if given.extends(&kept) => Ok((given, links)),
-        _ => Err(ServerError::OtherCharter(DataFolder::charter_in(data_dir))),
-    }
+    let chain = with_later_links(data_dir, begun).map_err(ServerError::KeptCharter)?;
+    let links = if is_kept { links_of(&chain) } else { 0 };
+    Ok((chain, links))
 }
 
-fn kept_chain(data_dir: &Path) -> Result<Option<Charter>, FileError> {
-    let path = DataFolder::charter_in(data_dir);
+fn with_later_links(data_dir: &Path, mut chain: Arc<Charter>) -> Result<Arc<Charter>, FileError> {
     if !data_dir.is_dir() {
-        return Ok(None);
+        return Ok(chain);
     }
-    match DataFolder::charter_text_in(data_dir) {
-        Ok(text) if text.is_empty() && !path.exists() => Ok(None),
-        Ok(text) => Charter::from_toml(&text).map(Some).map_err(|it| FileError::Charter(path, it)),
-        Err(error) => Err(FileError::Unreadable(path, error)),
+    let links = DataFolder::charter_links_in(data_dir)
+        .map_err(|error| FileError::Unreadable(data_dir.into(), error))?;
+    for (_, path) in links.range(chain.version() + 1..) {
+        let text =
+            fs::read_to_string(path).map_err(|it| FileError::Unreadable(path.clone(), it))?;
+        let longer = chain.with_link_from_toml(&text);
+        chain = Arc::new(longer.map_err(|it| FileError::Charter(path.clone(), it))?);
     }
+    Ok(chain)
 }
 
 pub(crate) fn links_of(charter: &Charter) -> usize {
@@ -128,10 +134,10 @@ impl Disk {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
     use std::time::Duration;
 
     use ledgerline_samples::{TS, amendment_at, charter, proposal, replica};
+    use tempfile::TempDir;
 
     use super::*;
 
@@ -159,5 +165,54 @@ mod tests {
 
         fs::remove_file(folder.path().join("charter-link-7.toml")).unwrap();
         assert!(longest_chain(folder.path(), founding).is_err(), "a gap is damage");
+    }
+
+    /// A folder with versions 1 and 2 in `charter.toml`, and 3 to 5 in files of their own.
+    fn folder_with_links() -> (TempDir, Disk, Arc<Charter>) {
+        let (folder, mut chain) = (tempfile::tempdir().unwrap(), charter().clone());
+        let owner = Owner { consortium: chain.consortium(), replica: replica(0, 0) };
+        let disk = Disk::lock(folder.path(), owner).unwrap();
+        for kept in 0..4 {
+            chain = amended(&chain);
+            disk.keep_charter(&chain, kept).unwrap();
+        }
+        (folder, disk, chain)
+    }
+
+    fn version_kept_in(folder: &TempDir) -> Result<u32, String> {
+        let longest = longest_chain(folder.path(), charter().clone());
+        longest.map(|(chain, _)| chain.version()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_damaged_link_stops_the_start_and_is_named() {
+        for name in ["charter-link-5.toml", "charter-link-4.toml"] {
+            for damage in ["", "amendments = []", "[[amendm"] {
+                let (folder, ..) = folder_with_links();
+                fs::write(folder.path().join(name), damage).unwrap();
+                let complaint = version_kept_in(&folder).unwrap_err();
+                assert!(complaint.contains(name), "{complaint}");
+            }
+        }
+    }
+
+    #[test]
+    fn the_whole_chain_may_be_copied_into_a_folder_that_has_links() {
+        let (folder, _, chain) = folder_with_links();
+        fs::write(DataFolder::charter_in(folder.path()), chain.to_toml()).unwrap();
+        assert_eq!(version_kept_in(&folder), Ok(5));
+    }
+
+    #[test]
+    fn a_chain_that_is_given_makes_up_for_a_lost_file_for_good() {
+        for name in ["charter.toml", "charter-link-3.toml"] {
+            let (folder, disk, chain) = folder_with_links();
+            fs::remove_file(folder.path().join(name)).unwrap();
+            assert!(version_kept_in(&folder).is_err());
+            let given = chain.earlier().unwrap().clone();
+            let (longest, kept) = longest_chain(folder.path(), given).unwrap();
+            disk.keep_charter(&longest, kept).unwrap();
+            assert_eq!(version_kept_in(&folder), Ok(5));
+        }
     }
 }

@@ -167,21 +167,18 @@ impl DataFolder {
         path.join(CHARTER_FILE)
     }
 
-    /// The text of that chain, with its later links. It is empty if none is kept.
-    pub fn charter_text_in(path: &Path) -> io::Result<String> {
-        let mut files = BTreeMap::new();
+    /// The files of later links, by version. Those that the chain already has are left over.
+    pub fn charter_links_in(path: &Path) -> io::Result<BTreeMap<u32, PathBuf>> {
+        let mut links = BTreeMap::new();
         for entry in fs::read_dir(path)? {
             let entry = entry?;
-            let version = match entry.file_name().to_string_lossy().as_ref() {
-                CHARTER_FILE => Some(0),
-                name => link_version(name),
-            };
-            files.extend(version.map(|version| (version, entry.path())));
+            let version = link_version(&entry.file_name().to_string_lossy());
+            links.extend(version.map(|version| (version, entry.path())));
         }
-        files.values().map(fs::read_to_string).collect()
+        Ok(links)
     }
 
-    /// Only for a folder that has no later links.
+    /// Only for a chain that has all the links that are kept.
     pub fn keep_charter(&self, text: &str) -> Result<(), FolderError> {
         self.keep(CHARTER_FILE, text)
     }

@@ -25,6 +25,12 @@ struct Written {
     proposal: Proposal,
 }
 
+impl Written {
+    fn into_amendment(self) -> Result<Amendment, CharterError> {
+        Ok(Amendment { proposal: self.proposal, proof: decode(&self.proof).map_err(syntax)? })
+    }
+}
+
 fn syntax(error: impl ToString) -> CharterError {
     CharterError::Syntax(error.to_string())
 }
@@ -43,11 +49,18 @@ impl Charter {
             return Charter::new(toml::from_str(text).map_err(in_text)?);
         };
         let mut charter = Charter::new(file.try_into().map_err(syntax)?)?;
-        for Written { proof, proposal } in amendments.try_into::<Vec<Written>>().map_err(syntax)? {
-            let amendment = Amendment { proposal, proof: decode(&proof).map_err(syntax)? };
-            charter = Arc::new(charter).amended(amendment)?;
+        for written in amendments.try_into::<Vec<Written>>().map_err(syntax)? {
+            charter = Arc::new(charter).amended(written.into_amendment()?)?;
         }
         Ok(charter)
+    }
+
+    /// The chain with the one more link that [`last_link_to_toml`](Self::last_link_to_toml) wrote.
+    pub fn with_link_from_toml(self: &Arc<Self>, text: &str) -> Result<Charter, CharterError> {
+        let Sequel { amendments } =
+            toml::from_str(text).map_err(|error| CharterError::in_toml(text, &error))?;
+        let [written] = amendments.try_into().map_err(|_| syntax("it must hold one link"))?;
+        self.amended(Written::into_amendment(written)?)
     }
 
     /// The whole chain. Each version's text begins with the text of the one before.
