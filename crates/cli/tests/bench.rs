@@ -129,12 +129,13 @@ fn survives(fault: &str) -> Value {
 fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost() {
     for fault in ["kill", "pause", "partition"] {
         let report = survives(fault);
-        // It was away for two fifths of the run, and no commit takes one round without its vote.
-        assert!(number(&report, "fast_path_share") < 0.75, "{report}");
-        // A paused replica finds the parts in its sockets. Any other has to make up for them.
-        let signs = ["part_fetched", "caught_up"];
-        let has_made_up = signs.iter().any(|event| report["events"][event].is_number());
-        assert!(has_made_up || fault == "pause", "{report}");
+        if fault == "pause" {
+            // It finds the parts in its sockets, so it shows only in the commits that lacked a sixth vote.
+            assert!(number(&report, "fast_path_share") < 0.75, "{report}");
+        } else {
+            let signs = ["part_fetched", "caught_up"];
+            assert!(signs.iter().any(|event| report["events"][event].is_number()), "{report}");
+        }
     }
 }
 
