@@ -6,6 +6,8 @@ One file for each key decision: the problem and how we knew, the options with th
 On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5,000. Under attack it held 2,000, and 3,000 in one run of two, at
 7,900 µs of CPU and 107 verifications each. [The results](../docs/results.md) are those of the present version.
 
+[The bugs](bugs/README.md) have a page each, and an index of their own. Where a page below describes something that one of their fixes removed, it is history.
+
 ## The job and the protocol
 
 - [The main job, and its target](main-job.md)

@@ -19,7 +19,7 @@ of the key save no copying. The scrub asks two peers for each page and a copy th
 
 **What failed.** Comparing a restored store with the peers' before serving takes as many round trips as copying it. Always
 demanding three digests would [stop a shard](../../docs/protocol/sealed-data.md#catching-up) that is within the threat model.
-What is left of that is [bug 90](90-misled-copier.md). A peer's whole data folder, copied by hand with its owner's mark renamed,
+What is left of that is [bug 84](84-misled-copier.md). A peer's whole data folder, copied by hand with its owner's mark renamed,
 is not detected, and counts as a disk with altered rows.
 
 **Found by an independent check.** A copier took two digests whenever the rest were slow, even if a third differed. Then three

@@ -1,4 +1,4 @@
-# 04. A client believed a replica that had been replaced
+# 4. A client believed a replica that had been replaced
 
 **How it showed.** A replica was replaced, and its old operator answered at the old address. A later liar agreed with it, and
 `ledgerline get` printed a forged value 19 times in 150.

@@ -1,4 +1,4 @@
-# 05. A batched call did not list what the calls before it wrote
+# 5. A batched call did not list what the calls before it wrote
 
 **How it showed.** Twenty calls each listed a ward, and admitted a patient if it had fewer than three. In a batch, all twenty
 were admitted.

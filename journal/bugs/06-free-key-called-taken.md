@@ -1,4 +1,4 @@
-# 06. `AlreadyExists` was said of a free key
+# 6. `AlreadyExists` was said of a free key
 
 **How it showed.** Eight clients each paid, and created a remittance that only the payee may read. 11 of 80 were told that
 their key was taken.

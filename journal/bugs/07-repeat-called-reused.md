@@ -1,4 +1,4 @@
-# 07. A true repeat was called `KeyReused`
+# 7. A true repeat was called `KeyReused`
 
 **How it showed.** A payment was saved under an idempotency key, with no stated request. On the repeat its function failed
 before it wrote, and the caller was told that the key belonged to another request.

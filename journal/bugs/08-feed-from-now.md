@@ -1,4 +1,4 @@
-# 08. A feed from "now" missed changes
+# 8. A feed from "now" missed changes
 
 **How it showed.** A write that was backdated by 1.4 s, and saved after the feed was opened, never came. The advice after
 `CursorExpired` also lost an honest write, between the snapshot and the new feed.

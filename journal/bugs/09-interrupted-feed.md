@@ -1,4 +1,4 @@
-# 09. Ctrl-C lost an item of a Python feed
+# 9. Ctrl-C lost an item of a Python feed
 
 **How it showed.** With one `KeyboardInterrupt` during each wait, 10 changes of 10 were never yielded, by that feed or from
 its cursor.

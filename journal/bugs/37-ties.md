@@ -41,10 +41,18 @@ in `testkit/sim/tests/voting_attacks/missing_parts.rs`. The tests of appeals and
 **Found by an independent check.** A write kept its place only where it had queued. So a crowd that showed a reader to one replica after
 another won it one place an attempt, and it took up to 3.8 s. It now keeps its place wherever it has been prepared for half a grace,
 and takes 0.6 s: `nor_does_a_reader_that_is_shown_to_one_replica_after_another`. The liar also aborted a distant author's
-writes, which is [bug 97](97-distant-author.md).
+writes, which is [bug 87](87-distant-author.md).
 
-**Cost.** Beside a liar nearly every commit takes a second round. With the new quorum alone, three alternating runs of
-`bench --rate 10000 --seconds 15 --liars mixed --hostile-percent 6` took the p50 from 45 or 46 ms to between 98 and 108, and the
-p99 from under 90 ms to between 175 and 205. 12,000 a second no longer held. Replicas used about a third more processor time,
-and skewed keys conflicted 5 or 6 points more often. The 60,000 a second on 96 machines was measured with five votes, and is
-not shown for this version.
+**Cost.** Beside a liar nearly every commit takes a second round, and skewed keys conflict 5 or 6 points more often. These are three
+alternating runs each of `bench --seconds 15 --liars mixed --hostile-percent 6`, on 32 virtual cores of an AMD EPYC. The later version
+has the other fixes too. The new quorum alone took the p50 at 10,000 a second to about 100 ms, and the p99 to about 190.
+
+| rate | version | p50, ms | p99, ms | replicas' CPU for each, µs | commits in one round |
+|---|---|---|---|---|---|
+| 5,000 | 213b7f9 | 19 to 20 | 43 to 50 | 2,370 to 2,410 | 99.8% |
+| 5,000 | 929b812 | 44 to 46 | 103 to 126 | 2,810 to 2,840 | 5 to 6% |
+| 10,000 | 213b7f9 | 47 to 49 | 86 to 93 | 1,290 to 1,320 | 99.8% |
+| 10,000 | 929b812 | 115 to 131 | 238 to 277 | 1,700 to 1,740 | 4 to 5% |
+
+Every run saved over 99.97%, left nothing unknown, and audited clean. But 10,000 a second missed the limit of 250 ms in two runs of three.
+The 60,000 a second on 96 machines was measured with five votes, and is not shown for this version.

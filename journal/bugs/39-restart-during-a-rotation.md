@@ -19,4 +19,4 @@ away after 5 minutes with its time unsealed. Its disk may be current. Or it may 
 the silent peer as its witnesses. It hears the same in both, as `and_not_at_all_while_the_old_keys_time_is_unsealed` shows.
 
 **Found by an independent check.** No old disk passed in 50 orders and moments of restarting, beside a liar. But two ways to stop
-a shard for good are left, which are [bug 91](91-lost-disks-in-a-rotation.md).
+a shard for good are left, which are [bug 85](85-lost-disks-in-a-rotation.md).

@@ -25,7 +25,7 @@ that it had cores for, the gain was small: 72% of all calls were saved beside a 
 **Cost.** More readers get in, so updates wait for longer: beside a liar and stallers 20 of 106 failed, where 16 had. Where a round trip is over 50 ms, a part that waits for one key holds
 its others for longer.
 
-**Found by an independent check.** The longer wait let hostile readers keep a write out for longer ([bug 98](98-queued-readers.md)). It also leaves less time
+**Found by an independent check.** The longer wait let hostile readers keep a write out for longer ([bug 88](88-queued-readers.md)). It also leaves less time
 for an abort. Of 1,350 simulated attempts at hot keys beside a silent liar, each with only the least reserve of 1.5 s, 100 had no outcome in time at a round trip of 300 ms,
 where all had had one. All had one at 250 ms, or with 2 s, and a client that has met such slow outcomes reserves up to 2.5 s.
 

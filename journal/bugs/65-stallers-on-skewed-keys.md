@@ -9,7 +9,7 @@ charged only after it has stalled, so each hostile one gets at least one stall. 
 transactions. At a round trip of 70 ms the simulator showed stallers doing no more harm than the same calls did when they were seen through: a key then takes only
 a few updates a second, and it is the skew that fails calls.
 
-**Test.** `stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would`, which is expected to fail. Its control saves every call, and stallers cost 2 or 3%.
+**Test.** `stallers_on_skewed_keys_fail_no_more_calls_than_honest_members_would`, which is expected to fail. Its control saves every call, and stallers cost about 1%.
 
 **What failed.** Over three simulated runs of 20 s, 653 of 37,822 honest calls failed. With overdrawn members refused every key that others use, 550 did, and the same
 with no allowance of lock time at all. That points at the stalls which come before any charge. Neither change was kept, since both fall as hard on an honest member

@@ -1,3 +1,114 @@
 # The bugs
 
 One page for each bug that was found at 213b7f9 or since: how it showed, what caused it, how it was fixed, and which test shows it.
+Those that are **open**, in whole or in part, are among [the known issues](../../README.md#known-issues), and each has a test that is expected to fail.
+
+## Lost data, forged values and wrong answers
+
+- [1. One member could forge a value by lending its backup](01-lent-backup.md)
+- [2. Five empty folders founded a shard afresh](02-empty-folders.md)
+- [3. Three replicas that started before their volumes were mounted killed the shard](03-unmounted-volumes.md)
+- [4. A client believed a replica that had been replaced](04-old-charter-file.md)
+- [5. A batched call did not list what the calls before it wrote](05-batch-misses-index.md)
+- [6. `AlreadyExists` was said of a free key](06-free-key-called-taken.md)
+- [7. A true repeat was called `KeyReused`](07-repeat-called-reused.md)
+- [8. A feed from "now" missed changes](08-feed-from-now.md)
+- [9. Ctrl-C lost an item of a Python feed](09-interrupted-feed.md)
+- [10. After an amendment, an old charter file gave wrong answers](10-denied-by-old-charter.md)
+- [11. A closed pipe made any command exit with 0](11-closed-pipe.md)
+- [12. `not exists` was true of a record whose key is unknown](12-unknown-key.md)
+- [13. A transfer between regional accounts named the patient in other regions](13-regional-accounts.md)
+- [14. A code with a comma got another code's price](14-comma-in-a-code.md)
+- [15. The runbook for a lost shard could not reload a claim](15-lost-shard.md)
+- [16. A backup of a store that had not moved was a success](16-old-backup.md)
+- [17. `--keep` replaced a receipt, and `watch` did not sync its cursor](17-kept-files.md)
+
+## Wrong money
+
+- [18. A claim was paid after its plan had ended](18-ended-plan.md)
+- [19. A file that is sent again voids a paid claim, or undoes a newer correction](19-resent-files.md)
+- [20. A secondary FHIR Claim was paid in full by both plans](20-secondary-fhir-claim.md)
+- [21. A secondary 837 was paid what the hospital had written off](21-secondary-837.md)
+- [22. FHIR Claims are acknowledged and not saved](22-acknowledged-claims.md)
+- [23. One FHIR Claim is billed twice](23-billed-twice.md)
+- [24. A void takes another claim than the one that it names](24-wrong-void.md)
+- [25. Two insurers' members are taken for one patient](25-member-ids.md)
+- [26. An 835 gives different claims one account number](26-account-numbers.md)
+- [27. Minutes are priced as units](27-minutes.md)
+- [28. A hospital's document misled the insurer](28-misleading-documents.md) (**open**)
+- [29. A correction after a renewal doubled the deductible](29-deductible-after-renewal.md)
+- [30. Once enough claims had changed, a period's 835 could not be written](30-remittance-volume.md)
+- [31. One insurer stops a hospital's claims to all the others](31-one-insurer-stops-a-file.md)
+- [32. One planted Claim broke an insurer's search for good](32-planted-claim.md)
+- [33. A void panicked on a stale read](33-void-panic.md)
+- [34. Smaller faults in searches, the mirror, links and payees](34-smaller-billing-faults.md)
+
+## A shard stops
+
+- [35. A decision that one honest replica had heard of was never finished](35-lone-witness.md)
+- [36. Two stale disks and a restart deadlocked a shard](36-two-stale-disks.md)
+- [37. Ties stopped the seals, and the way out could reverse a commit](37-ties.md)
+- [38. Rotating a healthy replica's key beside a liar stopped the seals](38-replacement-beside-a-liar.md)
+- [39. One restart during a rotation stopped the shard](39-restart-during-a-rotation.md)
+- [40. Large undecided transactions kept a wiped replica from rejoining](40-large-hand-overs.md)
+- [41. A replica whose pages took over a second never caught up](41-slow-pages.md)
+- [42. A replica said that it served before it counted again](42-ready-too-soon.md)
+- [43. Clocks that were briefly ahead stopped all writes](43-clocks-ahead.md)
+- [44. Keys stayed held for 19 s after a quorum was back](44-views-after-an-outage.md)
+- [45. While seals were held up, one member could fill memory, and each late vote read all that was spilled](45-held-up-seals.md)
+- [46. One flipped bit in the manifest hung every start](46-damaged-manifest.md)
+- [47. Memory grew with the keys, and held-up seals filled the disk](47-memory-and-disk.md)
+- [48. A long chain of charters stalled every replica at each change](48-long-chain.md)
+
+## One party stalls the others
+
+- [49. Any member could stop another from paying, or from reading its balance](49-hidden-credits.md) (**open**)
+- [50. A member could stop a shard with small parts that wait for each other](50-parts-that-wait.md)
+- [51. A hospital could stop a shard with parts whose rules are slow to check](51-slow-rules.md)
+- [52. A member could stop a shard with scans](52-scans.md)
+- [53. Liars stopped any client or shard with replies that no one asked for](53-unasked-replies.md)
+- [54. One liar made its peers hold memory without bound](54-long-paths.md)
+- [55. One liar hung `status`, `/metrics`, the gateway, and the signing of its own replacement](55-padded-health.md)
+- [56. A member that could only read a key kept it from being written](56-reader-splits-its-acks.md)
+- [57. Beside four replicas, a wrong clock was not corrected](57-clock-beside-four.md)
+- [58. A step of a clock hung calls, or made them conflict](58-clock-steps.md)
+- [59. Work that was charged to no one](59-work-for-no-one.md)
+- [60. Members that sat on unfinished frames got honest ones cut off](60-unfinished-frames.md)
+- [61. A key's writer could keep it from being read, and left no trace](61-reserved-for-ever.md)
+- [62. A lookup made a healthy shard seem to have no quorum](62-lookup-marks-replicas-out.md)
+- [63. One long key stopped a listing for good](63-long-key-stops-listing.md)
+- [64. At a real round trip, calls that only read a much-read record fail](64-much-read-record.md) (**open**)
+- [65. Stallers on skewed keys fail up to a tenth of honest calls](65-stallers-on-skewed-keys.md) (**open**)
+- [66. Calls were refused, or ended as unknown, beside five working replicas](66-shed-after-outage.md)
+- [67. Clients went on dialling a replaced seat's old addresses](67-old-addresses.md) (**open**)
+
+## The gateway, and the operator's tools
+
+- [68. A caller kept its transaction out of the access log by hanging up](68-unlogged-transactions.md)
+- [69. A caller with no token held up every request for 10 s](69-strangers-starve-callers.md)
+- [70. An expired or scopeless token kept every connection and feed, and filled the log's disk](70-dead-tokens.md)
+- [71. `charter diff` hid a change to a rule, and passed terminal escapes](71-charter-diff.md)
+- [72. A replaced liar hid later liars, and its own alert never ended](72-replaced-liars-evidence.md)
+- [73. A backup into an existing folder was readable by everyone](73-private-folders.md)
+- [74. A request of 16 KB held 390 MB of the gateway](74-unbounded-answers.md)
+- [75. One liar made `audit` take a day](75-slow-audit.md)
+- [76. `parts` show records to a token that may not read](76-parts-show-records.md)
+- [77. The service unit could not follow the runbooks](77-service-unit.md)
+
+## Tests that misled
+
+- [78. The check of the promises failed beside other work](78-refused-after-a-stall.md) (**open**)
+- [79. Two tests of attacks no longer attacked](79-attacks-that-did-not-attack.md)
+- [80. The documented sweep of the simulator failed](80-sweep-that-failed.md)
+- [81. The simulator and the model excused what they should have found](81-excuses-that-hid-bugs.md)
+- [82. The test of regions failed now and then](82-markers-in-the-log.md)
+
+## Found while the others were being fixed
+
+- [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md) (**open**)
+- [84. A liar beside an altered row can mislead a copier](84-misled-copier.md) (**open**)
+- [85. Lost disks during a rotation can stop a shard for good](85-lost-disks-in-a-rotation.md) (**open**)
+- [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
+- [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md) (**open**)
+- [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md)
+- [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)

@@ -204,7 +204,7 @@ fn all_serve(world: &World) -> bool {
 
 /// No one lies. Only the old key could be the fourth to seal its time, and it has been turned away.
 #[test]
-#[should_panic(expected = "bug 91:")]
+#[should_panic(expected = "bug 85:")]
 fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
     let (mut world, [one, other, ..], begins) = rotating();
     run_to(&mut world, begins - ms(100));
@@ -212,12 +212,12 @@ fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
     [one, other].into_iter().for_each(|replica| world.damage_log(replica));
     world.run_for(ms(310_000));
     cast().into_iter().for_each(|replica| world.start(replica));
-    assert!(world.run_within(ms(60_000), all_serve), "bug 91: the shard has stopped for good");
+    assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
 }
 
 /// No one lies. The second key is rotated before the first one's successor has rejoined.
 #[test]
-#[should_panic(expected = "bug 91:")]
+#[should_panic(expected = "bug 85:")]
 fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     let (mut world, [lost, _, _, second, ..], _) = rotating();
     let hand_overs = stop_hand_overs(&mut world);
@@ -232,7 +232,7 @@ fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     world.wipe(lost);
     world.start(lost);
     world.lift(hand_overs);
-    assert!(world.run_within(ms(60_000), all_serve), "bug 91: the shard has stopped for good");
+    assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
 }
 
 /// Each of the five honest replicas is the first to return in turn, and the rest follow in either order.

@@ -315,8 +315,8 @@ fn an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits() {
 }
 
 #[test]
-#[should_panic(expected = "bug 97:")]
+#[should_panic(expected = "bug 87:")]
 fn a_liar_cannot_abort_the_writes_of_an_author_that_is_a_grace_away_and_misses_one_replica() {
     let aborted = aborted_at_a_distance(ms(130));
-    assert!(aborted <= 2, "bug 97: {aborted} were aborted");
+    assert!(aborted <= 2, "bug 87: {aborted} were aborted");
 }

@@ -1,4 +1,4 @@
-# 99. A transaction that scanned a range and wrote in it was kept out by its own reservation
+# 89. A transaction that scanned a range and wrote in it was kept out by its own reservation
 
 **How it showed.** An independent check had one reader turn such a transaction away. Every further attempt was aborted for a second, with no one else at the key.
 

@@ -1,4 +1,4 @@
-# 95. A member that was charged for one stall could not write a much-read record
+# 86. A member that was charged for one stall could not write a much-read record
 
 **How it showed.** A trial change for [bug 49](49-hidden-credits.md) had an honest write turned away for 18 s. It needed no such change: a member whose part fails to reach one shard,
 while someone waits for its key in another, is overdrawn for over a minute, and in that time its writes of a much-read record all failed.

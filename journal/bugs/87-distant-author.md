@@ -1,4 +1,4 @@
-# 97. A liar aborts the writes of a distant author that misses one replica
+# 87. A liar aborts the writes of a distant author that misses one replica
 
 **How it showed.** An author could not reach one honest replica, and its round trip to the others was 160 ms. No key was contended and no
 member was hostile. The liar had 20 of its 20 writes aborted.

@@ -1,4 +1,4 @@
-# 98. Readers that queued behind one attempt at a write held up the next
+# 88. Readers that queued behind one attempt at a write held up the next
 
 **How it showed.** An independent check of the fix for [bug 64](64-much-read-record.md) had hostile readers of a record also write one of three other keys, so that they
 waited for each other. In the simulator, beside a silent liar, a write of the record then took up to 3.1 s at a round trip of 70 ms, and over 6 s at 100 ms. Before that

@@ -1,4 +1,4 @@
-# 91. Lost disks during a rotation can stop a shard for good
+# 85. Lost disks during a rotation can stop a shard for good
 
 **How it showed.** An independent check of [bug 39](39-restart-during-a-rotation.md) found two ways, with no liar. In the first, a
 shard loses power just before a key's time ends, two logs are damaged, and it stays off for over 5 minutes. In the second, another
