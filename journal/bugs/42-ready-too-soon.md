@@ -26,4 +26,6 @@ damaging a store, the benchmark also waits up to 30 s for the replica to find ou
 | `--liars silent --hostile-percent 6 --faults wipe` | 800 | all | 4.3 s |
 | the same, twice | 3,200 | about half, as with no fault | **7.2 s and 6.8 s**, and 4.5 s with no fault |
 
-The last row misses the target of 6 s on a shard that was short of processors. It has yet to be run on an idle machine.
+The last row misses the target of 6 s on a shard that was short of processors. At e7d44ff, with processors to spare, the same run
+saved all but 3 calls, and its oldest seal was 4.4 s. `--shards 1 --rate 8000 --seconds 30 --liars mixed --faults corrupt`, which first showed the bug, saved
+all 239,823 calls, with no seal over 4.3 s old.
