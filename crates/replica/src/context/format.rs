@@ -2,7 +2,7 @@
 
 /// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
 /// cannot decode for damage and throws it away, so its driver must check this before opening either.
-pub const DISK_FORMAT: u32 = 4;
+pub const DISK_FORMAT: u32 = 5;
 
 #[cfg(test)]
 mod tests {
