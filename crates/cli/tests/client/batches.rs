@@ -258,6 +258,25 @@ async fn calls_that_break_rules_or_create_what_exists_fail_by_themselves() {
 }
 
 #[tokio::test]
+async fn a_call_that_finds_its_key_taken_lets_the_others_through_after_that_record_has_changed() {
+    const BED: &str = "rec/r0/g/bed";
+    let cluster = start(1);
+    let client = cluster.client(0).await;
+    put(&client, BED, "first").await;
+
+    let line = Line::held(&client).await;
+    let taken = line.add(batched(), counting_and(|it| it.create(BED, ""))).await;
+    // Time for it to look at the record, which it does before it queues.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    put(&client, BED, "second").await;
+    let calls = line.counters(3).await;
+    line.release();
+
+    assert_eq!(taken.await.unwrap().unwrap_err(), Error::AlreadyExists { key: BED.into() });
+    assert_counted(&client, &all_saved(calls).await).await;
+}
+
+#[tokio::test]
 async fn a_tables_rule_is_applied_to_each_call_as_the_calls_before_it_left_the_record() {
     let meters = r#"
         [[tables]]

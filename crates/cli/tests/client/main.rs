@@ -13,6 +13,7 @@ mod older_charter;
 mod operations;
 mod overload;
 mod paying;
+mod random_batches;
 mod reading;
 mod sealed;
 

@@ -54,8 +54,13 @@ impl Run<'_> {
     pub(super) async fn prepare_for_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Error> {
         let absent = rw_set.seen.iter().filter(|(_, entry)| **entry == Entry::Absent);
         self.found_absent = Some(absent.map(|(key, _)| key.clone()).collect());
-        if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write {
-            self.taken.extend(rw_set.seen.get(key).map(|entry| (key.clone(), entry.clone())));
+        if let Some(Error::AlreadyExists { key }) = &rw_set.failed_write
+            && let Some(seen) = rw_set.seen.get(key)
+        {
+            // With a version that is known to be old, no batch that it joined would be sent.
+            let cache = self.client.read_cache();
+            let newer = cache.last_seen(key).filter(|_| cache.outdates(key, seen));
+            self.taken.insert(key.clone(), newer.unwrap_or_else(|| seen.clone()));
         }
         self.check_assumptions(rw_set).await
     }
