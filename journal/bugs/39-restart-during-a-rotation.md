@@ -14,9 +14,9 @@ Two disks that were lost before the successor had rejoined left three seats wait
 **Test.** `testkit/sim/tests/recovery/rotating.rs`, and `a_retired_key_that_thinks_itself_seated_clears_no_disk`. The simulator's
 excuse is gone.
 
-**Cost.** One case still waits, for the liar or the seal: the replica was away from before the change, and the old key was turned
-away after 5 minutes with its time unsealed. Its disk may be current. Or it may have signed since, with the old key, the liar and
+**Cost.** One case still waits, for the liar or the old key: the replica was away from before the change, and the old key is
+dead with its time unsealed. Its disk may be current. Or it may have signed since, with the old key, the liar and
 the silent peer as its witnesses. It hears the same in both, as `and_not_at_all_while_the_old_keys_time_is_unsealed` shows.
 
 **Found by an independent check.** No old disk passed in 50 orders and moments of restarting, beside a liar. But two ways to stop
-a shard for good are left, which are [bug 85](85-lost-disks-in-a-rotation.md).
+a shard for good were left, which are [bug 85](85-lost-disks-in-a-rotation.md).

@@ -1,17 +1,31 @@
-# 85. Lost disks during a rotation can stop a shard for good
+# 85. Lost disks during a rotation could stop a shard for good
 
 **How it showed.** An independent check of [bug 39](39-restart-during-a-rotation.md) found two ways, with no liar. In the first, a
 shard loses power just before a key's time ends, two logs are damaged, and it stays off for over 5 minutes. In the second, another
 key is rotated before the first one's successor has rejoined, and then one disk is lost. No store is changed, and nothing false is
-answered, but the shard does not serve again.
+answered, but the shard did not serve again.
 
 **Cause.** In the first, only the old key could be the fourth to seal its time, and it has been turned away. In the second, three
 seats each wait for four hand-overs from the other three.
 
-**Open.** The first needs the old key to be let back in, but the rule for whose answer clears a disk rests on those 5 minutes. The
-second needs a successor to make do with three hand-overs of which one may be the liar's. Then a replica could start on the old
-key's word, and hear from no one who knows that the successor has been a witness. Neither has been built, since a shard that waits
-is better than one that passes an old disk.
+The first needed no power cut: seals that were held up for 5 minutes left the old time with five keys, and any two lost disks then
+stopped it.
 
-**Test.** `a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs` and
-`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining`, in `testkit/sim/tests/recovery/rotating.rs`, are expected to fail.
+**Fix.** Both states are now out of reach. An old key stays until its time is sealed, by no clock. The 5 minutes only bound how long
+a replica that is cut off listens to it. And replicas vote against a new key while the last replacement is incomplete, so there is
+never more than one old key, or one successor yet to rejoin, in a shard. [The protocol](../../docs/protocol/charter.md#one-replacement-at-a-time)
+has the argument. Four smaller things go with that:
+
+- The clock had also ended the wait for an old key that was dead. A replica whose disk is from after the change now does without
+  that seat's answer, at once.
+- A successor that had lost its disk could pass for new beside a later one, and so bring the second state back.
+- An old replica stops when 3 peers turn it away. Two could be the lost disks, and the only ones to have had the seal.
+- A key that only moves is dialled at its new address at once, and does not wait for a seal.
+
+**Test.** `a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs`,
+`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining` and the seven after them, in
+`testkit/sim/tests/recovery/rotating.rs`. The random simulator makes both moves, and catches each fault when it is planted.
+
+**Cost.** While seals are held up, a successor is kept out for as long, where it was 5 minutes, and no replica's key can be
+changed. Replacements are at least the 3 seconds of a hand-over apart, and in one shard the successor's copying too. There is one
+more reason for an abort vote on the wire.

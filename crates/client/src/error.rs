@@ -99,6 +99,9 @@ pub enum Outage {
     ClosedAhead { shard: ShardId, by: Duration },
     #[error("a shard's seals have stopped, and its disks can take no more until they resume")]
     NoRoom,
+    /// Only [`Client::amend`](crate::Client::amend) says this.
+    #[error("a replica that was replaced before is still handing over, or its successor is not up")]
+    Succession,
     #[error("{0}")]
     Refused(Refusal),
     /// Most likely, the replicas have another charter than this client.

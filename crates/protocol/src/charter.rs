@@ -26,6 +26,7 @@ use crate::{
 pub struct Charter {
     terms: Terms,
     begins: Timestamp,
+    rekeyed_at: Timestamp,
     origin: Option<Box<(Arc<Charter>, Amendment)>>,
     tables: Vec<Table>,
     table_ids: HashMap<String, TableId>,

@@ -270,6 +270,8 @@ pub enum Reason {
     Taken { shard: ShardId, item: u32, is_write_once: bool },
     #[error("seals are held up, and the replica's disk has no room for more that is not sealed")]
     NoRoom,
+    #[error("it replaces a replica before the last replacement is complete")]
+    Succession,
 }
 
 /// Why a replica did not take a request.

@@ -40,6 +40,10 @@ pub const CONSULTED: usize = REPLICAS - 1 - FAULTS;
 /// cannot both be that one and pose as the one that has forgotten.
 pub const REMEMBERING: usize = REPLICAS - WITNESSES;
 
+/// Peers that must turn a retired replica away before it stops. Beside two lost disks, one of them still
+/// has the seal of its time.
+pub const RELEASING: usize = 2 * FAULTS + 1;
+
 const _: () = {
     assert!(2 * OVERLAP - REPLICAS > FAULTS, "two quorums share an honest replica");
     assert!(OVERLAP + 2 * FAULTS <= REPLICAS, "a liar and an outage leave a quorum");

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{Address, Charter, Message, ReplicaId, Timestamp};
 use ledgerline_transport::{Endpoint, Event, Rejection, TransportError};
 
@@ -62,9 +62,9 @@ impl<I: Intercept> Network<I> {
         self.endpoint.govern(chain, now, seats, &mut self.arrived)
     }
 
-    /// Whether an honest peer turns our key away.
+    /// Whether enough peers turn our key away to show that they are done with it.
     pub fn is_turned_away(&self) -> bool {
-        self.strangers.len() >= VOUCH
+        self.strangers.len() >= RELEASING
     }
 
     pub fn arrived(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, Party, PublicKey};
+use ledgerline_protocol::{Charter, Party, PublicKey, ReplicaId, ReplicaTerms};
 
 /// Two versions of one chain. A replica goes by an older one for seats while a key is retiring.
 #[derive(Clone, Debug)]
@@ -21,10 +21,16 @@ impl Roll {
         member.or_else(|| self.seats.party(key).filter(|it| matches!(it, Party::Replica(_))))
     }
 
+    /// A key that has only moved is at its new address at once, however long another takes to retire.
+    pub fn replica(&self, replica: ReplicaId) -> &ReplicaTerms {
+        let (newer, older) = (self.members.replica(replica), self.seats.replica(replica));
+        if newer.key == older.key { newer } else { older }
+    }
+
     /// Whether `party` has the same key, and the same address if it has one, in both.
     pub fn agrees_on(&self, party: Party, other: &Roll) -> bool {
         match party {
-            Party::Replica(replica) => self.seats.replica(replica) == other.seats.replica(replica),
+            Party::Replica(replica) => self.replica(replica) == other.replica(replica),
             Party::Member(_) => self.members.key_of(party) == other.members.key_of(party),
         }
     }

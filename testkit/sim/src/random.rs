@@ -249,6 +249,7 @@ impl Run {
         if self.dice.chance(0.05) {
             self.world.wait_for_pruning();
         }
+        self.lose_disks_awkwardly();
         self.world.auditor.replay();
     }
 

@@ -225,17 +225,17 @@ fn a_retired_replica_outlasts_an_outage_and_its_own_restart() {
 fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
     let mut world = World::new(Setup::default());
     let [_, replaced, ..] = cast(0);
+    let first = replace(&mut world);
+    run_to(&mut world, first);
+    world.run_until(|world| world.is_seated(replaced));
+    world.crash(replaced);
     let seals = stop_seals(&mut world);
-    let mut terms = world.next_terms(world.now() + ms(500));
-    World::replace_in(&mut terms, replaced);
-    let (first, submission) =
-        (terms.begins(), world.propose(terms).submission(AUTHOR, world.now() + ms(2)));
-    world.commit(&submission);
-    run_to(&mut world, first + ms(100));
+    world.run_for(ms(500));
     let second = replace_beside_liars(&mut world);
     let stalled = world.put(COLLUDER, KEY, "stalled");
     world.prepare(&stalled, cast(0));
     run_to(&mut world, second + ms(100));
+    world.start(replaced);
     world.lift(seals);
     assert_goes_on(&mut world, &stalled.header);
 }
@@ -420,13 +420,17 @@ fn a_successor_reports_on_its_first_epoch() {
 }
 
 #[test]
-fn seals_that_are_held_up_keep_a_successor_out_for_only_five_minutes() {
+fn seals_that_are_held_up_keep_a_successor_out_only_until_they_resume() {
     let mut world = World::new(Setup::default());
     let [_, replaced, ..] = cast(0);
     let begins = replace_beside_liars(&mut world);
-    stop_seals(&mut world);
-    run_to(&mut world, begins + ms(299_000));
+    let seals = stop_seals(&mut world);
+    run_to(&mut world, begins + ms(310_000));
     assert!(!world.is_seated(replaced));
+    let submission = world.put(AUTHOR, KEY, "value");
+    world.commit(&submission);
+    assert_eq!(world.outcome(&submission.header), Some(Commit));
+    world.lift(seals);
     world.run_until(|world| world.count(replaced, Event::Rejoined) > 0);
     world.settle();
 }

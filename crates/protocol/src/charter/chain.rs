@@ -93,7 +93,9 @@ impl Charter {
             return Err(CharterError::Uncommitted);
         }
         let next = proposal.endorsed_successor_of(self)?;
-        Ok(Charter { origin: Some(Box::new((self.clone(), amendment))), ..next })
+        let rekeyed_at =
+            self.rekeyed_by(&next.terms).next().map_or(self.rekeyed_at, |_| next.begins);
+        Ok(Charter { rekeyed_at, origin: Some(Box::new((self.clone(), amendment))), ..next })
     }
 
     pub fn version(&self) -> u32 {
@@ -103,6 +105,18 @@ impl Charter {
     /// The first timestamp that it governs. The founding charter has always governed.
     pub fn begins(&self) -> Timestamp {
         self.begins
+    }
+
+    /// Since when every seat has had the key that this version gives it.
+    pub fn rekeyed_at(&self) -> Timestamp {
+        self.rekeyed_at
+    }
+
+    /// The seats to which `terms`, of any version of this chain, give other keys.
+    pub fn rekeyed_by(&self, terms: &Terms) -> impl Iterator<Item = ReplicaId> {
+        let theirs = terms.shards.iter().flat_map(|shard| &shard.replicas);
+        let seats = self.replicas().zip(theirs);
+        seats.filter(|(seat, theirs)| self.replica(*seat).key != theirs.key).map(|(seat, _)| seat)
     }
 
     pub fn earlier(&self) -> Option<&Arc<Charter>> {

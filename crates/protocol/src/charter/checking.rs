@@ -94,6 +94,7 @@ impl Charter {
         let mut charter = Charter {
             terms: terms.clone(),
             begins: terms.begins(),
+            rekeyed_at: terms.begins(),
             origin: None,
             expelled: vec![false; terms.members.len()],
             tables,

@@ -56,6 +56,11 @@ impl Peers {
         self.beacons.by(|beacon| Some(beacon.settled))
     }
 
+    /// The clock of each peer that last said that it had not seen `epoch` sealed, when it said so.
+    pub fn clocks_short_of(&self, epoch: Epoch) -> Tally<Timestamp> {
+        self.beacons.by(|beacon| (beacon.sealed < epoch).then_some(beacon.clock))
+    }
+
     /// The newest epoch that a peer says it has applied.
     pub fn applied(&self, peer: Seat) -> Option<Epoch> {
         self.beacons.get(peer).map(|beacon| beacon.applied)

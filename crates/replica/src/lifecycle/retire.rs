@@ -1,19 +1,20 @@
 //! Passing a seat from one key to the next.
 //!
-//! Only the old key can speak for its own time, and without it a silent liar could keep what was in
-//! flight undecided for ever. So replicas keep to the old keys until that time is sealed.
+//! Only the old key can speak for its own time. Without it a silent liar could keep what was in flight
+//! undecided for ever, and two lost disks would leave too few to seal that time. So replicas keep to the
+//! old keys until it is sealed, however long that takes.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Charter, Epoch, Message, Peer, Seal, Timestamp};
+use ledgerline_protocol::quorum::WITNESSES;
+use ledgerline_protocol::{Address, Charter, Epoch, Message, Peer, ReplicaId, Seal, Timestamp};
 
 use super::Lifecycle;
 use crate::context::Context;
 
-/// Seals that something else holds up must not keep a successor out for good. This also bounds how
-/// old a key can be that a replica with an empty disk will listen to.
-const LONGEST_RETIREMENT: Duration = Duration::from_secs(300);
+/// For how long an old key is listened to, from the last sign that its time is not sealed.
+const HEARD_FOR: Duration = Duration::from_secs(300);
 
 impl Lifecycle {
     /// The version of the charter whose replicas we are to be connected with.
@@ -21,8 +22,28 @@ impl Lifecycle {
         self.seats_at(cx, cx.now)
     }
 
+    /// Even an empty disk goes back by only one change of keys. That one could commit only because the
+    /// time of the keys before it was sealed.
     fn seats_at<'a>(&self, cx: &'a Context, now: Timestamp) -> &'a Arc<Charter> {
-        cx.charter.shared_at(self.unsealed(cx).clamp(now - LONGEST_RETIREMENT, now))
+        let earliest = cx.charter.at(now).rekeyed_at() - Duration::from_micros(1);
+        cx.charter.shared_at(self.unsealed(cx).clamp(earliest, now))
+    }
+
+    /// The old keys that we keep to but do not listen to. If we are cut off, their time may be long sealed,
+    /// and they in a thief's hands. An old key is of use only beside 3 other peers, so we go by theirs.
+    pub fn overstaying(&self, cx: &Context) -> Vec<ReplicaId> {
+        let (seats, seated) = (self.seats(cx), cx.charter.at(cx.now));
+        let ended = seated.rekeyed_at();
+        if seats.begins() >= ended {
+            return Vec::new();
+        }
+        let old = Vec::from_iter(seats.rekeyed_by(seated.terms()).filter(|it| *it != cx.me));
+        let mut unsealed_at = cx.peers.clocks_short_of(cx.charter.epoch_of(ended) - 1);
+        for peer in cx.me.peers().filter(|peer| old.contains(peer)) {
+            unsealed_at.remove(peer.seat);
+        }
+        let last_sign = unsealed_at.reached_by(WITNESSES).unwrap_or_default().max(ended);
+        if cx.now > last_sign + HEARD_FOR { old } else { Vec::new() }
     }
 
     /// The first moment that we do not know to be sealed.
@@ -33,7 +54,8 @@ impl Lifecycle {
 
     /// The version whose keys may clear our disk: an old key does, until its successor can have
     /// rejoined. That takes hand-overs from 4 peers that have turned the old key away. One of them is
-    /// honest and answers us, and it has shown us the seal, or else its clock had run out.
+    /// honest and answers us, and it has shown us the seal, or else a later change of keys that governs by
+    /// its clock.
     pub(super) fn vouchers<'a>(&self, cx: &'a Context) -> &'a Arc<Charter> {
         self.seats_at(cx, cx.now.max(cx.clock) + 2 * cx.charter.timing().skew())
     }

@@ -69,7 +69,11 @@ impl Startup {
             is_plausible && is_voucher && answer.is_understood
         };
         let answers = self.answers.iter().filter(|(peer, answer)| counts(*peer, answer));
-        answers.map(|(peer, answer)| (peer, answer.memory)).collect()
+        let mut memories: Tally<_> = answers.map(|(peer, answer)| (peer, answer.memory)).collect();
+        if let Some(seat) = needless(cx, vouchers) {
+            memories.insert(seat, Memory::Since(cx.gate.hard_state().seats_from));
+        }
+        memories
     }
 
     /// The peers that claim to remember all, and have never heard of us although we have had a lease.
@@ -205,7 +209,8 @@ impl Lifecycle {
             let latest = clocks.reached_by(VOUCH).expect("enough peers have answered");
             let fence = latest + 2 * cx.charter.timing().skew();
             // A newcomer that has signed nothing must speak for all of its time: no one else can.
-            let fence = if forgot { fence } else { Timestamp::default() };
+            let unvouched = past.unvouched_through(&memories).unwrap_or_default();
+            let fence = if forgot { fence } else { unvouched };
             let fence = fence.max(cx.gate.tenure.seated_at());
             become_stale(cx, txns, epochs, fence);
             self.rejoin = Some(Box::new(Rejoin::after(nonce.wrapping_add(1))));
@@ -241,6 +246,15 @@ impl Lifecycle {
         let started = clock.max(after_the_last).max(cx.gate.hard_state().fence);
         cx.gate.begin_positions(started);
     }
+}
+
+/// The seat whose answer we need not wait for. By our disk we no longer relied on its old key, and while
+/// that key is among the `vouchers`, its successor has witnessed nothing.
+fn needless(cx: &Context, vouchers: &Charter) -> Option<Seat> {
+    let relied_on = cx.charter.at(cx.gate.hard_state().seats_from);
+    let mut retired = vouchers.rekeyed_by(relied_on.terms());
+    let peer = retired.find(|it| it.shard == cx.me.shard && *it != cx.me)?;
+    (vouchers.version() < relied_on.version()).then_some(peer.seat)
 }
 
 /// Forgets all that a stale log said, so that the log and memory agree again.

@@ -21,6 +21,9 @@ const BATCH_SIGNATURES: usize = 2_048;
 impl<S: Store> Replica<S> {
     pub(super) fn handle_inbox(&mut self) {
         let mut inbox = std::mem::take(&mut self.inbox);
+        for old_key in self.lifecycle.overstaying(&self.cx) {
+            inbox.retain(|(from, _)| *from != old_key.into());
+        }
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
         let mut room = BATCH_SIGNATURES;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Decision, Header, Item, Kind, Part, Party, Phase, Reason, Refusal, Stamp, Version,
+    Address, Decision, Header, Item, Kind, Part, Party, Phase, Proposal, Reason, Refusal,
+    ReplicaId, Stamp, Version,
 };
 
 use super::Transactions;
@@ -74,6 +75,24 @@ fn may_await(cx: &Context, header: &Header, writer: Stamp, awaited: Option<Stamp
 /// Rule 6, for first votes only: each debit is within its account's credit limit.
 fn is_covered(cx: &Context, header: &Header, part: &Part) -> bool {
     part.covers(&cx.charter, header).all(|cover| cx.ledger.covers(header.stamp(), &cover))
+}
+
+/// Whether a change would replace a replica before the last replacement is complete. That takes the seal of
+/// the old keys' time. In one shard it takes the successor's position too, unless that is the one to be
+/// replaced: two that have yet to rejoin and a lost disk would each wait for the others' hand-overs.
+fn is_premature(cx: &Context, header: &Header, part: &Part) -> bool {
+    let Some((_, change)) = part.charter_record().and_then(Proposal::from_record) else {
+        return false;
+    };
+    let charter = cx.charter.at(header.ts());
+    let is_awaited = |peer: ReplicaId| {
+        let position = cx.gate.hard_state().witnessed.get(peer.seat);
+        let started = position.map(|signed| signed.statement.time(charter)).unwrap_or_default();
+        peer != cx.me && Some(started) < charter.admitted(&charter.replica(peer).key)
+    };
+    let is_unsealed = charter.end_of(cx.sealed()) < charter.rekeyed_at();
+    let mut seats = charter.rekeyed_by(&change.terms);
+    seats.any(|seat| is_unsealed || (seat.shard == cx.me.shard && seat.peers().any(is_awaited)))
 }
 
 impl Transactions {
@@ -322,6 +341,9 @@ impl Transactions {
         }
         if self.table[&stamp].pending.is_withdrawn {
             return abort(Reason::Overtaken);
+        }
+        if is_premature(cx, header, part) {
+            return abort(Reason::Succession);
         }
         if !super::spill::has_room(cx) {
             return abort(Reason::NoRoom);

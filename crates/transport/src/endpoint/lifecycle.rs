@@ -85,7 +85,7 @@ impl Endpoint {
         if !link.dialling {
             return;
         }
-        let begun = match link.locate(&self.credentials.roll.seats.replica(replica).address) {
+        let begun = match link.locate(&self.credentials.roll.replica(replica).address) {
             Ok(None) => return self.schedule(RECHECK_AFTER, Timer::Dial(replica)),
             Ok(Some(remote)) => TcpStream::connect(remote)
                 .map_err(Fault::from)

@@ -60,6 +60,8 @@ paths! {
     RollBack "fault: rollback",
     RestartBesideALoss "fault: restarts beside a lost disk and a silent traitor",
     RestartDuringARotation "fault: restarts during a rotation, beside a silent traitor",
+    TwoLossesDuringARotation "fault: a power cut during a rotation, which costs two disks",
+    LossDuringTwoRotations "fault: a lost disk, and two rotations in quick succession",
     RollBackDuringARotation "fault: rollback during a rotation, which the traitor denies",
     DamagedLog "fault: damaged log",
     DamagedStore "fault: damaged store",

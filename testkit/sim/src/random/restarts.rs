@@ -1,6 +1,8 @@
 //! Restarts at the worst moments, once all else has settled: beside lost disks, while a key is rotated,
 //! and on an old disk whose witnesses the traitor has chosen.
 
+use std::time::Duration;
+
 use ledgerline_commit::Done;
 use ledgerline_protocol::{Message, Peer, Phase, ReplicaId, ShardId, Timestamp};
 use ledgerline_replica::Event;
@@ -12,6 +14,9 @@ use super::{HONEST_MEMBERS, Run};
 use crate::{Fate, World, ms};
 
 const ONE_RUN_IN: u64 = 7;
+
+/// Longer than an old key is listened to without a sign that it is needed.
+const LONG_POWER_CUT: Duration = ms(310_000);
 
 impl Run {
     pub(super) fn restart_awkwardly(&mut self) {
@@ -35,6 +40,23 @@ impl Run {
         self.world.settle();
     }
 
+    /// A shard is owed these only if no one lies.
+    pub(super) fn lose_disks_awkwardly(&mut self) {
+        let is_amended = self.world.charter().earlier().is_some();
+        if is_amended || self.traitor(ShardId(0)).is_some() || !self.dice.chance(0.3) {
+            return;
+        }
+        self.plan.is_fair = false;
+        let mut cast = Vec::from_iter(ShardId(0).replicas());
+        let turn = self.dice.index(cast.len());
+        cast.rotate_left(turn);
+        match self.dice.chance(0.5) {
+            true => self.lose_two_disks_during_a_rotation(&cast),
+            false => self.lose_a_disk_during_two_rotations(&cast),
+        }
+        self.world.settle();
+    }
+
     fn restart_some(&mut self, replicas: &[ReplicaId]) {
         let mut victims = replicas.to_vec();
         let share = self.dice.pick(&[0.3, 1.0]);
@@ -47,14 +69,18 @@ impl Run {
         }
     }
 
+    fn lose_disk(&mut self, victim: ReplicaId) {
+        match self.dice.chance(0.5) {
+            true => self.world.wipe(victim),
+            false => self.world.damage_log(victim),
+        }
+    }
+
     fn restart_beside_a_lost_disk(&mut self, traitor: ReplicaId, honest: &[ReplicaId]) {
         self.coverage.add(Path::RestartBesideALoss);
         self.world.crash(traitor);
         self.lead_in();
-        match self.dice.chance(0.5) {
-            true => self.world.wipe(honest[0]),
-            false => self.world.damage_log(honest[0]),
-        }
+        self.lose_disk(honest[0]);
         self.world.start(honest[0]);
         self.world.run_for(self.dice.up_to(ms(500)));
         self.restart_some(honest);
@@ -70,6 +96,44 @@ impl Run {
         self.restart_some(honest);
         self.finish_operations();
         self.world.run_until(|world| world.is_seated(honest[0]));
+    }
+
+    /// In a power cut, which may be long. The replicas return in any order.
+    fn lose_two_disks_during_a_rotation(&mut self, cast: &[ReplicaId]) {
+        let Some(begins) = self.rotate(cast[0]) else { return };
+        self.coverage.add(Path::TwoLossesDuringARotation);
+        self.run_to_about(begins);
+        self.lead_in();
+        let mut all = cast.to_vec();
+        all.iter().for_each(|replica| self.world.crash_untidily(*replica));
+        [cast[1], cast[2]].into_iter().for_each(|victim| self.lose_disk(victim));
+        self.world.run_for(self.dice.pick(&[ms(10), ms(10), LONG_POWER_CUT]));
+        while !all.is_empty() {
+            self.world.start(all.swap_remove(self.dice.index(all.len())));
+            self.world.run_for(self.dice.up_to(ms(300)));
+        }
+        self.finish_operations();
+        self.world.run_until(|world| world.is_seated(cast[0]));
+    }
+
+    /// The second is proposed while the first one's successor may still be waiting for its hand-over.
+    fn lose_a_disk_during_two_rotations(&mut self, cast: &[ReplicaId]) {
+        let Some(first) = self.rotate(cast[0]) else { return };
+        let stop_hand_overs =
+            |world: &mut World| world.drop_if(|it| matches!(it.peer(), Some(Peer::HandOver(_))));
+        if self.dice.chance(0.5) {
+            stop_hand_overs(&mut self.world);
+        }
+        self.run_to_about(first + ms(300));
+        self.coverage.add(Path::LossDuringTwoRotations);
+        if let Some(second) = self.rotate(cast[1]) {
+            stop_hand_overs(&mut self.world);
+            self.run_to_about(second + ms(300));
+        }
+        self.lose_disk(cast[2]);
+        self.world.heal();
+        self.finish_operations();
+        self.world.run_until(|world| cast.iter().all(|it| world.is_seated(*it)));
     }
 
     /// The victim's witnesses are the traitor, which denies it, the seat that changes hands, and one

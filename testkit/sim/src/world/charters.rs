@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::VOUCH;
+use ledgerline_protocol::quorum::RELEASING;
 use ledgerline_protocol::{
     Charter, MemberId, Party, Proposal, ReplicaId, SecretKey, Terms, Timestamp,
 };
@@ -60,7 +60,7 @@ impl World {
         }
     }
 
-    /// As in the server, a retired replica runs until two of its peers turn it away.
+    /// As in the server, a retired replica runs until three of its peers turn it away.
     pub(super) fn reseat(&mut self) {
         self.reseat_at =
             Some(self.charter.begins()).filter(|it| *it > self.now).unwrap_or(Timestamp::NEVER);
@@ -71,7 +71,7 @@ impl World {
             self.reseat_at = self.reseat_at.min(self.now + LOOK_EVERY);
             let mut seats = Vec::from_iter(replica.peers().filter_map(|peer| self.seats_at(peer)));
             seats.sort_by_key(|seats| seats.version());
-            let vouched = seats.into_iter().nth_back(VOUCH - 1);
+            let vouched = seats.into_iter().nth_back(RELEASING - 1);
             if let Some(seats) = vouched.filter(|it| self.is_succeeded_in(replica, it)).cloned() {
                 self.seat(replica, &seats);
             }

@@ -1,6 +1,9 @@
 //! Restarts and old disks while a healthy replica's key is rotated, beside a liar.
 
-use ledgerline_protocol::{Memory, Peer, Phase, ReplicaId, Request, Signed, Statement, Timestamp};
+use ledgerline_commit::Done;
+use ledgerline_protocol::{
+    Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Timestamp,
+};
 use ledgerline_replica::Event;
 use ledgerline_sim::{Rule, Setup, World, ms, raw};
 
@@ -25,6 +28,7 @@ fn run_to(world: &mut World, time: Timestamp) {
 
 fn await_successor(world: &mut World, phase: Phase) {
     let [_, _, rotated, ..] = cast();
+    run_to(world, world.charter().begins());
     world.run_until(|world| world.is_seated(rotated) && world.phase(rotated) == Some(phase));
 }
 
@@ -68,17 +72,21 @@ fn nor_does_any_outage_of_one_replica_or_of_all_around_the_change() {
 }
 
 #[test]
-fn nor_does_a_restart_after_the_old_key_was_turned_away_with_its_time_unsealed() {
-    let (mut world, [l, r, ..], begins) = rotating();
-    world.take_over(l);
-    stop_seals(&mut world);
-    let hand_overs = stop_hand_overs(&mut world);
-    run_to(&mut world, begins + ms(299_000));
-    await_successor(&mut world, Phase::Rejoining);
-    world.restart(r);
-    world.lift(hand_overs);
-    await_successor(&mut world, Phase::Serving);
-    world.settle();
+fn nor_does_a_restart_when_the_old_keys_time_has_long_been_unsealed_even_if_that_key_is_dead() {
+    for is_dead in [false, true] {
+        let (mut world, [l, r, rotated, ..], begins) = rotating();
+        world.take_over(l);
+        let seals = stop_seals(&mut world);
+        run_to(&mut world, begins + ms(310_000));
+        if is_dead {
+            world.crash(rotated);
+        }
+        world.restart(r);
+        assert!(world.run_within(ms(3_000), |world| world.phase(r) == Some(Phase::Serving)));
+        world.lift(seals);
+        await_successor(&mut world, Phase::Serving);
+        world.settle();
+    }
 }
 
 /// R's witnesses are the liar, which denies it, the seat that changes hands, and A, whose answers are
@@ -136,8 +144,9 @@ fn and_not_at_all_while_the_old_keys_time_is_unsealed() {
     world.roll_back(r, &image);
     stop_seals(&mut world);
     stop_hand_overs(&mut world);
-    run_to(&mut world, begins + ms(299_000));
-    await_successor(&mut world, Phase::Rejoining);
+    run_to(&mut world, begins + ms(310_000));
+    // The old key is gone, and its successor runs with none of what it witnessed.
+    world.seat(rotated, &world.charter().clone());
     world.wipe(rotated);
     world.start(rotated);
 
@@ -145,6 +154,27 @@ fn and_not_at_all_while_the_old_keys_time_is_unsealed() {
     world.run_for(ms(10_000));
     assert_eq!(world.phase(r), Some(Phase::Starting));
     world.lift(silence);
+    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
+    world.settle();
+}
+
+/// A's answer is lost, and the liar's is false. The old key is no witness by then, so B or C must be one.
+#[test]
+fn a_disk_from_after_the_change_is_found_out_without_the_old_key() {
+    let (mut world, [l, r, rotated, a, _, c], begins) = rotating();
+    deny_positions(&mut world, l);
+    world.drop_if(move |it| it.is_from(a) && matches!(it.peer(), Some(Peer::Welcome(_))));
+    drop_positions(&mut world, r, &[c]);
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(500));
+    let image = world.disk_image(r);
+    world.run_for(ms(2_000));
+    world.crash(rotated);
+    world.roll_back(r, &image);
+    world.start(r);
+    world.run_for(ms(3_000));
+    assert_eq!(world.phase(r), Some(Phase::Starting), "it knows, and awaits a fourth clock");
+    world.start(rotated);
     world.run_until(|world| world.count(r, Event::FoundStale) == 1);
     world.settle();
 }
@@ -202,9 +232,8 @@ fn all_serve(world: &World) -> bool {
     cast().iter().all(|it| world.is_seated(*it) && world.phase(*it) == Some(Phase::Serving))
 }
 
-/// No one lies. Only the old key could be the fourth to seal its time, and it has been turned away.
+/// No one lies. Only the old key can be the fourth to seal its time.
 #[test]
-#[should_panic(expected = "bug 85:")]
 fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
     let (mut world, [one, other, ..], begins) = rotating();
     run_to(&mut world, begins - ms(100));
@@ -217,7 +246,6 @@ fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
 
 /// No one lies. The second key is rotated before the first one's successor has rejoined.
 #[test]
-#[should_panic(expected = "bug 85:")]
 fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     let (mut world, [lost, _, _, second, ..], _) = rotating();
     let hand_overs = stop_hand_overs(&mut world);
@@ -233,6 +261,140 @@ fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     world.start(lost);
     world.lift(hand_overs);
     assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
+}
+
+/// No one lies. Each replica is the first to return in turn.
+#[test]
+fn a_shard_survives_two_lost_disks_and_a_long_power_cut_in_any_order_of_return() {
+    for (cut_ms, order) in [600, 1_200].into_iter().flat_map(|cut| (0..6).map(move |it| (cut, it)))
+    {
+        let (mut world, [one, other, ..], begins) = rotating();
+        save(&mut world, KEY, "saved");
+        run_to(&mut world, begins - ms(700) + ms(cut_ms));
+        let mut replicas = cast();
+        replicas.iter().for_each(|replica| world.crash(*replica));
+        world.wipe(one);
+        world.damage_log(other);
+        replicas.rotate_left(order);
+        for (replica, after_ms) in replicas.into_iter().zip([310_000, 0, 10, 2_000, 0, 2_000]) {
+            world.run_for(ms(after_ms));
+            world.start(replica);
+        }
+        assert!(world.run_within(ms(60_000), all_serve), "at {cut_ms} ms, in order {order}");
+        assert_eq!(value_at(&mut world, one, KEY).as_deref(), Some("saved"));
+        world.settle();
+    }
+}
+
+/// No one lies, and all run. Had the successor been let in meanwhile, only three could seal the old time.
+#[test]
+fn a_shard_survives_the_loss_of_two_disks_after_its_seals_were_long_held_up() {
+    let (mut world, [one, other, ..], begins) = rotating();
+    let seals = stop_seals(&mut world);
+    run_to(&mut world, begins + ms(310_000));
+    for replica in [one, other] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    world.lift(seals);
+    assert!(world.run_within(ms(60_000), all_serve));
+    world.settle();
+}
+
+/// Their disks are from before the change, so the successor's word could not clear them.
+#[test]
+fn a_shard_survives_a_long_power_cut_across_a_rotation_beside_a_silent_liar() {
+    let (mut world, [l, ..], begins) = rotating();
+    world.take_over(l);
+    run_to(&mut world, begins - ms(100));
+    cast().into_iter().for_each(|replica| world.crash(replica));
+    world.run_for(ms(310_000));
+    cast()[1..].iter().for_each(|replica| world.start(*replica));
+    await_successor(&mut world, Phase::Serving);
+    world.settle();
+}
+
+/// Has a member submit the rotation of a seat's key, and says when it takes effect, or why it has aborted.
+fn rotate(world: &mut World, seat: ReplicaId) -> Result<Timestamp, Option<Reason>> {
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, seat);
+    let (version, begins) = (terms.version, terms.begins());
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    if let Done::Aborted { reason, .. } = world.commit(&change) {
+        return Err(reason);
+    }
+    world.run_until(|world| world.charter().version() == version);
+    Ok(begins)
+}
+
+#[test]
+fn no_key_is_rotated_until_the_last_ones_time_is_sealed() {
+    let (mut world, [_, other, rotated, ..], begins) = rotating();
+    let seals = stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    for seat in [rotated, other] {
+        assert_eq!(rotate(&mut world, seat), Err(Some(Reason::Succession)));
+    }
+    world.lift(seals);
+    await_successor(&mut world, Phase::Serving);
+    assert!(rotate(&mut world, other).is_ok());
+    world.settle();
+}
+
+#[test]
+fn a_successor_that_never_rejoins_can_be_replaced_and_until_then_no_peer_can() {
+    let (mut world, [_, other, rotated, ..], _) = rotating();
+    let hand_overs = stop_hand_overs(&mut world);
+    await_successor(&mut world, Phase::Rejoining);
+    world.crash(rotated);
+    world.lift(hand_overs);
+    assert_eq!(rotate(&mut world, other), Err(Some(Reason::Succession)));
+    let begins = rotate(&mut world, rotated).unwrap();
+    run_to(&mut world, begins);
+    await_successor(&mut world, Phase::Serving);
+    assert!(rotate(&mut world, other).is_ok());
+    world.settle();
+}
+
+/// No one lies. The first successor's witnesses are the second old key, the other lost disk, and one
+/// whose answer comes late. If it took itself for new, it and the second would wait for each other.
+#[test]
+fn a_successor_that_has_lost_its_disk_does_not_pass_for_new_beside_a_later_one() {
+    let (mut world, [lost, second, first, late, b, c], _) = rotating();
+    let unheard = drop_positions(&mut world, first, &[b, c]);
+    await_successor(&mut world, Phase::Serving);
+    let hand_overs = stop_hand_overs(&mut world);
+    let begins = rotate(&mut world, second).unwrap();
+    run_to(&mut world, begins);
+    world.run_until(|world| world.is_seated(second));
+    world.run_until(|world| world.phase(second) == Some(Phase::Rejoining));
+    let silence = world.drop_if(move |it| it.is_from(late) && it.is_to(first));
+    for replica in [lost, first] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    world.run_until(|world| world.phase(first) == Some(Phase::Rejoining));
+    [unheard, hand_overs, silence].into_iter().for_each(|rule| world.lift(rule));
+    assert!(world.run_within(ms(60_000), all_serve));
+    world.settle();
+}
+
+/// The key may have been stolen since, and with the liar's it would make two.
+#[test]
+fn a_replica_that_is_cut_off_stops_listening_to_an_old_key_after_five_minutes() {
+    let (mut world, [l, r, rotated, ..], begins) = rotating();
+    stop_seals(&mut world);
+    run_to(&mut world, begins + ms(100));
+    world.drop_if(move |it| it.is_to(r) && !it.is_from(l) && !it.is_from(rotated));
+    for (after_ms, is_heard) in [(290_000, true), (310_000, false)] {
+        run_to(&mut world, begins + ms(after_ms));
+        let answers = world.hold_if(move |it| {
+            it.is_from(r) && it.is_to(rotated) && matches!(it.peer(), Some(Peer::Witnessed(_)))
+        });
+        world.run_for(ms(1_000));
+        assert_eq!(!world.held(answers).is_empty(), is_heard, "after {after_ms} ms");
+        world.lift(answers);
+    }
 }
 
 /// Each of the five honest replicas is the first to return in turn, and the rest follow in either order.
