@@ -113,3 +113,4 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md)
 - [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)
 - [90. One call could keep a whole queue of batched calls from being sent](90-batch-that-was-never-sent.md)
+- [91. `backup check` passed a backup that its replica would throw away](91-backup-that-checks.md)

@@ -61,14 +61,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments {
         Arguments::Take { data, to, max_age } => take(&data, &to, max_age)?,
         Arguments::Check { backup, charter, against } => {
-            let charter = Arc::new(read_charter(charter)?);
-            let copy = check(&backup, &charter)?;
-            let Some(other) = against else {
-                say("Seals do not cover values. To check those, use --against.")?;
-                return Ok(());
-            };
-            let Compared { same, changed } = copy.compare(&check(&other, &charter)?, &charter)?;
-            say(format!("The two agree on {same} keys, and {changed} have changed between them."))?;
+            let backup = Backup::open(&backup)?;
+            check_rows(&backup, against.as_deref(), &Arc::new(read_charter(charter)?))?;
+            // Last, since a backup that fails only this can still be exported.
+            let name = backup.path().display();
+            backup.check_files().with_context(|| format!("no replica would start from {name}"))?;
         }
         Arguments::Export { backup } => export::export(&backup)?,
         Arguments::Salvage(salvaging) => export::salvage(salvaging)?,
@@ -105,8 +102,21 @@ fn take(data: &Path, series: &Path, max_age: Duration) -> anyhow::Result<()> {
     ))?)
 }
 
-fn check(path: &Path, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
-    let backup = Backup::open(path)?;
+fn check_rows(
+    backup: &Backup,
+    against: Option<&Path>,
+    charter: &Arc<Charter>,
+) -> anyhow::Result<()> {
+    let copy = check(backup, charter)?;
+    let Some(other) = against else {
+        return Ok(say("Seals do not cover values. To check those, use --against.")?);
+    };
+    let other = check(&Backup::open(other)?, charter)?;
+    let Compared { same, changed } = copy.compare(&other, charter)?;
+    Ok(say(format!("The two agree on {same} keys, and {changed} have changed between them."))?)
+}
+
+fn check(backup: &Backup, charter: &Arc<Charter>) -> anyhow::Result<SealedCopy<RocksStore>> {
     let name = backup.path().display();
     let failed = || format!("{name} fails its check");
     let copy = backup.contents().with_context(failed)?;

@@ -19,7 +19,7 @@ use common::{
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Seal, Timing, decode, encode};
 use ledgerline_replica::Change;
-use ledgerline_storage::Backup;
+use ledgerline_storage::{Backup, DataFolder};
 
 fn text(path: &Path) -> &str {
     path.to_str().unwrap()
@@ -56,6 +56,12 @@ fn check(cluster: &TestCluster, backup: &Path, flags: &[&str]) -> Output {
 
 fn restore(backup: &Path, data: &Path) -> Output {
     ledgerline(["backup", "restore", text(backup), "--data", text(data)])
+}
+
+/// A member that alters its own backup has the key with which to list it again.
+fn list_again(cluster: &TestCluster, owner: ReplicaId, backup: &Path) {
+    let [data, backup] = [&cluster.data_dir(owner), backup].map(|it| DataFolder::open(it).unwrap());
+    backup.take_inventory(&data, &backup.store(), None).unwrap();
 }
 
 fn lose_and_restore(cluster: &mut TestCluster, victim: ReplicaId, backup: &Path) {
@@ -190,6 +196,30 @@ async fn a_busy_replicas_backup_is_exactly_the_state_at_its_seal() {
     load.stop().await;
 }
 
+/// Every row of these is sound, yet their replica would refuse them, or empty its store.
+#[test]
+fn the_check_fails_a_backup_that_its_replica_would_not_start_from() {
+    let (cluster, owner) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    let backup = take(&cluster, owner).path;
+    let assert_fails = |why| assert_fails_with(&check(&cluster, &backup, &[]), why);
+    let inventory = backup.join("inventory");
+    let sound = fs::read(&inventory).unwrap();
+    for place in (0..sound.len()).step_by(16) {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        fs::write(&inventory, damaged).unwrap();
+        assert_fails("its inventory is lost or damaged");
+    }
+    fs::remove_file(&inventory).unwrap();
+    assert_fails("its inventory is lost or damaged");
+
+    fs::write(&inventory, sound).unwrap();
+    printed_by(&check(&cluster, &backup, &[]));
+    fs::write(backup.join("store/stray"), "").unwrap();
+    assert_fails("its files are not those that were backed up");
+}
+
 /// Makes a store look as it does just before its newest epoch is marked as applied.
 fn leave_the_last_epoch_unfinished(store: &Path) {
     let mut seals = Vec::new();
@@ -240,6 +270,7 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
         let _ = fs::remove_dir_all(&copy);
         printed_by(&restore(&ours.path, &copy));
         alter(&copy.join("store"));
+        list_again(&cluster, replica(0, 0), &copy);
         check(&cluster, &copy, &[])
     };
     let is_seal = |key: &[u8]| key[0] == HISTORY && key.ends_with(&[0; 4]);

@@ -41,6 +41,10 @@ pub enum BackupError {
     Missing(PathBuf),
     #[error("{0} is not empty. Restore into a new folder")]
     Occupied(PathBuf),
+    #[error("its inventory is lost or damaged")]
+    NoInventory,
+    #[error("its files are not those that were backed up")]
+    OtherFiles,
 }
 
 type Result<T> = std::result::Result<T, BackupError>;
@@ -120,6 +124,12 @@ impl Backup {
 
     pub fn contents(&self) -> Result<SealedCopy<RocksStore>> {
         Ok(open_copy(&self.0.store())?)
+    }
+
+    /// Reads every file, as its replica would after a restore. Only that can check the MAC as well.
+    pub fn check_files(&self) -> Result<()> {
+        let matches = self.0.matches_inventory()?.ok_or(BackupError::NoInventory)?;
+        matches.then_some(()).ok_or(BackupError::OtherFiles)
     }
 
     /// Reads the vote log, which is there if this is a stopped replica's own folder.

@@ -4,6 +4,7 @@
 //! be the second replica to vouch for it. The name of a backup's owner is easily changed. So a backup
 //! has an `inventory`: the digest of each of its files, under a MAC. The replica leaves the key for that
 //! in its data folder, as `backup-key`, and checks a restored store before it first opens it.
+//! The inventory ends with a checksum, so that damage shows without the key.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,6 +23,13 @@ const CHUNK_BYTES: u64 = 1 << 20;
 
 /// The digest of each file of a store, by its name.
 type Files = BTreeMap<String, Digest>;
+
+/// The encoded [`Files`], and their MAC.
+type Listing = (Vec<u8>, Vec<u8>);
+
+fn checksum(listing: &Listing) -> Digest {
+    Hasher::new("backup inventory").with(listing).finish()
+}
 
 fn digest_of(path: &Path) -> io::Result<Digest> {
     let (file, mut hasher, mut chunk) = (File::open(path)?, Hasher::new("backup file"), Vec::new());
@@ -62,10 +70,25 @@ impl DataFolder {
         file.and_then(|mut file| file.write_all(key.expose())).map_err(self.unusable())
     }
 
+    fn listing(&self) -> Option<Listing> {
+        let (listing, sum) = borsh::from_slice(&fs::read(self.inventory()).ok()?).ok()?;
+        (checksum(&listing) == sum).then_some(listing)
+    }
+
+    /// Whether its store has exactly the files of its inventory, whoever made that. `None` if it has
+    /// no sound inventory.
+    pub(crate) fn matches_inventory(&self) -> Result<Option<bool>, FolderError> {
+        let listed = self.listing().and_then(|(files, _)| borsh::from_slice(&files).ok());
+        listed.map(|files| self.holds_exactly(&files)).transpose()
+    }
+
+    fn holds_exactly(&self, files: &Files) -> Result<bool, FolderError> {
+        Ok(list(&self.store(), |_| None).map_err(self.unusable())? == *files)
+    }
+
     /// The files of its inventory, if it has one that was made with `key`.
     fn vouched_files(&self, key: &BackupKey) -> Option<Files> {
-        let (files, mac): (Vec<u8>, Vec<u8>) =
-            borsh::from_slice(&fs::read(self.inventory()).ok()?).ok()?;
+        let (files, mac) = self.listing()?;
         key.verifies(&files, &mac).then(|| borsh::from_slice(&files).ok())?
     }
 
@@ -89,8 +112,10 @@ impl DataFolder {
         let is_shared = |name: &str| earlier.is_some_and(|it| inode(it, name) == inode(self, name));
         let files = list(store, |name| known.get(name).copied().filter(|_| is_shared(name)));
         let files = encode(&files.map_err(self.unusable())?);
-        directory::replace_file(self.path(), INVENTORY_FILE, &encode(&(&files, key.mac(&files))))
-            .map_err(self.unusable())
+        let mac = key.mac(&files);
+        let listing = (files, mac);
+        let inventory = encode(&(&listing, checksum(&listing)));
+        directory::replace_file(self.path(), INVENTORY_FILE, &inventory).map_err(self.unusable())
     }
 
     /// Whether its store has just been restored, and is not exactly one that was backed up with `key`.
@@ -100,7 +125,7 @@ impl DataFolder {
             return Ok(false);
         }
         let Some(vouched) = self.vouched_files(key) else { return Ok(true) };
-        Ok(list(&self.store(), |_| None).map_err(self.unusable())? != vouched)
+        Ok(!self.holds_exactly(&vouched)?)
     }
 
     /// From now on the store is the replica's own, and changes.

@@ -17,7 +17,7 @@ use crate::common::tampering::tamper;
 use crate::common::{
     TestCluster, assert_fails_with, eventually, ledgerline, patiently, printed_by, replica,
 };
-use crate::{lose_and_restore, take, text};
+use crate::{list_again, lose_and_restore, take, text};
 
 const KEY: &str = "rec/r0/z/owed";
 
@@ -107,6 +107,7 @@ async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it
     std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
     cluster.wait_for(&[liar], |health| health.phase == Phase::Serving).unwrap();
 
+    list_again(&cluster, liar, &copy);
     let charter = cluster.charter_path();
     printed_by(&ledgerline(["backup", "check", text(&copy), "--charter", text(&charter)]));
     let consortium = hex::encode(cluster.charter().consortium().0);
