@@ -30,3 +30,6 @@ an epoch can be salvaged, but not backed up. Loaded records bear the time of the
 
 The last comparison also passed over any line with `/import-` in it, where a loader could have hidden records. And the test of a busy
 backup passed without the pause, so `a_regular_flush_holds_nothing_of_the_epoch_after_its_seal` was added.
+
+What was paid, denied or voided after the last 835 was left to be reconciled by hand, but was on no list. The runbook now lists it, and what
+was remitted and then lost, by comparing the posted 835s with one of all that was loaded.

@@ -22,3 +22,6 @@ has new ones, and its claims fell into the period before. So a beginning is note
 **Found by an independent check.** After the end, a claim for $1 was corrected to ten scans without a date, and $12,000 was
 paid. A line without a date is now owed only for as many units of its procedure as were billed before the end. And a day
 between two enrolments was paid if it was billed under the second. A hospital can still give a false date, as on any claim.
+
+A FHIR Claim that gave its days only in `billablePeriod` had lines without a date, so a stay between two enrolments was paid. Its lines now
+have that period's first day, as an 837's have their statement's.

@@ -24,9 +24,15 @@ that one's place in the file, and so let in what lay between. A mark now also re
 
 Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
 is sent, and the first is resumed. Noting rejections does not help there either. One case has no fix. A FHIR correction that keeps
-its claim's identifier and has no time, and is edited and sent without what followed it, is byte for byte what a new correction
-would be.
+its claim's identifier and has no time or `id` of its own, and is edited and sent without what followed it, is byte for byte what a new correction
+would be. To refuse it would refuse those too.
 
 **Found by an independent check.** Two sets of one minute were taken in their order of arrival, since `BHT05` lost its seconds. A
 correction by hand hid the times of those before it, so an older one that arrived late was applied. Both now count. Python has
 `fhir.receive`, which notes the arrival of a text before it is mapped.
+
+Of two FHIR corrections that were `created` on one day, the first was rejected, and was mended and sent alone after the second had been
+paid. It undid that one, though its `id` showed that it had come before. An `id` that no saved version has had now keeps its arrival,
+at the cost of one more note.
+
+A `related` that was written as an array was read as a correction but had arrived as an original, and saving it panicked. It is now rejected.

@@ -15,3 +15,6 @@ in the tests of `x12`.
 **Found by an independent check.** `claim correct` of a secondary claim has no 837, and was paid $1,200 for $200. It is
 now not priced. And a second plan that denied a claim to the patient brought the first one's write-off back for the third,
 in both formats. A plan that has paid or left anything now caps all that follow.
+
+An `AMT*EAF` that was simply all that was unpaid outranked the `CAS*CO` beside it, so $620 was paid for $200. It is now held to what the
+write-off leaves, unless the adjustments come to more than the bill and so cannot be believed.

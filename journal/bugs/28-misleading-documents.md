@@ -11,14 +11,19 @@ must be one that the hospital's own mapping accepts. An insurer can still deny i
 
 An 835 takes its codes, dates and the patient's id from the ledger, gives the 837's code in `SVC06`, and names the
 ledger's hospital and patient in `REF` segments. A document that fails is not used, and its payment appears all the
-same. An NPI or a name is still the hospital's word: the ledger has none, and both parties must get the same bytes.
+same.
 
 **Test.** `remittances.rs` and `responses.rs` in the billing tests. pyx12 checks the new segments.
 
 **Found by an independent check.** With a `reference` to match its document, a hospital still had the insurer's 835 name another
-hospital's NPI. `x12 remit --directory` now checks the NPI and the payer's id against the insurer's own list.
+hospital's NPI. It could also choose the payee's name, the insurer's own name and address, and a dependant's subscriber. And the
+insurer's ClaimResponse repeated any NPI, payer id or member id that a Claim gave.
 
-**Open.** Without that list there is nothing to check them against, for the ledger has no NPIs. To leave them out of every 835
-would stop honest billing systems from posting it, and to leave them out of the insurer's alone would give the two parties
-different bytes. It takes a register of NPIs that the members have agreed on. The test is
-`without_a_directory_an_835_names_no_payee_but_the_one_that_was_paid`.
+An 835 now names members as the charter does, and repeats an NPI or a payer id only if its writer's directory lists it for that
+member. That holds for both parties, so they still get the same bytes. A ClaimResponse always has the ledger's identifiers.
+
+**Cost.** A billing system that posts by NPI needs `x12 remit --directory`, as the command says when it is left out. The payer's
+address is `UNKNOWN`. A ClaimResponse no longer has a contained patient's medical record number.
+
+**What failed.** Checking only if a directory is given left the default unsafe. Refusing to write an 835 without one would stop an
+insurer that has no use for NPIs, and it needs the same fallback for a hospital that is not listed.

@@ -13,3 +13,7 @@ does, so that too stops only one insurer's claims. The gateway's batches do the 
 `Obstacles`, which counts the waits.
 
 **Cost.** In a real outage a file may wait one timeout for each insurer in it, where it waited one in all.
+
+**Found by an independent check.** One FHIR Claim that could not be mapped, or one line of NDJSON that was cut short, still stopped its whole
+file or batch. Each is now refused by itself. And the shell saved part of a `transaction` Bundle, which it now saves whole or not at all.
+One of some hundreds of Claims is then too large, as it is at a gateway, and must be sent as a `batch`.

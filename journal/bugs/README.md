@@ -35,7 +35,7 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [25. Two insurers' members are taken for one patient](25-member-ids.md)
 - [26. An 835 gives different claims one account number](26-account-numbers.md)
 - [27. Minutes are priced as units](27-minutes.md)
-- [28. A hospital's document misled the insurer](28-misleading-documents.md) (**open**)
+- [28. A hospital's document misled the insurer](28-misleading-documents.md)
 - [29. A correction after a renewal doubled the deductible](29-deductible-after-renewal.md)
 - [30. Once enough claims had changed, a period's 835 could not be written](30-remittance-volume.md)
 - [31. One insurer stops a hospital's claims to all the others](31-one-insurer-stops-a-file.md)

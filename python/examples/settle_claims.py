@@ -60,7 +60,7 @@ async def run_hospital(hospital: aio.Client) -> None:
     directory = json.loads((HERE / "directory.json").read_text())
     text = (HERE / "claims.ndjson").read_text()
     await hospital.save(fhir.receive(text))
-    bills = fhir.read(text, directory)
+    bills = fhir.read(text, directory, on_rejected=lambda error: log(f"hospital: {error}"))
     statuses = hospital.feed("status", "kept")
     waiting = set()
     for bill in bills:

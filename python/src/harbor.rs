@@ -345,12 +345,23 @@ impl Bill {
     }
 }
 
+/// The bills, and why each of the other Claims has none.
 #[pyfunction]
-pub fn read_bills(py: Python<'_>, text: &str, directory: &str) -> PyResult<Vec<Bill>> {
+pub fn read_bills(
+    py: Python<'_>,
+    text: &str,
+    directory: &str,
+) -> PyResult<(Vec<Bill>, Vec<String>)> {
     let directory = rust::Directory::from_json(directory)
         .map_err(|error| invalid(format!("the directory: {error}")))?;
-    let bills = py.detach(|| fhir::read_all(text, &directory)).map_err(invalid)?;
-    Ok(bills.into_iter().map(Bill).collect())
+    let (mut bills, mut reasons) = (Vec::new(), Vec::new());
+    for mapped in py.detach(|| fhir::File::new(text).each(&directory)) {
+        match mapped {
+            Ok(rust::Bills(some)) => bills.extend(some.into_iter().map(Bill)),
+            Err(rejected) => reasons.push(rejected.to_string()),
+        }
+    }
+    Ok((bills, reasons))
 }
 
 #[pyfunction]

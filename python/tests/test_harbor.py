@@ -217,6 +217,17 @@ def test_a_resource_that_cannot_be_mapped_names_its_line(parties: Parties, resou
         fhir.read(f"{json.dumps(resource)}\n{json.dumps(stranger)}", parties.directory)
 
 
+def test_a_resource_that_cannot_be_mapped_need_stop_no_other(
+    parties: Parties, resource: Any
+) -> None:
+    stranger = {**resource, "patient": {"reference": "Patient/eve"}}
+    errors: list[ValueError] = []
+    text = f"{json.dumps(stranger)}\n{json.dumps(resource)}"
+    [bill] = fhir.read(text, parties.directory, on_rejected=errors.append)
+    assert parties.hospital.save(bill.submit()).value[1] == "submitted"
+    assert ["line 1: its patient" in str(error) for error in errors] == [True]
+
+
 def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
     parties: Parties, resource: Any
 ) -> None:

@@ -5,9 +5,9 @@ use futures::future::try_join_all;
 use futures::try_join;
 use ledgerline_client::{Options, Transaction};
 
-use crate::delivery::{Entry, Trail};
+use crate::delivery::{Entry, Trail, Unused};
 use crate::notes::{Name, Note, Pointer};
-use crate::{ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void};
+use crate::{ClaimId, Correct, Error, Line, Operation, Story, Submit, Version, Void, fhir};
 
 /// A FHIR or X12 claim, mapped and ready to save. Saving it again does nothing.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -85,6 +85,13 @@ impl Bill {
         story.versions.iter().any(|it| it.claim.record.reference == self.submit.reference)
     }
 
+    /// Whether it is a Claim with an `id` that no version in `story` has.
+    fn has_new_id(&self, story: &Story) -> bool {
+        let mut taken =
+            story.versions.iter().filter_map(|it| fhir::id_of(&it.claim.record.document));
+        fhir::id_of(&self.submit.document).is_some_and(|id| taken.all(|it| it != id))
+    }
+
     /// The id of the claim that was given this name, unless that claim has been lost.
     async fn named(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
         let Some(noted) = Note::Claim(name).read::<Pointer>(transaction).await? else {
@@ -147,7 +154,11 @@ impl Bill {
         try_join!(
             self.submit.run(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
-            self.entry.mark(true).leave(transaction, self.id(), 0)
+            self.entry.mark(Unused { identifier: true, id: false }).leave(
+                transaction,
+                self.id(),
+                0
+            )
         )?;
         if let Some(name) = self.shares {
             Note::Shared(name).keep(transaction, true).await?;
@@ -159,7 +170,8 @@ impl Bill {
         let story = self.earlier(transaction, ids).await?;
         let (owner, trail) =
             try_join!(self.owner(transaction, &story), Trail::read(transaction, &story))?;
-        let (latest, mark) = (story.latest(), self.entry.mark(owner == Owner::Nobody));
+        let unused = Unused { identifier: owner == Owner::Nobody, id: self.has_new_id(&story) };
+        let (latest, mark) = (story.latest(), self.entry.mark(unused));
         let is_superseded = self.entry.is_superseded(&mark, &trail, true);
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && self.says_the_same_as(latest) {
@@ -205,7 +217,7 @@ impl Bill {
             return Ok(repeat_of(claim));
         }
         let trail = Trail::read(transaction, &story).await?;
-        if self.entry.is_superseded(&self.entry.mark(false), &trail, false) {
+        if self.entry.is_superseded(&self.entry.mark(Unused::default()), &trail, false) {
             return Err(Error::Superseded);
         }
         Void { claim: claim.clone(), note: Vec::new() }.run(transaction).await?;
@@ -264,7 +276,7 @@ impl Bill {
             return Ok(None);
         }
         let version = Version::read(transaction, served.clone()).await?;
-        Ok(crate::fhir::is_copy(&self.submit.document, &version).then_some(version))
+        Ok(fhir::is_copy(&self.submit.document, &version).then_some(version))
     }
 }
 
@@ -330,5 +342,23 @@ impl Operation for Bill {
         }?;
         note.keep(transaction, (Pointer::to(&billed.claim), self.edition)).await?;
         Ok(billed)
+    }
+}
+
+/// Bills that are saved in one transaction, whole or not at all.
+#[derive(Clone, Debug, BorshSerialize)]
+pub struct Bills(pub Vec<Bill>);
+
+impl Operation for Bills {
+    const NAME: &str = "bills";
+
+    type Output = Vec<Billed>;
+
+    async fn run(&self, transaction: &Transaction) -> Result<Vec<Billed>, Error> {
+        let mut all = Vec::new();
+        for bill in &self.0 {
+            all.push(bill.run(transaction).await?);
+        }
+        Ok(all)
     }
 }

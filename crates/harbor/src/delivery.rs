@@ -173,8 +173,16 @@ pub(crate) struct Entry {
 pub(crate) enum Arrival {
     /// An 837's set, which stays the same when a claim in it is mended.
     InSet(Name),
-    /// A Claim. If it is mended, it is known again only by an `identifier` that it is the first to use.
-    Alone { identifier: Name },
+    /// A Claim. If it is mended, it is known again only by an `identifier` or an `id` that no saved
+    /// version of its claim has had.
+    Alone { identifier: Name, id: Option<Name> },
+}
+
+/// Which of an entry's names no saved version of its claim has had.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Unused {
+    pub identifier: bool,
+    pub id: bool,
 }
 
 /// What a saved entry leaves on the version that it made. A later correction that says just what
@@ -227,14 +235,18 @@ impl Trail {
 
 impl Entry {
     /// Its delivery must have been noted.
-    pub fn mark(&self, has_new_identifier: bool) -> Mark {
+    pub fn mark(&self, unused: Unused) -> Mark {
         let part = match self.arrival {
             Arrival::InSet(set) => set,
-            Arrival::Alone { identifier } if has_new_identifier => identifier,
+            Arrival::Alone { identifier, .. } if unused.identifier => identifier,
             Arrival::Alone { .. } => self.known.name,
         };
         let arrivals = self.delivery.arrivals.get().expect("a bill notes its delivery first");
-        Mark { entry: self.known, made: self.made, arrived: arrivals[&part] }
+        let arrived = match self.arrival {
+            Arrival::Alone { id: Some(id), .. } if unused.id => arrivals[&part].min(arrivals[&id]),
+            _ => arrivals[&part],
+        };
+        Mark { entry: self.known, made: self.made, arrived }
     }
 
     /// What tells this `export` of it from another. An original that comes twice in one file has two.

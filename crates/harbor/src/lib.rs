@@ -30,7 +30,7 @@ mod tables;
 pub mod x12;
 
 pub use amending::{Correct, Corrected, Reverse, Void};
-pub use bill::{Bill, Billed, Effect};
+pub use bill::{Bill, Billed, Bills, Effect};
 pub use contracts::{Accept, Offer};
 pub use delivery::Delivery;
 pub use directory::{Directory, Patient};

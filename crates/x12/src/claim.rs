@@ -71,9 +71,6 @@ pub struct Party {
     /// What sort of id it has, such as `XX` for an NPI.
     pub qualifier: String,
     pub id: String,
-    pub street: String,
-    /// The city, the state and the postal code.
-    pub place: [String; 3],
     /// As `2030-01-31`. Only a dependant's is read, for whom it stands in for an id.
     pub born: Option<String>,
 }
@@ -208,8 +205,7 @@ impl Party {
         };
         let start = level.iter().position(|segment| segment.is("NM1", code)).ok_or_else(missing)?;
         let (name, own) = (&level[start], until(&level[start..], &["NM1"]));
-        let any = |id: &str| own.iter().find(|segment| segment.id() == id);
-        let text = |id, element| any(id).map_or("", |it: &Segment| it.element(element)).to_owned();
+        let birth = own.iter().find(|segment| segment.id() == "DMG" && code == "QC");
         // A provider that cannot have an NPI gives only its tax number.
         let (qualifier, id) = match (name.element(9), find(own, "REF", "EI")) {
             ("", Some(tax)) if code == "85" => ("FI".into(), required(tax, 2, "the tax number")?),
@@ -222,9 +218,7 @@ impl Party {
             first_name: name.element(4).into(),
             qualifier,
             id,
-            street: text("N3", 1),
-            place: [1, 2, 3].map(|element| text("N4", element)),
-            born: any("DMG").filter(|_| code == "QC").map(|it| first_day(it, 2)).transpose()?,
+            born: birth.map(|it| first_day(it, 2)).transpose()?,
         })
     }
 }

@@ -165,20 +165,28 @@ impl Plan<'_> {
         Ok(amount(self.own, "D")?.or(by_line.map(|paid| paid.max(0))).or(nothing))
     }
 
+    /// The sum of its adjustments in one group, or in all, of the claim and of its lines.
+    fn adjusted(&self, group: Option<&str>) -> Result<Option<i64>, Fault> {
+        total(self.rulings().chain([self.own]).map(|part| adjusted(part, group)))
+    }
+
     /// What it says that the patient owes. If it does not say, what it leaves unexplained of what
     /// was owed `before`.
     fn left(&self, billed: i64, before: i64, paid: i64) -> Result<i64, Fault> {
-        if let Some(left) = amount(self.own, "EAF")? {
-            return Ok(left);
-        }
-        let all = total(self.rulings().chain([self.own]).map(|part| adjusted(part, None)))?;
+        let (said, all) = (amount(self.own, "EAF")?, self.adjusted(None)?);
         let unexplained = billed - paid - all.unwrap_or(0);
         if all.is_some() && unexplained < 0 {
             let why = "what this plan has paid and adjusted comes to more than the claim";
-            return Err(self.own[0].fault(Code::UnexpectedSegment, why));
+            return said.ok_or_else(|| self.own[0].fault(Code::UnexpectedSegment, why));
         }
         let lines = self.lines.iter().map(|line| share_of(line));
         let share = total(lines.chain([adjusted(self.own, Some("PR"))]))?;
-        Ok(share.unwrap_or(unexplained.min(before - paid)))
+        let left = said.or(share).unwrap_or(unexplained.min(before - paid));
+        if paid == 0 && share.is_none() {
+            // It may only have turned the claim away, which writes nothing off.
+            return Ok(left);
+        }
+        // An `AMT*EAF` may be all that is unpaid, with the write-off still in it.
+        Ok(left.min(billed - paid - self.adjusted(Some("CO"))?.unwrap_or(0)))
     }
 }

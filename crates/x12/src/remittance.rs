@@ -141,18 +141,12 @@ impl Remittance {
         Envelope { from, to, at, control_number, is_test: false, contents }.around(vec![body])
     }
 
-    /// The guide demands an address for the payer, which the ledger has only if a claim gave one.
+    /// The guide demands an address for the payer, which the ledger does not have.
     fn name_parties(&self, body: &mut Body) {
         let Remittance { payer, payee, .. } = self;
         body.add(&["N1", "PR", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
-        body.add(&["N3", &fitted(&payer.street, 1, 55, "UNKNOWN")]);
-        let [city, state, code] = &payer.place;
-        body.add(&[
-            "N4",
-            &fitted(city, 2, 30, "UNKNOWN"),
-            &fitted(state, 2, 2, ""),
-            &fitted(code, 3, 15, ""),
-        ]);
+        body.add(&["N3", "UNKNOWN"]);
+        body.add(&["N4", "UNKNOWN"]);
         body.add(&["REF", "2U", &fitted(&payer.id, 1, 50, "UNKNOWN")]);
         body.add(&["PER", "BL", &fitted(&payer.name, 1, 60, "UNKNOWN")]);
         let qualifier = if payee.qualifier == "XX" { "XX" } else { "FI" };

@@ -1,7 +1,7 @@
 """FHIR R4 Claim resources in, and ClaimResponse resources out."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from ledgerline import _native
@@ -20,12 +20,23 @@ def receive(text: str) -> Operation[None]:
     return _native.receive(text)
 
 
-def read(text: str, directory: Mapping[str, Any]) -> list[Bill]:
+def read(
+    text: str,
+    directory: Mapping[str, Any],
+    *,
+    on_rejected: Callable[[ValueError], object] | None = None,
+) -> list[Bill]:
     """Maps each Claim or Bundle in JSON or NDJSON text. A `ValueError` names the line at fault.
 
-    The directory says what the hospital's references and codes mean on the exchange.
+    The directory says what the hospital's references and codes mean on the exchange. With
+    `on_rejected`, each such error is given to it instead of raised, and the other Claims go on.
     """
-    return _native.read_bills(text, json.dumps(dict(directory)))
+    bills, reasons = _native.read_bills(text, json.dumps(dict(directory)))
+    for reason in reasons:
+        if on_rejected is None:
+            raise ValueError(reason)
+        on_rejected(ValueError(reason))
+    return bills
 
 
 def adjudicate(claim: ClaimId) -> Operation[ClaimResponse]:

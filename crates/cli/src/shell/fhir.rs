@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ledgerline_harbor::fhir::{self, Action, Settle};
-use ledgerline_harbor::{Billed, Directory, Effect};
+use ledgerline_harbor::{Billed, Bills, Directory, Effect, Obstacles};
 use serde_json::json;
 
 use super::Member;
@@ -24,7 +24,7 @@ pub struct Arguments {
 enum Command {
     /// As a hospital: bill each Claim in a file, exactly once. Run it again to resume.
     Submit {
-        /// Claims or Bundles, as JSON or NDJSON. Nothing is submitted unless every resource in it can be mapped.
+        /// Claims or Bundles, as JSON or NDJSON. A Claim that is refused stops no other, but for those of its `transaction`.
         file: PathBuf,
         /// What your references and codes mean on the exchange. See docs/fhir.md.
         #[arg(long, value_name = "FILE")]
@@ -57,20 +57,36 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
     let text = read(path, |text| anyhow::Ok(text.to_owned()))?;
     let file = fhir::File::new(&text);
     file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
-    let bills = file.bills(&directory).with_context(|| format!("cannot use {}", path.display()))?;
     let (obstacles, mut last) = (RefCell::default(), None);
-    for bill in &bills {
-        match save_past(member, bill, &obstacles).await {
-            Ok(billed) => tell(member, billed)?,
+    for bills in file.each(&directory) {
+        let saved = match bills.with_context(|| format!("cannot use {}", path.display())) {
+            Ok(bills) => save_whole(member, &bills, &obstacles).await,
+            Err(error) => Err(error),
+        };
+        match saved {
+            Ok(all) => all.into_iter().try_for_each(|billed| tell(member, billed))?,
             Err(error) => {
-                let error = advised(error).context(printable(bill.id().claim_key().as_str()));
-                if let Some(earlier) = last.replace(member.explain(error, ["claim"])) {
+                if let Some(earlier) = last.replace(error) {
                     report(&earlier, member.json);
                 }
             }
         }
     }
     last.map_or(Ok(()), Err)
+}
+
+async fn save_whole(
+    member: &Member,
+    bills: &Bills,
+    obstacles: &RefCell<Obstacles>,
+) -> anyhow::Result<Vec<Billed>> {
+    let key = printable(bills.0[0].id().claim_key().as_str());
+    let (saved, what) = match &bills.0[..] {
+        [bill] => (save_past(member, bill, obstacles).await.map(|billed| vec![billed]), key),
+        // Nothing tells which of its insurers got in the way, so no obstacle is learnt.
+        _ => (save(member, bills).await, format!("the transaction that begins with {key}")),
+    };
+    saved.map_err(|error| member.explain(advised(error).context(what), ["claim"]))
 }
 
 fn tell(member: &Member, Billed { claim, effect }: Billed) -> std::io::Result<()> {

@@ -68,7 +68,7 @@ struct Remitting {
     /// Only the claims between you and this member.
     #[arg(long, value_name = "MEMBER")]
     with: Option<String>,
-    /// Use no 837 whose NPI and payer id this does not list for its claim's hospital and insurer.
+    /// Lists the members' NPIs and payer ids. The 835 has none that is not listed there.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
 }
@@ -267,8 +267,8 @@ fn conclude(
 
 async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     let Remitting { file, since, before, with, directory } = arguments;
-    let directory =
-        directory.map(|path| super::fhir::read(&path, Directory::from_json)).transpose()?;
+    let directory = directory.map(|path| super::fhir::read(&path, Directory::from_json));
+    let directory = directory.transpose()?.unwrap_or_default();
     let seconds = member.client.now().date().duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
     let now = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + 1);
     let period = since.unwrap_or(SystemTime::UNIX_EPOCH)..before.unwrap_or(now);
@@ -282,7 +282,7 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
         );
     }
     let snapshot = snapshot_after(&member.client, period.end).await?;
-    let all = x12::remittances(&snapshot, period.clone(), with.as_deref(), directory.as_ref());
+    let all = x12::remittances(&snapshot, period.clone(), with.as_deref(), &directory);
     let all = all.await.map_err(advised)?;
     write(&file, &String::from_iter(all.iter().map(|remitted| remitted.text.as_str())))?;
 
@@ -296,6 +296,9 @@ async fn remit(member: &Member, arguments: Remitting) -> anyhow::Result<()> {
     for Remitted { between: ContractId { payer, provider }, advices, cents, .. } in &all {
         let claims = count(*advices as u64, "claim");
         say(format!("{payer} to {provider}: {claims}, {} paid", dollars(*cents)))?;
+    }
+    if directory.members.is_empty() && !all.is_empty() {
+        say("It has no NPI or payer id. If your billing system needs them, give --directory.")?;
     }
     let (written, file) = (count(all.len() as u64, "remittance"), file.display());
     Ok(say(format!("Wrote {written} to {file}. For the next, give --since {next}."))?)

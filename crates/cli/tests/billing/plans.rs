@@ -134,3 +134,11 @@ fn a_correction_after_the_end_adds_no_service_without_saying_when_it_was_given()
     desk.settle(THIRD);
     assert_eq!(desk.balance(), 21_000, "only what was billed before the end is still owed");
 }
+
+/// Without a day, a line would be owed though the stay fell between two enrolments.
+#[test]
+fn a_fhir_item_without_a_day_has_that_of_its_claim_as_a_line_of_an_837_does() {
+    let (desk, mut stay) = (Desk::open(), crate::desk::resource("A", 1000));
+    stay["billablePeriod"] = json!({ "start": "2027-01-01T08:00:00-05:00", "end": "2027-01-03" });
+    assert_eq!(desk.latest(&desk.bill("fhir", stay))["lines"][0]["date"], "2027-01-01");
+}

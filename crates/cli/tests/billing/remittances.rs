@@ -4,13 +4,14 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, stream};
 use ledgerline_client::{Error, Expiry, Transaction};
+use ledgerline_harbor::Directory;
 use ledgerline_harbor::x12::remittances;
 use serde_json::{Value, json};
 
 use crate::common::exchange::{Exchange, adjudicate, pay, save, submit, write};
 use crate::common::patiently;
 use crate::common::tools::{repository, succeed, tool};
-use crate::desk::{CLAIM, Desk, file, scan};
+use crate::desk::{CLAIM, Desk, file, resource, scan};
 
 /// What pyx12 finds to be paid in the last 835, which must be valid and balance.
 fn checked_total(desk: &Desk) -> i64 {
@@ -46,7 +47,8 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
     desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
     desk.settle(CLAIM);
 
-    let all = desk.remitted("").concat();
+    desk.said("x12 remit out --directory directory");
+    let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
     assert!(all.contains(number) && !all.contains("W2002"), "{all}");
     assert!(all.contains("SVC*HC:73721*1000*1000**1*HC:G0463~"), "{all}");
     assert_eq!(["REF*PQ*m7~", "REF*1W*W1001~"].map(|it| all.matches(it).count()), [2, 2], "{all}");
@@ -86,7 +88,8 @@ async fn a_remittance_goes_on_in_a_newer_snapshot_when_its_own_is_no_longer_kept
     while snapshot.get(claim.claim_key()).await != Err(Error::Expired(Expiry::Snapshot)) {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
-    assert_eq!(remittances(&snapshot, period, None, None).await.unwrap()[0].cents, 8_000);
+    let all = remittances(&snapshot, period, None, &Directory::default()).await.unwrap();
+    assert_eq!(all[0].cents, 8_000);
 }
 
 /// Each is voided before any ruling, so none has a place in an 835.
@@ -151,10 +154,47 @@ fn with_a_directory_an_835_names_no_payee_but_the_one_that_was_paid() {
 }
 
 #[test]
-#[should_panic(expected = "bug 28:")]
 fn without_a_directory_an_835_names_no_payee_but_the_one_that_was_paid() {
     let desk = Desk::open();
     pay_under_anothers_npi(&desk);
     let payees = desk.remitted("N1*PE");
     assert!(!payees[0].contains("1245319599"), "bug 28: {payees:?}");
+}
+
+/// The NPI and the payer's id are the true ones, and all else is someone else's.
+#[test]
+fn an_835_takes_no_members_name_or_address_and_no_subscriber_from_a_document() {
+    let desk = Desk::open();
+    let document = "NM1*85*2*OTHER*****XX*1234567893~SBR*P~NM1*IL*1*HALE*BOB****MI*W2002~\
+        NM1*PR*2*OTHER*****PI*60054~N3*OTHER~N4*OTHER*??*0~NM1*QC*1*HALE*EVE~\
+        CLM*B*9***11:B:1~LX*1~SV1*HC:99213*9*UN*1~";
+    let bill = format!("--line 99213=9 --reference B --document {document}");
+    desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
+    desk.settle(CLAIM);
+    let read = |name| std::fs::read_to_string(desk.folder.path().join(name)).unwrap();
+    let said = desk.said("x12 remit out --directory directory --json");
+    let (all, said) = (read("out"), serde_json::from_str::<Value>(&said).unwrap());
+    assert!(!all.contains("OTHER") && !all.contains("W2002"), "{all}");
+    assert!(all.contains("N1*PE*m7*XX*1234567893~") && all.contains("REF*2U*60054~"), "{all}");
+    assert_eq!(checked_total(&desk), 900);
+
+    let before = said["next_since"].as_str().unwrap();
+    desk.said(&format!("x12 remit own --directory directory --before {before} --as m7"));
+    assert_eq!(read("own"), all);
+}
+
+#[test]
+fn a_claim_response_identifies_the_parties_that_the_ledger_has() {
+    let desk = Desk::open();
+    let named = |system, value| json!({ "identifier": { "system": system, "value": value } });
+    let mut document = resource("A", 9);
+    document["provider"] = named("http://hl7.org/fhir/sid/us-npi", "1245319599");
+    document["insurer"] = named("urn:payers", "70000");
+    document["patient"] = named("urn:members", "W2002");
+    desk.said(&format!("claim submit {CLAIM} --line 73721=9 --document {document} --as m7"));
+    let response = desk.said(&format!("fhir adjudicate {CLAIM}"));
+    let response: Value = serde_json::from_str(&response).unwrap();
+    let parties =
+        ["requestor", "insurer", "patient"].map(|it| &response[it]["identifier"]["value"]);
+    assert_eq!(parties, ["m7", "m0", "r0/W1001"]);
 }

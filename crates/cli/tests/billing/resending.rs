@@ -341,3 +341,77 @@ fn fhir_a_claim_is_not_billed_again_when_it_gains_an_identifier() {
     let put_in_front = desk.submit("fhir", &claim);
     assert_eq!((given_one.len(), put_in_front.len()), (0, 0));
 }
+
+fn for_a_stranger(mut claim: Value) -> Value {
+    claim["patient"]["reference"] = "Patient/9".into();
+    claim
+}
+
+fn bundle_of(kind: &str, claims: &[Value]) -> Value {
+    let entry = |it| json!({ "request": { "method": "POST", "url": "Claim" }, "resource": it });
+    json!({ "resourceType": "Bundle", "type": kind, "entry": Value::from_iter(claims.iter().map(entry)) })
+}
+
+#[test]
+fn fhir_a_claim_that_cannot_be_mapped_stops_no_other_in_its_file_or_its_batch() {
+    let desk = Desk::open();
+    let [a, b, c, d, e, f, g, h] = [1, 2, 3, 4, 5, 6, 7, 8].map(|it| resource(&it.to_string(), it));
+    let (cut, batch) = (&b.to_string()[..40], bundle_of("batch", &[for_a_stranger(d), e]));
+    let text = format!("{}\n{cut}\n{c}\n{batch}\n{f}\n", for_a_stranger(a));
+    fs::write(desk.folder.path().join("in"), text).unwrap();
+    let output = desk.run("fhir submit in --directory directory --as m7");
+    let [said, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert_eq!((said.matches("submitted").count(), output.status.code()), (3, Some(1)), "{errors}");
+    for place in ["line 1: its patient", "line 2: not a FHIR", "line 4: entry 1 of"] {
+        assert!(errors.contains(place), "{errors}");
+    }
+
+    let answer = desk.gateway("m7").post("/fhir", &bundle_of("batch", &[for_a_stranger(g), h]));
+    let statuses = [0, 1].map(|place| &answer["entry"][place]["response"]["status"]);
+    assert_eq!(statuses, ["400", "201 Created"], "{answer}");
+}
+
+#[test]
+fn fhir_a_transaction_is_saved_whole_or_not_at_all_in_a_file_too() {
+    let desk = Desk::open();
+    let [a, b, c] = ["A", "B", "C"].map(|it| resource(it, 1));
+    let unmapped = bundle_of("transaction", &[a.clone(), for_a_stranger(b.clone())]);
+    let refused = bundle_of("transaction", &[a.clone(), replacing("X", b.clone())]);
+    assert_eq!(words(&desk.submit("fhir", &refused)), [""; 0]);
+    assert_eq!(words(&desk.submit("fhir", format!("{unmapped}{c}"))), ["submitted"]);
+    assert_eq!(desk.gateway("m7").post("/fhir", &unmapped)["resourceType"], "OperationOutcome");
+    assert_eq!(words(&desk.submit("fhir", bundle_of("transaction", &[a, b]))), ["submitted"; 2]);
+}
+
+#[test]
+fn fhir_a_correction_that_was_passed_over_undoes_nothing_when_its_file_is_mended() {
+    let desk = Desk::open();
+    let (old, new) = (replacing("A", resource("A", 1100)), replacing("A", resource("A", 500)));
+    let text = |old: Value| format!("{}{old}{new}", resource("A", 1000));
+    assert_eq!(
+        words(&desk.submit("fhir", text(for_a_stranger(old.clone())))),
+        ["submitted", "corrected"]
+    );
+    assert_eq!(words(&desk.submit("fhir", text(old))), ["repeated"; 2]);
+}
+
+/// All are made on one day and keep the claim's identifier, so only its `id` tells which is which.
+#[test]
+fn fhir_a_correction_that_is_mended_and_sent_alone_is_known_by_its_id() {
+    let desk = Desk::open();
+    let correction = |id: &str, dollars| {
+        let mut claim = replacing("A", resource("A", dollars));
+        (claim["id"], claim["created"]) = (id.into(), "2027-01-05".into());
+        claim
+    };
+    desk.bill("fhir", resource("A", 1000));
+    assert!(desk.submit("fhir", for_a_stranger(correction("2", 1100))).is_empty());
+    desk.settle(&desk.bill("fhir", correction("3", 500)));
+    let mended = desk.submit("fhir", correction("2", 1100));
+    assert_eq!(desk.balance(), 50_000, "{mended:?}");
+
+    // A resource that has been saved may be edited again, after any other.
+    for (id, dollars) in [("4", 600), ("3", 700)] {
+        assert_eq!(words(&desk.submit("fhir", correction(id, dollars))), ["corrected"]);
+    }
+}

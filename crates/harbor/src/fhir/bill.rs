@@ -3,7 +3,7 @@
 use serde_json::Value;
 
 use super::bundle::Entries;
-use super::file::content_of;
+use super::file::{content_of, replaces_another};
 use super::resource::{Item, Reference, Resource};
 use super::response::KEYS;
 use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
@@ -67,8 +67,10 @@ pub enum Flaw {
         "each `related` needs a relationship, and only one may be `prior`, which must name a claim"
     )]
     Related,
-    #[error("it must be a Claim by itself, to be POSTed or PUT, or else hold no Claim")]
-    Misplaced,
+    #[error(
+        "entry {0} of the Bundle must be a Claim by itself, to be POSTed or PUT, or else hold no Claim"
+    )]
+    Misplaced(usize),
     #[error("its `insurance` must have exactly one plan that is `focal`")]
     Focal,
     #[error(
@@ -97,6 +99,11 @@ pub(crate) fn is_copy(document: &[u8], version: &Version) -> bool {
     };
     let served = [claim_resource(version), claim_summary(version)].map(content);
     serde_json::from_slice(document).is_ok_and(|it| served.contains(&content(it)))
+}
+
+/// The `id` of the Claim that a document is.
+pub(crate) fn id_of(document: &[u8]) -> Option<String> {
+    Resource::read(document).ok()?.0.id
 }
 
 /// The value of a claim's `reference`, if that is the name of the Claim that is its document.
@@ -131,13 +138,17 @@ pub(super) fn map(
     let provider = look_up(|name| member_named(name, directory), "provider", &resource.provider)?;
     let payer = look_up(|name| member_named(name, directory), "insurer", &resource.insurer)?;
     let Patient { region, id: patient } = patient(&resource.patient, &payer, directory)?;
-    let line = |item: &Item| item.line(procedure(directory, item)?);
+    let line = |item: &Item| item.line(procedure(directory, item)?, &resource);
     let lines: Vec<Line> = resource.item.iter().map(line).collect::<Result<_, _>>()?;
 
     let reference = resource.name().ok_or(Flaw::Nameless)?;
     let name = Name::of(&reference);
     let claim = ClaimId { region, patient, provider, payer, id: name.id() };
     let (purpose, copy_of) = (purpose(&resource, &reference, &claim)?, copy_of(&resource, &claim));
+    // serde also reads an array as an object, and such a Claim has arrived as an original.
+    if matches!(purpose, Purpose::Replace(_)) && !replaces_another(sent) {
+        return Err(Flaw::Related);
+    }
     let edition = entry.edition(&format!("{} {}", sent["id"], sent["meta"]), &purpose);
     let aliases = resource.other_names().map(|name| Name::of(&name)).collect();
     let refusal = refusal.map(|flaw| flaw.to_string());

@@ -14,7 +14,7 @@ use super::bundle::Entries;
 use super::resource::{REPLACING, Reference, name_of};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::{Name, Note};
-use crate::{Bill, Delivery, Directory, Error, Operation};
+use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
 
 #[derive(Debug, thiserror::Error)]
 #[error("the resource at line {line}: {flaw}")]
@@ -25,67 +25,79 @@ pub struct Rejected {
 
 /// Claims and Bundles, as JSON or NDJSON. It has a delivery even if it cannot be mapped.
 pub struct File<'a> {
-    text: &'a str,
     delivery: Arc<Delivery>,
-    /// Each with the offset at which it starts.
-    resources: Vec<(usize, &'a str)>,
+    resources: Vec<Piece<'a>>,
     /// One for each Claim.
     entries: Vec<(Known, Arrival)>,
 }
 
+/// What should be a Claim or a Bundle.
+struct Piece<'a> {
+    text: &'a str,
+    line: usize,
+    /// How many Claims come before it.
+    turn: usize,
+}
+
 impl<'a> File<'a> {
     pub fn new(text: &'a str) -> File<'a> {
-        let (resources, mut entries) = (split(text), Vec::new());
+        let (mut resources, mut entries) = (Vec::new(), Vec::new());
         let (mut delivery, mut tally) = (Delivery::default(), Tally::default());
-        for value in resources.iter().flat_map(|(_, text)| serde_json::from_str(text)) {
+        for (line, text) in split(text) {
+            resources.push(Piece { text, line, turn: entries.len() });
+            let Ok(value) = serde_json::from_str(text) else { continue };
             let (beside, claims) = claims_in(&value);
             for (_, claim) in claims {
                 entries.push(enter(claim, beside, &mut delivery, &mut tally));
             }
         }
-        File { text, delivery: delivery.into(), resources, entries }
+        File { delivery: delivery.into(), resources, entries }
     }
 
     pub fn delivery(&self) -> &Delivery {
         &self.delivery
     }
 
-    /// Maps every Claim, or else says which is the first that is wrong.
-    pub fn bills(&self, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
-        let mut bills = Vec::new();
-        for (start, text) in &self.resources {
-            let line = || self.text[..*start].matches('\n').count() + 1;
-            self.map(text, directory, &mut bills)
-                .map_err(|flaw| Rejected { line: line(), flaw })?;
-        }
-        Ok(bills)
+    /// Maps each Claim by itself, so that one that is wrong stops no other. Only those of a
+    /// `transaction` Bundle go together.
+    pub fn each(&self, directory: &Directory) -> Vec<Result<Bills, Rejected>> {
+        let of_piece = |piece: &Piece| {
+            let (all, line) = (self.map(piece, directory), piece.line);
+            let all = all.unwrap_or_else(|flaw| vec![Err(flaw)]).into_iter();
+            all.map(move |bills| bills.map_err(|flaw| Rejected { line, flaw }))
+        };
+        self.resources.iter().flat_map(of_piece).collect()
     }
 
-    fn map(&self, text: &str, directory: &Directory, bills: &mut Vec<Bill>) -> Result<(), Flaw> {
-        let value: Value = serde_json::from_str(text)?;
+    /// Maps every Claim, or else says which is the first that is wrong.
+    pub fn bills(&self, directory: &Directory) -> Result<Vec<Bill>, Rejected> {
+        let all = Result::<Vec<_>, _>::from_iter(self.each(directory))?;
+        Ok(all.into_iter().flat_map(|bills| bills.0).collect())
+    }
+
+    fn map(&self, piece: &Piece, directory: &Directory) -> Result<Vec<Result<Bills, Flaw>>, Flaw> {
+        let value: Value = serde_json::from_str(piece.text)?;
         let (beside, claims) = claims_in(&value);
         let is_bundle = value["resourceType"] == "Bundle";
-        let in_entry = |place: usize, flaw: Flaw| match is_bundle {
-            true => Flaw::Entry(place + 1, flaw.into()),
-            false => flaw,
-        };
         if is_bundle && value["entry"].get(ENTRIES).is_some() {
             return Err(Flaw::Entries);
         }
         if let Some(place) = beside.misplaced() {
-            return Err(in_entry(place, Flaw::Misplaced));
+            return Err(Flaw::Misplaced(place + 1));
         }
         if claims.is_empty() {
             return Err(Flaw::OtherResource("Bundle without Claims".into()));
         }
-        for (place, claim) in claims {
-            let (turn, delivery) = (bills.len(), self.delivery.clone());
-            let (known, arrival) = self.entries[turn];
+        let bills = claims.into_iter().zip(piece.turn..).map(|((place, claim), turn)| {
+            let ((known, arrival), delivery) = (self.entries[turn], self.delivery.clone());
             let entry = Entry { known, made: made(claim), arrival, turn, delivery };
-            let bill = map(claim, (!is_bundle).then_some(text), beside, entry, directory);
-            bills.push(bill.map_err(|flaw| in_entry(place, flaw))?);
-        }
-        Ok(())
+            let bill = map(claim, (!is_bundle).then_some(piece.text), beside, entry, directory);
+            bill.map_err(|flaw| if is_bundle { Flaw::Entry(place + 1, flaw.into()) } else { flaw })
+        });
+        Ok(match is_bundle && value["type"] == "transaction" {
+            true => vec![bills.collect::<Result<_, _>>().map(Bills)],
+            false => bills.map(|bill| Ok(Bills(vec![bill?]))).collect(),
+        })
     }
 }
 
@@ -119,19 +131,24 @@ pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
     read_all(document, directory).map_err(|rejected| rejected.flaw)
 }
 
-/// The text of each JSON value. If one is malformed, it is the last, and runs to the end.
+/// The text of each JSON value, with the number of its first line. One that is malformed runs to the
+/// end of its line in NDJSON. Elsewhere nothing tells where it ends, so it is the last.
 fn split(text: &str) -> Vec<(usize, &str)> {
-    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
-    let (mut pieces, mut end) = (Vec::new(), 0);
-    while let Some(value) = values.next() {
-        let start = text.len() - text[end..].trim_ascii_start().len();
-        end = if value.is_ok() { values.byte_offset() } else { text.len() };
-        pieces.push((start, &text[start..end]));
-        if value.is_err() {
-            break;
-        }
+    let is_ndjson = text.lines().all(|line| line.starts_with('{') || line.trim_ascii().is_empty());
+    let (mut pieces, mut line, mut rest) = (Vec::new(), 1, text);
+    loop {
+        let start = rest.trim_ascii_start();
+        let mut values = serde_json::Deserializer::from_str(start).into_iter::<IgnoredAny>();
+        let length = match values.next() {
+            None => return pieces,
+            Some(Ok(_)) => values.byte_offset(),
+            Some(Err(_)) => start.find('\n').filter(|_| is_ndjson).unwrap_or(start.len()),
+        };
+        line += rest[..rest.len() - start.len()].matches('\n').count();
+        pieces.push((line, &start[..length]));
+        line += start[..length].matches('\n').count();
+        rest = &start[length..];
     }
-    pieces
 }
 
 /// Whatever is not a Bundle should be a Claim. A Bundle that is too long is not looked into.
@@ -169,10 +186,12 @@ fn enter(
     if !is_original {
         delivery.add_part(known.name);
     }
-    (known, Arrival::Alone { identifier })
+    let id = claim["id"].as_str().filter(|_| !is_original && !is_void);
+    let id = id.map(|id| Name::of_all(&("id", &own, id))).inspect(|id| delivery.add_part(*id));
+    (known, Arrival::Alone { identifier, id })
 }
 
-fn replaces_another(claim: &Value) -> bool {
+pub(super) fn replaces_another(claim: &Value) -> bool {
     let related = claim["related"].as_array().into_iter().flatten();
     let mut codings = related.flat_map(|it| it["relationship"]["coding"].as_array()).flatten();
     codings.any(|coding| REPLACING.iter().any(|code| coding["code"] == *code))

@@ -47,6 +47,7 @@ pub(crate) struct Resource {
     pub(super) provider: Reference,
     pub(super) insurer: Reference,
     payee: Option<Payee>,
+    billable_period: Option<Period>,
     #[serde(default)]
     insurance: Vec<Insurance>,
     #[serde(default)]
@@ -298,11 +299,13 @@ impl Resource {
 }
 
 impl Item {
-    pub fn line(&self, procedure: Procedure) -> Result<Line, Flaw> {
+    /// If it has no day of its own, it has the first of the period that its `claim` bills.
+    pub fn line(&self, procedure: Procedure, claim: &Resource) -> Result<Line, Flaw> {
         let modifiers = self.modifier.iter().map(|it| Some(it.coding.first()?.code.clone()));
         let modifiers =
             modifiers.collect::<Option<_>>().ok_or(Flaw::Modifier(self.sequence.get()))?;
-        let start = self.serviced_period.as_ref().and_then(|period| period.start.as_ref());
+        let mut periods = self.serviced_period.iter().chain(&claim.billable_period);
+        let start = periods.find_map(|period| period.start.as_ref());
         let date = self.serviced_date.as_ref().or(start).and_then(|time| time.get(..10));
         let date = date.filter(|date| is_date(date)).map(str::to_owned);
         Ok(Line { procedure, modifiers, units: self.units()?, billed: self.billed()?, date })

@@ -5,7 +5,7 @@ use std::fmt;
 use serde_json::{Value, json};
 
 use super::resource::is_text;
-use super::served::{claim_summary, sent, status};
+use super::served::{claim_summary, parties, sent, status};
 use crate::{Cents, Line, LineRuling, Reason, Version};
 
 const ADJUDICATION: &str = "http://terminology.hl7.org/CodeSystem/adjudication";
@@ -41,6 +41,13 @@ impl ClaimResponse {
             adjudication.extend(reductions.map(|reduction| explain(reduction, currency)));
             json!({ "itemSequence": claim["item"][place]["sequence"], "adjudication": adjudication })
         };
+        // This is the insurer's word, and an identifier that the hospital gave could be anyone's.
+        let parties = parties(&version.id);
+        let party = |role: &str| {
+            let mut party = claim[role].clone();
+            party["identifier"] = parties[role].clone();
+            party
+        };
         let is_waiting = version.response.is_none() && version.void.is_none();
         let mut response = json!({
             "resourceType": "ClaimResponse",
@@ -50,10 +57,10 @@ impl ClaimResponse {
             "status": status(version),
             "type": claim["type"],
             "use": "claim",
-            "patient": claim["patient"],
+            "patient": party("patient"),
             "created": version.changed(),
-            "insurer": claim["insurer"],
-            "requestor": claim["provider"],
+            "insurer": party("insurer"),
+            "requestor": party("provider"),
             "request": {
                 "reference": format!("Claim/{}", super::resource_id(&version.id)),
                 "identifier": claim["identifier"][0],

@@ -118,9 +118,18 @@ pub(super) fn status(version: &Version) -> &'static str {
     if version.stage().is_void() { "cancelled" } else { "active" }
 }
 
+/// The ledger's identifiers for a claim's parties, by the fields of a Claim that name them.
+pub(super) fn parties(id: &ClaimId) -> Value {
+    json!({
+        "patient": { "system": PATIENTS, "value": format!("{}/{}", id.region, id.patient) },
+        "provider": { "system": MEMBERS, "value": id.provider },
+        "insurer": { "system": MEMBERS, "value": id.payer },
+    })
+}
+
 fn made_from(version: &Version) -> Value {
     let (id, claim) = (&version.id, &version.claim.record);
-    let member = |name: &str| json!({ "identifier": { "system": MEMBERS, "value": name } });
+    let parties = parties(id);
     let coverage =
         json!({ "identifier": { "system": KEYS, "value": id.coverage().coverage_key().as_str() } });
     // So that a secondary claim, corrected from this, is not taken for one that no plan has paid.
@@ -129,10 +138,10 @@ fn made_from(version: &Version) -> Value {
         "resourceType": "Claim",
         "type": concept(CLAIM_TYPE, kind(&claim.document)),
         "use": "claim",
-        "patient": { "identifier": { "system": PATIENTS, "value": format!("{}/{}", id.region, id.patient) } },
+        "patient": { "identifier": parties["patient"] },
         "created": version.claim.time(),
-        "insurer": member(&id.payer),
-        "provider": member(&id.provider),
+        "insurer": { "identifier": parties["insurer"] },
+        "provider": { "identifier": parties["provider"] },
         "priority": concept(PRIORITY, "normal"),
         "insurance": [{ "sequence": sequence, "focal": true, "coverage": coverage }],
         "item": claim.lines.iter().zip(1..).map(item).collect::<Value>(),

@@ -168,6 +168,11 @@ fn a_resource_whose_meaning_is_in_doubt_is_rejected() {
         ("/item/1/factor", json!(1e308), "item 4 needs"),
         ("/item/1/unitPrice", Value::Null, "item 4 needs"),
         ("/related", json!([{ "claim": { "reference": "Claim/1" } }]), "needs a relationship"),
+        (
+            "/related",
+            json!([[{ "reference": "Claim/1" }, null, [[[null, "prior"]]]]]),
+            "relationship",
+        ),
         ("/item/0/quantity", json!({ "value": 0 }), "item 1 needs a quantity"),
         ("/total/value", json!(138.88), "not the sum"),
         ("/total/currency", json!("EUR"), "in EUR"),
@@ -216,7 +221,8 @@ fn contained_patients_are_told_apart_by_their_identifiers_or_refused() {
 #[test]
 fn a_response_names_a_contained_patient_by_identifier() {
     let response = ClaimResponse::new(&submitted(bill(&containing(&["2"])).unwrap())).0;
-    assert_eq!(response["patient"], json!({ "identifier": { "system": "urn:mrn", "value": "2" } }));
+    let identifier = json!({ "system": "urn:ledgerline:patient", "value": "r0/bob" });
+    assert_eq!(response["patient"], json!({ "identifier": identifier }));
 }
 
 #[test]

@@ -24,12 +24,12 @@ pub struct Remitted {
 
 /// An 835 for each insurer and payee, of what was paid, denied or voided in `period`, which must be
 /// over in `snapshot`. With `only`, it is of the claims to which that member is a party as well.
-/// With a `directory`, no 837 is used whose parties that does not list as its claim's.
+/// An 837's NPI and payer id are repeated only if `directory` lists them for its claim's parties.
 pub async fn remittances(
     snapshot: &Snapshot,
     period: Range<SystemTime>,
     only: Option<&str>,
-    directory: Option<&Directory>,
+    directory: &Directory,
 ) -> Result<Vec<Remitted>, Error> {
     let keep = |version: &Version, decision, at| Entry::new(version, decision, at, directory);
     let mut entries = Period::new(snapshot, period.clone()).decisions(only, &keep).await?;
@@ -48,22 +48,11 @@ struct Entry {
 }
 
 impl Entry {
-    fn new(
-        version: &Version,
-        decision: Decision,
-        at: SystemTime,
-        directory: Option<&Directory>,
-    ) -> Entry {
+    fn new(version: &Version, decision: Decision, at: SystemTime, directory: &Directory) -> Entry {
         let (id, reference) = (version.id.clone(), version.claim.record.reference.clone());
-        let is = |party: &Party, member| {
-            directory.is_none_or(|it| it.members.get(&party.id) == Some(member))
-        };
-        let sent =
-            sent(version).filter(|it| is(&it.provider, &id.provider) && is(&it.payer, &id.payer));
-        let (payer, payee) = match &sent {
-            Some(claim) => (claim.payer.clone(), claim.provider.clone()),
-            None => (named(&id.payer), named(&id.provider)),
-        };
+        let sent = sent(version);
+        let payer = member(&id.payer, sent.as_ref().map(|it| &it.payer), directory);
+        let payee = member(&id.provider, sent.as_ref().map(|it| &it.provider), directory);
         Entry { at, id, reference, payer, payee, advice: advice(version, sent, decision) }
     }
 }
@@ -104,16 +93,24 @@ fn write_all(mut entries: Vec<Entry>, period: Range<SystemTime>) -> Vec<Remitted
     all.into_iter().map(write).collect()
 }
 
-/// The 837 claim that the hospital sent, if it did and that shows what the claim bills. It gives names
-/// and addresses, but the patient's id is the ledger's.
+/// The 837 claim that the hospital sent, if it did and that shows what the claim bills. It gives the
+/// patient's name, but their id is the ledger's.
 fn sent(version: &Version) -> Option<Claim> {
     let record = &version.claim.record;
     let mut claim = super::shown_by(record).ok()?;
-    match &mut claim.dependant {
-        Some(dependant) => dependant.id.clear(),
-        None => claim.subscriber.id.clone_from(&version.id.patient),
-    }
+    claim.subscriber.id.clone_from(&version.id.patient);
+    claim.dependant.iter_mut().for_each(|dependant| dependant.id.clear());
     (record.reference.as_ref() == Some(&claim.account)).then_some(claim)
+}
+
+/// A member, with the id that an 837 `gave` it if that is known to be its own.
+fn member(name: &str, gave: Option<&Party>, directory: &Directory) -> Party {
+    match gave.filter(|party| directory.members.get(&party.id).is_some_and(|it| it == name)) {
+        Some(Party { qualifier, id, .. }) => {
+            Party { qualifier: qualifier.clone(), id: id.clone(), ..named(name) }
+        }
+        None => named(name),
+    }
 }
 
 fn named(name: &str) -> Party {

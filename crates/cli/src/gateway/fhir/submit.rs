@@ -5,8 +5,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use ledgerline_client::{Client, Options, Transaction};
 use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
-use ledgerline_harbor::fhir::{self, resource_id};
-use ledgerline_harbor::{Bill, Billed, Effect, Error, Obstacles, Operation, Version};
+use ledgerline_harbor::fhir::{self, Flaw, resource_id};
+use ledgerline_harbor::{Billed, Bills, Effect, Error, Obstacles, Operation, Version};
 use serde_json::{Value, json};
 
 use super::outcome::outcome;
@@ -17,8 +17,8 @@ fn malformed(detail: impl ToString) -> Problem {
     Problem::new(ProblemType::Malformed, detail.to_string())
 }
 
-/// Nothing is saved unless every Claim in it can be mapped.
-async fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> {
+/// Notes that it has arrived, and maps it.
+async fn receive(server: &Server, resource: &Value) -> Result<Vec<Result<Bills, Flaw>>, Problem> {
     let text = resource.to_string();
     let file = fhir::File::new(&text);
     let noted = file.delivery().note_in_steps(&server.client, Options::default(), |commit| {
@@ -26,7 +26,7 @@ async fn bills(server: &Server, resource: &Value) -> Result<Vec<Bill>, Problem> 
         Ok(expect_caller()?)
     });
     noted.await.map_err(problem)?;
-    file.bills(&server.directory).map_err(|rejected| malformed(rejected.flaw))
+    Ok(file.each(&server.directory).into_iter().map(|it| it.map_err(|it| it.flaw)).collect())
 }
 
 struct Done {
@@ -35,7 +35,7 @@ struct Done {
 }
 
 /// In one transaction.
-async fn save(client: &Client, bills: &[Bill]) -> Result<Vec<Done>, Error> {
+async fn save(client: &Client, Bills(bills): &Bills) -> Result<Vec<Done>, Error> {
     expect_caller()?;
     let work = |transaction: Transaction| async move {
         let mut done = Vec::new();
@@ -56,7 +56,8 @@ async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {
     if claim["resourceType"] != "Claim" {
         return Err(malformed("the body must be a Claim"));
     }
-    Ok(save(&server.client, &bills(server, claim).await?).await.map_err(problem)?.remove(0))
+    let bills = receive(server, claim).await?.remove(0).map_err(malformed)?;
+    Ok(save(&server.client, &bills).await.map_err(problem)?.remove(0))
 }
 
 /// Takes a Claim or a Bundle, bare or as the `resource` of a Parameters.
@@ -96,18 +97,27 @@ async fn save_bundle(
     server: &Server,
     bundle: &Value,
 ) -> Result<Vec<Result<Done, Problem>>, Problem> {
-    let bills = bills(server, bundle).await?;
+    let mut all = receive(server, bundle).await?;
     if bundle["type"] == "transaction" {
-        let done = save(&server.client, &bills).await.map_err(problem)?;
-        return Ok(done.into_iter().map(Ok).collect());
+        let done = save(&server.client, &all.remove(0).map_err(malformed)?).await;
+        return Ok(done.map_err(problem)?.into_iter().map(Ok).collect());
     }
     let (mut results, mut obstacles) = (Vec::new(), Obstacles::default());
-    for bill in &bills {
-        let saved = match obstacles.check(bill.id()) {
-            Ok(()) => save(&server.client, std::slice::from_ref(bill)).await,
+    for bills in all {
+        let bills = match bills {
+            Ok(bills) => bills,
+            Err(flaw @ Flaw::Entry(..)) => {
+                results.push(Err(malformed(flaw)));
+                continue;
+            }
+            Err(of_the_bundle) => return Err(malformed(of_the_bundle)),
+        };
+        let id = bills.0[0].id();
+        let saved = match obstacles.check(id) {
+            Ok(()) => save(&server.client, &bills).await,
             Err(error) => Err(error),
         };
-        let saved = saved.inspect_err(|error| obstacles.learn(bill.id(), error));
+        let saved = saved.inspect_err(|error| obstacles.learn(id, error));
         results.push(saved.map(|mut done| done.remove(0)).map_err(problem));
     }
     Ok(results)
