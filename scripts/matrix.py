@@ -114,9 +114,8 @@ def rows():
     for fault in ["kill-each", "pause-each", "slow-each"]:
         yield f"liar+{fault}", 15, {"liars": "silent", "faults": fault}, [all_end, saves(0.995), no_second_is_slow]
     yield "liar+rolling", 40, {"liars": "silent", "faults": "rolling-restart"}, [all_end, saves(1)]
-    # A lost disk beside a liar may strand a transaction.
     faults = "kill,pause,partition,wipe,rollback,corrupt,restart-all"
-    yield "everything", 25, {"liars": "mixed", "hostile-percent": 6, "faults": faults}, []
+    yield "everything", 25, {"liars": "mixed", "hostile-percent": 6, "faults": faults}, [all_end]
 
 
 def were_injected(result, flags):

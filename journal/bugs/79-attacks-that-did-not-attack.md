@@ -24,3 +24,33 @@ without the key that its time falls to, and the test asserts that this key has v
 - Two guards have a second line behind them: a replica has no lease until it has rejoined, and does not start until it has its
   peers' charter. Their rows now take out both lines, and either edit alone is harmless to the test. The first also needed a
   test of its own, since a beacon happened to sync the hand-over.
+
+## A search for others
+
+An independent check went through the 315 commits from 870e621 to b11d3c8 for tests with a changed number, a dropped assertion,
+a new wait or excuse, or no successor. Most went with their mechanism, or were made stricter. These had been loosened, and are
+restored. None then failed.
+
+| test | what had been loosened | now |
+|---|---|---|
+| The simulator's seeds that trade | In a run that is held to a deadline, only hostile members paid bills (a242270) | Honest ones do too |
+| `a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room` | When it went from one dead shard to three, it stopped saving the part that it is named for (262fc60) | `a_backlog_for_one_dead_shard_keeps_no_other_part_from_being_saved` is the old test. Beside three, that part is throttled within half a second, and a later one is saved |
+| `a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar_is_convicted` | It no longer asked for a change of view (f10992e) | It does |
+| `a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost` | It no longer asked that a kill or a cut cost any commit a round (537c05f) | It does |
+| `a_member_whose_clock_is_ahead_is_served_by_four_replicas` | It came into the project with a timeout of 10 s | It has the usual 5 s |
+| The matrix's row `everything` | It excused unknown outcomes, because of ties | It does not |
+
+These look looser, and are not:
+
+- The simulator promises no deadline to calls around its last restarts (dfb2e54). Those take the quorum away.
+- The benchmark waits for a replica to be ready, or to find its store damaged, before the next fault. Otherwise there are two bad disks beside a liar.
+- A poll may decode 23 long lists where it was 3. They are an eighth as long, and the bound in fields is the same.
+- `a_write_outwaits_the_appeals_of_the_readers_whose_votes_it_splits` sees appeals only beside four replicas, and a test of its own now guards that rule (ae83295).
+- The test of a fleet has no raids, since it compares counts. `each_raid_gets_commit_votes_and_honest_work_goes_on` has them.
+
+All 107 tests that came with the bugs' reports are in the project under their names. Those that differ were restaged for six votes, count work
+where they had timed it, or follow a fix that refuses the attack sooner. Those that take minutes or are timed run in `make slow-tests`.
+
+The tests of bugs 1 to 3, 36 and 39 to 42 had not all been seen to fail. With the fixes taken out, they do. On real processes a client
+saved the forged 999, a shard of empty folders denied a saved record, the last true copy went on beside a second founding, and neither the shard with
+two restored disks nor the one with three unmounted volumes came back. The scripts of large hand-overs, slow pages and readiness fail too.

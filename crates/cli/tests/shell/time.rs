@@ -76,7 +76,7 @@ fn a_member_whose_clock_is_ahead_is_served_by_four_replicas() {
     let mut desk = Desk::new(&Plan::default());
     compile_skew(&desk);
     let put = |desk: &Desk, skew_ms: &str| {
-        let mut command = desk.command(&format!("put rec/r0/g/1 x{skew_ms} --timeout 10s"));
+        let mut command = desk.command(&format!("put rec/r0/g/1 x{skew_ms}"));
         command.env("LD_PRELOAD", desk.file("skew.so")).env("SKEW_MS", skew_ms);
         command.output().unwrap().status.code()
     };

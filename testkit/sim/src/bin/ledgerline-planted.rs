@@ -124,7 +124,7 @@ impl Scratch {
     }
 
     fn run_test(&self, test: &str) -> Result<(String, String)> {
-        let output = self.cargo("test", &["--test", "*", "--", test])?;
+        let output = self.cargo("test", &["--test", &binary_with(test)?, "--", test])?;
         let output = String::from_utf8(output.stdout)?;
         let mut report = output.lines().skip_while(|line| !line.contains("panicked at"));
         match report.nth(1) {
@@ -132,6 +132,24 @@ impl Scratch {
             None => bail!("`{test}` does not fail"),
         }
     }
+}
+
+/// The test binary that holds `test`. To build them all would take most of the time.
+fn binary_with(test: &str) -> Result<String> {
+    for entry in fs::read_dir(repository().join("testkit/sim/tests"))? {
+        let path = entry?.path();
+        if holds(&path, &format!("fn {test}"))? {
+            return Ok(path.file_stem().expect("it has a name").to_string_lossy().into_owned());
+        }
+    }
+    bail!("there is no test `{test}`")
+}
+
+fn holds(path: &Path, text: &str) -> Result<bool> {
+    if !path.is_dir() {
+        return Ok(fs::read_to_string(path)?.contains(text));
+    }
+    fs::read_dir(path)?.try_fold(false, |found, entry| Ok(found || holds(&entry?.path(), text)?))
 }
 
 fn brief(violation: &str) -> String {

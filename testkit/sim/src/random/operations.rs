@@ -127,8 +127,7 @@ impl Run {
 
     /// Several at once, all from one purse.
     fn pay_bills(&mut self, spread: Duration) {
-        // A fair run holds that no honest member is ever throttled, so none may overrun its window.
-        let is_hostile = self.plan.is_fair || self.dice.chance(0.5);
+        let is_hostile = self.dice.chance(0.5);
         let payer = if is_hostile { HOSTILE_MEMBERS[0] } else { HONEST_MEMBERS[0] };
         for _ in 0..self.dice.within(2..=4) {
             let misbehaviour = self.dice.pick(&Misbehaviour::ALL);

@@ -116,5 +116,6 @@ fn a_liar_and_a_client_that_equivocate_together_split_the_acks_and_only_the_liar
     let is_split =
         |header| [Commit, Abort].iter().all(|it| first_acks(header).contains(&Some((0, *it))));
     assert!(headers.iter().any(is_split));
+    assert!(headers.iter().any(|header| view(&world, honest[0], header) > 0));
     assert_eq!(honest.map(|replica| convicted_by(&mut world, replica)), [[l]; 5]);
 }

@@ -143,6 +143,20 @@ fn attack_27_a_dead_shard_fills_a_members_quota_in_a_healthy_one() {
 }
 
 #[test]
+fn a_backlog_for_one_dead_shard_keeps_no_other_part_from_being_saved() {
+    let mut world = two_shards();
+    seats(1).into_iter().for_each(|replica| world.crash(replica));
+    for number in 0..1_000 {
+        let key = format!("rec/r0/g/{number}");
+        plant(&mut world, HONEST, &draft([], [(&key, put("")), (FAR, Write::Delete)]), 0);
+    }
+    let local = world.put(HONEST, X, "needs only shard 0");
+    assert_eq!(refusal(&world.ask(raw(HONEST), seats(0)[0], prepare(&local))), None);
+    world.save(&local);
+    world.settle();
+}
+
+#[test]
 fn a_backlog_for_a_dead_shard_leaves_a_members_other_parts_room() {
     let mut world = World::new(Setup { shards: 4, ..Setup::default() });
     (1..4).flat_map(seats).for_each(|replica| world.crash(replica));
