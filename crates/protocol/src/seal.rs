@@ -18,6 +18,9 @@ pub struct Report {
     pub previous: Digest,
     pub root: Digest,
     pub count: u32,
+    /// A salted digest of the keys that they wrote and what each was given, for a replica that copies
+    /// the epoch. Zeros if nothing committed.
+    pub history: Digest,
 }
 
 impl Report {
@@ -52,8 +55,10 @@ impl SealedIds {
         SealedIds(Tree::new(leaves))
     }
 
+    /// Ids do not show what was written, so its [`history`](Report::history) is an empty epoch's.
     pub fn report(&self, shard: ShardId, epoch: Epoch, previous: Digest) -> Report {
-        Report { shard, epoch, previous, root: self.0.root(), count: self.0.count() }
+        let (root, count) = (self.0.root(), self.0.count());
+        Report { shard, epoch, previous, root, count, history: Digest::default() }
     }
 
     /// Whether these are the ids that `report` is about.

@@ -22,7 +22,7 @@ mod tests {
     use crate::safety::txn_state::Fact;
     use crate::safety::view_change::{Proposal, ViewState};
     use crate::safety::vote_rules::Ballot;
-    use crate::state::schema::{self, History, Metadata, Slice, Stored};
+    use crate::state::schema::{self, History, Metadata, Slice, Stored, Written};
 
     const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/disk.txt");
 
@@ -63,7 +63,17 @@ mod tests {
         let (header, key) = (payment().header, Key::from("note/r0/m0/1"));
         let seal = receipt(&header, ShardId(0), Commit).seal;
         let data = |write| encode(&Stored::after(None, header.stamp(), &write).unwrap());
-        let slice = Slice { keys: &[key.as_str(), "note/r0/m0/2"], headers: &[&header] };
+        let slice = Slice {
+            keys: &[key.as_str(), "note/r0/m0/2", "total/r0/m0"],
+            headers: &[&header],
+            written: &[
+                Written::Put { by: 0, digest: Some(Digest([1; 32])) },
+                Written::Deleted,
+                Written::Added(vec![(0, -5)]),
+            ],
+            salt: Digest([2; 32]),
+            next: Digest([3; 32]),
+        };
         let mut metadata = Metadata::default();
         (metadata.seal, metadata.base, metadata.frontier) =
             (Some(seal.clone()), Epoch(3), Epoch(4));

@@ -6,20 +6,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Key, Seal, Stamp, Write};
+use ledgerline_protocol::{Seal, Stamp, Write};
 
 use super::Epochs;
+use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS};
 use crate::context::Context;
 use crate::io::{Change, Event, Rows};
 use crate::safety::seal_rules::RUN_EPOCHS;
-use crate::state::schema::{self, Slice, Stored};
+use crate::state::schema::{self, Stored};
 use crate::txn::Transactions;
-
-/// A slice ends once it has reached any of these. They shape the history, which every replica must
-/// write alike.
-const SLICE_TRANSACTIONS: usize = 256;
-const SLICE_WRITES: usize = 1_024;
-const SLICE_BYTES: usize = 2 << 20;
 
 /// Nearly always more than a write grows by on its way into a row and the history.
 const ROW_GROWTH_BYTES: usize = 192;
@@ -43,8 +38,7 @@ const SLICES_WHEN_LATE: usize = 64;
 pub(super) struct Applying {
     seal: Seal,
     next_row: u32,
-    /// Where the next slice begins. What aborted stays to the end, and must not be passed every time.
-    rest: Range<Stamp>,
+    rest: std::vec::IntoIter<CutSlice>,
     /// What may be left on disk of the next epoch's commits, which its report will need all at once.
     spilled: Range<Stamp>,
 }
@@ -71,50 +65,26 @@ pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
     false
 }
 
-/// Also says whether it is full of rows, which take far longer to apply than the bytes of documents.
-fn next_slice(txns: &Transactions, rest: Range<Stamp>) -> (Vec<Stamp>, bool) {
-    let (mut slice, mut writes, mut bytes) = (Vec::new(), 0, 0);
-    for transaction in txns.range(rest) {
-        let Some(part) = transaction.committed_part() else { continue };
-        slice.push(transaction.header().stamp());
-        writes += part.writes().count();
-        bytes += part.bytes();
-        let has_many_rows = slice.len() >= SLICE_TRANSACTIONS || writes >= SLICE_WRITES;
-        if has_many_rows || bytes >= SLICE_BYTES {
-            return (slice, has_many_rows);
-        }
-    }
-    (slice, false)
-}
-
-fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &[Stamp], history_row: &[u8]) {
-    let transactions: Vec<_> = slice.iter().map(|stamp| txns.evict(cx, *stamp)).collect();
-    let (mut writes, mut bytes) = (Vec::with_capacity(SLICE_WRITES), 0);
-    for (stamp, transaction) in slice.iter().zip(&transactions) {
-        let part = transaction.committed_part().expect("a slice has only commits");
-        writes.extend(part.writes().map(|(key, write)| (key, stamp, write)));
-        bytes += part.bytes();
-    }
-    // Stable, so that each key's writes stay in serial order.
-    writes.sort_by_key(|(key, ..)| *key);
+fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &CutSlice, place: &[u8]) {
+    let transactions = Vec::from_iter(slice.stamps.iter().map(|stamp| txns.evict(cx, *stamp)));
+    let parts = transactions.iter().map(|it| it.committed_part().expect("it has committed"));
+    let parts = Vec::from_iter(parts);
+    let writes = slices::sorted_writes(&parts);
+    let bytes = parts.iter().map(|part| part.bytes()).sum::<usize>();
     let mut rows = Rows::with_capacity(writes.len() + 2, bytes + writes.len() * ROW_GROWTH_BYTES);
-    let mut keys = Vec::with_capacity(writes.len());
-    for writes in writes.chunk_by(|(one, ..), (other, ..)| one == other) {
-        let (key, ..) = writes[0];
-        schema::push_data(&mut rows, key, stored_after(cx, writes).as_ref());
-        keys.push(key.as_str());
+    for writes in slices::by_key(&writes) {
+        schema::push_data(&mut rows, writes[0].0, stored_after(cx, &slice.stamps, writes).as_ref());
     }
-    let headers = Vec::from_iter(transactions.iter().map(|transaction| transaction.header()));
-    rows.encode(&[history_row], Some(&Slice { keys: &keys, headers: &headers }));
+    rows.push((place, Some(&slice.history_row)));
     cx.ledger.write(vec![Change::Rows(rows)]);
 }
 
 /// What one key holds after its writes. Only an add depends on what it held before.
-fn stored_after(cx: &Context, writes: &[(&Key, &Stamp, &Write)]) -> Option<Stored> {
+fn stored_after(cx: &Context, stamps: &[Stamp], writes: &[PlacedWrite]) -> Option<Stored> {
     let (key, _, first) = writes[0];
     let mut stored = if matches!(first, Write::Add(_)) { cx.ledger.stored(key) } else { None };
-    for (_, stamp, write) in writes {
-        stored = Stored::after(stored, **stamp, write);
+    for (_, by, write) in writes {
+        stored = Stored::after(stored, stamps[usize::from(*by)], write);
     }
     stored
 }
@@ -161,9 +131,7 @@ impl Epochs {
             self.begin_applying(cx, txns);
         }
         let Some(mut applying) = self.applying.take() else { return false };
-        let (slice, has_many_rows) = next_slice(txns, applying.rest.clone());
-        if let Some(last) = slice.last() {
-            applying.rest.start = *last;
+        if let Some(slice) = applying.rest.next() {
             if applying.next_row > 1 {
                 cx.events.note(Event::FurtherSlice);
             }
@@ -174,8 +142,8 @@ impl Epochs {
                 &schema::history(applying.seal.report.epoch, applying.next_row),
             );
             applying.next_row += 1;
-            if has_many_rows {
-                let share = slice.len() as f64 / f64::from(applying.seal.report.count);
+            if slice.has_many_rows {
+                let share = slice.stamps.len() as f64 / f64::from(applying.seal.report.count);
                 self.next_slice_at = self.next_slice_at + spread(cx).mul_f64(share);
             }
             txns.restore_some_commits(cx, &mut applying.spilled);
@@ -210,9 +178,13 @@ impl Epochs {
             return;
         }
         let seal = seal.clone();
+        if self.own_report(cx, txns).history != seal.report.history {
+            return;
+        }
         self.archive.remember(seal.clone(), ids);
         cx.ledger.begin_applying(&seal);
-        let (rest, spilled) = (cx.stamps(epoch, epoch), cx.stamps(epoch + 1, epoch + 1));
+        let rest = self.sliced.take().expect("our report stands for them").slices.into_iter();
+        let spilled = cx.stamps(epoch + 1, epoch + 1);
         self.applying = Some(Applying { seal, next_row: 1, rest, spilled });
         // The time that a late seal took to gather counts, or long ticks would never gain on the clock.
         let earliest = if is_late(cx) { cx.now - spread(cx) } else { cx.now };

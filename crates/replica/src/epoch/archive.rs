@@ -159,8 +159,9 @@ impl Epochs {
     /// own transactions, so we first make sure that every shard has sealed those epochs.
     pub fn prune_history(&mut self, cx: &mut Context) {
         let retention = u64::from(cx.charter.timing().retention_epochs);
-        // Peers that lack a seal which we have pruned must copy, and that takes 2 honest sources.
-        let shared = cx.peers.applied_by(OVERLAP - 1).unwrap_or_default();
+        // A peer that lacks a seal which we have pruned must copy all data. That takes 3 honest sources,
+        // and one may be down.
+        let shared = cx.peers.applied_by(OVERLAP).unwrap_or_default();
         let expired = shared.min(cx.ledger.applied() - retention);
         let oldest = cx.ledger.metadata().oldest;
         if self.archive.awaited < oldest.max(Epoch(1)) {

@@ -4,6 +4,7 @@ mod apply;
 mod archive;
 mod beacon;
 mod seal;
+mod slices;
 
 use std::collections::BTreeMap;
 
@@ -21,6 +22,7 @@ pub(crate) struct Epochs {
     reports: seal::Reports,
     /// Through which epoch we have told our peers that nothing is unsettled here.
     settled: Epoch,
+    sliced: Option<slices::Sliced>,
     applying: Option<apply::Applying>,
     next_slice_at: Timestamp,
     archive: archive::Archive,
@@ -42,6 +44,6 @@ impl Epochs {
 
     /// Forgets all that a stale log said.
     pub fn forget_seals(&mut self) {
-        (self.seals, self.reports) = Default::default();
+        (self.seals, self.reports, self.sliced) = Default::default();
     }
 }

@@ -12,6 +12,7 @@ use ledgerline_protocol::{
 };
 
 use super::Epochs;
+use super::slices::Sliced;
 use crate::context::Context;
 use crate::io::{BySeat, Event, WalRecord};
 use crate::policy::PASSING_WORK_BYTES;
@@ -122,7 +123,7 @@ impl Epochs {
         if !self.may_report(cx, txns, epoch) {
             return;
         }
-        let report = txns.committed_ids(cx).report(cx.me.shard, epoch, applied_digest(cx));
+        let report = self.own_report(cx, txns);
         let repeat_at = cx.now + REPORT_PATIENCE;
         match &mut self.reports.round {
             Some(round) if round.report == report && cx.now < round.repeat_at => {
@@ -150,6 +151,14 @@ impl Epochs {
             cx.effects.tell_signed(cx.me.shard.replicas(), statement, Peer::Report);
         }
         cx.wake_by(repeat_at);
+    }
+
+    /// What we would report on the epoch after the applied one. We must have every commit's part.
+    pub(super) fn own_report(&mut self, cx: &mut Context, txns: &mut Transactions) -> Report {
+        let epoch = cx.ledger.applied() + 1;
+        let on_ids = txns.committed_ids(cx).report(cx.me.shard, epoch, applied_digest(cx));
+        self.sliced.take_if(|old| Report { history: on_ids.history, ..old.report } != on_ids);
+        self.sliced.get_or_insert_with(|| Sliced::new(cx, txns, on_ids)).report
     }
 
     /// An empty epoch changes no state, so the empty ones after it need not wait for its seal.

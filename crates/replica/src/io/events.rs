@@ -97,7 +97,7 @@ events! {
     CopySplit "copy_split",
     /// A copy went on from a newer snapshot than it began with.
     SnapshotChanged "snapshot_changed",
-    /// A peer's page, or its digest, was not the one that others vouched for.
+    /// A peer's page, or its digest, was not the one that others, or the seals, vouched for.
     PageDisputed "page_disputed",
     PageScrubbed "page_scrubbed",
     /// Held back a signature for want of witnesses, or because of the fence.

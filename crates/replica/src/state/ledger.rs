@@ -364,6 +364,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.store.unpin(Epoch(0));
     }
 
+    /// Gives up a full copy, to replay the history from its beginning. What has been copied is true.
+    pub fn abandon_full_copy(&mut self) {
+        (self.metadata.copying, self.metadata.base) = (None, Epoch(0));
+    }
+
     /// What the store's data holds for a key now.
     pub fn stored(&self, key: &Key) -> Option<Stored> {
         self.with_row(key, Need::Whole, |row| self.parse(row))

@@ -23,6 +23,8 @@ pub(crate) const HISTORY: u8 = b'h';
 pub(crate) const METADATA: u8 = b'm';
 /// A contradiction, by the replica that it convicts.
 pub(crate) const CONTRADICTIONS: u8 = b'c';
+/// A record that a catch-up has yet to copy, by its key.
+pub(crate) const WANTED: u8 = b'n';
 /// A spilled transaction, by whether it has committed and then by its stamp.
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's add, by its key and then oldest first.
@@ -312,7 +314,25 @@ pub(crate) enum History {
         #[borsh(serialize_with = "encode_keys", deserialize_with = "decode_keys")]
         keys: Vec<Key>,
         headers: Vec<Header>,
+        /// One for each key.
+        written: Vec<Written>,
+        /// From the parts' salts. A seal is public, and must not confirm a guess at a key or a value.
+        salt: Digest,
+        /// The digest of the epoch's next slice, or zeros. It comes last, for [`chain_slice`].
+        next: Digest,
     },
+}
+
+/// What a slice did to one key. A transaction is named by its place among the headers.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Written {
+    /// An empty value, as an index's are, needs no digest.
+    Put {
+        by: u16,
+        digest: Option<Digest>,
+    },
+    Deleted,
+    Added(Vec<(u16, i64)>),
 }
 
 const SLICE_VARIANT: u8 = 1;
@@ -321,14 +341,32 @@ const SLICE_VARIANT: u8 = 1;
 pub(crate) struct Slice<'a> {
     pub keys: &'a [&'a str],
     pub headers: &'a [&'a Header],
+    pub written: &'a [Written],
+    pub salt: Digest,
+    pub next: Digest,
 }
 
 impl BorshSerialize for Slice<'_> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         SLICE_VARIANT.serialize(writer)?;
         encode_keys(self.keys, writer)?;
-        self.headers.serialize(writer)
+        (self.headers, self.written, self.salt, self.next).serialize(writer)
     }
+}
+
+fn slice_digest(row: &[u8]) -> Digest {
+    Hasher::new("slice").with(row).finish()
+}
+
+/// Gives an encoded slice the digest of the `next`, and returns its own.
+pub(crate) fn chain_slice(row: &mut [u8], next: Digest) -> Digest {
+    *row.last_chunk_mut().expect("a slice ends with a digest") = next.0;
+    slice_digest(row)
+}
+
+/// The digest of the slice after `row`, if that is the one that `digest` names.
+pub(crate) fn follow_slice(row: &[u8], digest: Digest) -> Option<Digest> {
+    row.last_chunk().copied().map(Digest).filter(|_| slice_digest(row) == digest)
 }
 
 /// The keys are sorted, so each is written as the length that it shares with the last, and the rest.

@@ -1,8 +1,7 @@
 //! Examining a copy of a store, such as a backup, with no replica running on it.
 //!
-//! A seal covers ids, an id covers a header, and a header covers the hashes of its parts. But parts
-//! are not kept, so seals show which transactions committed and not what they wrote. Only a second
-//! member's copy can vouch for a value.
+//! This holds headers and versions against the seals. But most values are older than the history that
+//! is kept, so only a second member's copy can vouch for the data.
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -150,7 +149,7 @@ impl<S: Store> SealedCopy<S> {
         let (mut stamps, mut written) = (Vec::new(), BTreeSet::new());
         let (first, before) = (schema::history(epoch, 1), schema::history(epoch + 1, 0));
         self.visit(&first, &before, |_, row| match decode_stored(row) {
-            Ok(History::Slice { keys, headers }) => {
+            Ok(History::Slice { keys, headers, .. }) => {
                 stamps.extend(headers.iter().map(|header| header.stamp()));
                 written.extend(keys);
                 Ok(())

@@ -1,36 +1,33 @@
 //! Copying from peers the sealed epochs that we cannot apply ourselves.
 //!
-//! We copy the history since our own last epoch, and the value of every key that it names. Pages
-//! come from a snapshot for as long as peers keep it, and then from a newer one. A key is therefore
-//! never older than the last change that we have replayed, and once the history has been replayed
-//! through the newest snapshot used, the store is exact.
+//! We copy the history since our own last epoch, and then every record that it names. Seals vouch for
+//! both. A full copy begins with all the data, which only 3 peers together can vouch for.
+//!
+//! Pages come from a snapshot for as long as peers keep it, and then from a newer one. Once the history
+//! has been replayed through the newest snapshot used, and its records copied, the store is exact.
 //!
 //! Several pages are on their way at once, all from one snapshot, so their order does not matter.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Digest, Epoch, Key, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally,
-    Timestamp,
+    Digest, Epoch, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally, Timestamp,
 };
 
 use super::Syncer;
+use super::history_cursor::HistoryCursor;
 use super::key_ranges::CopyRanges;
+use super::wanted::Wanted;
 use crate::context::{Context, PAGES_AT_ONCE};
 use crate::epoch::{Epochs, SEALS_AHEAD, check_chain};
 use crate::io::{BySeat, Change, Event};
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
-use crate::state::page_format;
-use crate::state::schema::{self, History};
+use crate::state::{page_format, schema};
 use crate::txn::Transactions;
 
 /// How long we wait for a missing transaction or seal to turn up before we copy its epoch.
 const PATIENCE: Duration = Duration::from_millis(300);
-
-/// The keys asked for in one page. They are found one by one, so more pages are quicker than longer.
-const KEYS_AT_ONCE: usize = ledgerline_protocol::lists::PAGE_KEYS;
 
 /// How long the chosen peers get before every peer is asked, and how long they all get. A page
 /// that times out gets longer next time, in case the network is just that slow.
@@ -44,8 +41,11 @@ const USUAL_TIMES: u32 = 4;
 /// The most that is allowed for a page's own way over a narrow link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
 
-/// The peers that are asked about a page at first. Two could be a liar and a disk with an altered row.
-const SOURCES: usize = VOUCH + 1;
+/// The peers that must agree on a page of a full copy. Two could be a liar and a disk with an altered row.
+const FULL_COPY_SOURCES: usize = VOUCH + 1;
+
+/// After this many failures in a row, a full copy gives way to replaying all history, if that is kept.
+const FULL_COPY_FAILURES: u32 = 3;
 
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
@@ -74,15 +74,12 @@ struct Replay {
     at: Option<Epoch>,
     /// Where that snapshot's history begins. Peers' later pruning does not change it.
     kept: Epoch,
-    /// The next row of history.
-    epoch: Epoch,
-    row: u32,
+    history: HistoryCursor,
     /// The history has been copied to its end in this snapshot.
     complete_at: Option<Epoch>,
     /// What is left of a full copy. The metadata has only the first, so a restart copies some again.
     ranges: CopyRanges,
-    /// Named by the history so far, and still to be asked for.
-    keys: BTreeSet<Key>,
+    wanted: Wanted,
     requests: Vec<PageRequest>,
     /// How long the quickest peer takes to answer, which a liar cannot make longer.
     usual: Duration,
@@ -100,8 +97,6 @@ struct PageRequest {
     tag: Tag,
     query: PageQuery,
     sent_at: Timestamp,
-    /// How many peers were asked at first.
-    asked: usize,
     /// Who has been asked for the page itself.
     asked_in_full: BySeat<bool>,
     widened: bool,
@@ -115,23 +110,17 @@ struct PageRequest {
     pages: BySeat<Option<Page>>,
 }
 
+/// How many peers are asked about a page at first, and must agree on it. Where there are seals to hold
+/// it against, the second keeps a liar from wasting our time, and retired keys from forging the past.
+fn sources_of(selection: &Selection) -> usize {
+    if matches!(selection, Selection::Data { .. }) { FULL_COPY_SOURCES } else { VOUCH }
+}
+
 impl PageRequest {
-    /// The digest that 3 peers give. It may be that only 2 have the page, so those will do once a third
-    /// has said that it lacks it and there is no one left to wait for, unless 2 others differ.
-    fn vouched_digest(&self, cx: &Context, is_late: bool) -> Option<Digest> {
-        let digests = self.answers.by(|answer| *answer);
-        let is_awaited = |peer: ReplicaId| {
-            cx.peers.applied(peer.seat) >= Some(self.query.at)
-                && self.answers.get(peer.seat).is_none()
-        };
-        let is_unopposed = digests.agreed_by(digests.len()).is_some();
-        let is_over = (is_unopposed && !cx.me.peers().any(is_awaited)) || self.is_over(is_late);
-        let is_scarce = self.answers.count(Option::is_none) > 0;
-        let needed = if is_over && is_scarce { VOUCH } else { SOURCES };
-        let digest = *digests.agreed_by(SOURCES).or(digests.agreed_by(needed))?;
-        let others = digests.by(|other| (*other != digest).then_some(*other));
-        let is_contested = others.agreed_by(digests.count(|it| *it == digest)).is_some();
-        (!is_contested).then_some(digest)
+    /// Whether enough peers have given the same digest as `seat`.
+    fn is_seconded(&self, seat: Seat) -> bool {
+        let Some(digest @ Some(_)) = self.answers.get(seat) else { return false };
+        self.answers.count(|other| other == digest) >= sources_of(&self.query.selection)
     }
 
     /// Whether every peer has been asked, and has had its chance.
@@ -161,7 +150,7 @@ impl Replay {
     fn fail(&mut self, now: Timestamp) {
         for request in self.requests.drain(..) {
             if let Selection::Keys(keys) = request.query.selection {
-                self.keys.extend(keys);
+                self.wanted.receive(&keys, 0);
             }
         }
         (self.at, self.failures) = (None, self.failures.saturating_add(1));
@@ -174,6 +163,7 @@ fn end_replay(cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs, ep
         return cx.ledger.condemn("the history that was copied has no last seal");
     };
     cx.events.note(Event::CaughtUp);
+    cx.ledger.write(vec![schema::clear(schema::WANTED)]);
     epochs.reach(cx, txns, seal);
     cx.ledger.rely_on_store();
     cx.wake_by(cx.now);
@@ -197,22 +187,24 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch
 fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Selection> {
     let (kept, store) = (replay.kept, cx.ledger.metadata());
     let is_empty = store.frontier == Epoch(0);
-    let history_is_gone = replay.epoch < kept && store.base + 1 < kept;
+    let history_is_gone = replay.history.epoch < kept && store.base + 1 < kept;
     if history_is_gone || (is_empty && at > Epoch(WORTH_REPLAYING_EPOCHS)) {
         begin_full_copy(cx, replay, at);
+    }
+    // If nothing has been pruned, it may be that only 2 peers that work have any data.
+    let is_hopeless = replay.failures >= FULL_COPY_FAILURES && kept == Epoch(1);
+    if is_hopeless && cx.ledger.metadata().copying.is_some() {
+        cx.ledger.abandon_full_copy();
     }
     if cx.ledger.metadata().copying.is_some() {
         let cursors = replay.ranges.cursors().cloned();
         let mut pages = cursors.map(|after| Selection::Data { after });
         return pages.find(|page| !replay.awaits(|asked| asked == page));
     }
-    if !replay.keys.is_empty() {
-        let keys = std::iter::from_fn(|| replay.keys.pop_first());
-        return Some(Selection::Keys(keys.take(KEYS_AT_ONCE).collect()));
+    if replay.complete_at >= Some(at) {
+        return replay.wanted.ask(cx).map(Selection::Keys);
     }
-    if replay.complete_at >= Some(at)
-        || replay.awaits(|asked| matches!(asked, Selection::History { .. }))
-    {
+    if replay.awaits(|asked| matches!(asked, Selection::History { .. })) {
         return None;
     }
     // After a full copy, the history from before it is only wanted as far as it is still kept.
@@ -222,11 +214,11 @@ fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Se
     } else {
         kept
     };
-    if replay.epoch < kept && kept <= needed_from {
+    if replay.history.epoch < kept && kept <= needed_from {
         cx.ledger.drop_history_before(kept);
-        (replay.epoch, replay.row) = (kept, 0);
+        replay.history = HistoryCursor::start_of(kept);
     }
-    Some(Selection::History { epoch: replay.epoch, row: replay.row })
+    Some(replay.history.selection())
 }
 
 /// The history before this may be left out if it cannot be had. Peers prune at their own pace, so of
@@ -240,9 +232,9 @@ fn begin_full_copy(cx: &mut Context, replay: &mut Replay, at: Epoch) {
     cx.events.note(Event::FullCopy);
     cx.gate.resume_at_newest_seal();
     cx.ledger.empty_for_copy(at);
-    (replay.epoch, replay.row, replay.complete_at) = (Epoch(1), 0, None);
+    (replay.history, replay.complete_at) = (HistoryCursor::start_of(Epoch(1)), None);
     replay.ranges = CopyRanges::all_after(None);
-    replay.keys.clear();
+    replay.wanted = Wanted::default();
     replay.requests.clear();
 }
 
@@ -270,7 +262,17 @@ fn widen(cx: &mut Context, request: &mut PageRequest) {
     request.widened = true;
 }
 
+/// Whether a page is what the seals say, as far as they cover it.
+fn is_as_sealed(cx: &Context, replay: &Replay, query: &PageQuery, page: &Page) -> bool {
+    match &query.selection {
+        Selection::Data { .. } => true,
+        Selection::Keys(keys) => replay.wanted.is_met_by(keys, page),
+        Selection::History { .. } => replay.history.after(page, cx.me.shard, query.at).is_some(),
+    }
+}
+
 fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Page) {
+    let mut changes = Vec::new();
     match query.selection {
         Selection::Data { after } => {
             if replay.ranges.advance(&after, page_format::ends(&page), PAGES_AT_ONCE) {
@@ -279,13 +281,12 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
             let first = replay.ranges.cursors().next().cloned();
             cx.ledger.set_copying(first.map(|after| Selection::Data { after }));
         }
-        Selection::Keys(keys) => replay.keys.extend(keys.into_iter().skip(page.rows.len())),
+        Selection::Keys(keys) => replay.wanted.receive(&keys, page.rows.len()),
         Selection::History { .. } => {
-            if let Some(Selection::History { epoch, row }) = page_format::continuation(&page) {
-                (replay.epoch, replay.row) = (epoch, row);
-            }
-            replay.complete_at = (!page.more).then_some(query.at);
-            replay.keys.extend(keys_changed_in(cx, &page));
+            let after = replay.history.after(&page, cx.me.shard, query.at);
+            replay.history = after.expect("the page is as sealed");
+            replay.complete_at = (replay.history.epoch > query.at).then_some(query.at);
+            changes = replay.wanted.replay(cx, &page);
         }
     }
     if page.more {
@@ -299,26 +300,15 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
         Some(value) => Change::Put { key, value },
         None => Change::Delete { key },
     };
-    cx.ledger.write_copied(query.at, page.rows.into_iter().map(change).collect());
-}
-
-/// The keys that a page of history changed after the epoch that all our data has reached.
-fn keys_changed_in(cx: &Context, page: &Page) -> Vec<Key> {
-    let mut changed = Vec::new();
-    for (row, value) in &page.rows {
-        if schema::history_place(row).is_some_and(|(epoch, _)| epoch > cx.ledger.metadata().base)
-            && let Some(History::Slice { keys, .. }) =
-                value.as_ref().and_then(|it| cx.ledger.parse(it))
-        {
-            changed.extend(keys);
-        }
-    }
-    changed
+    changes.extend(page.rows.into_iter().map(change));
+    cx.ledger.write_copied(query.at, changes);
 }
 
 impl Syncer {
     pub fn cancel_catch_up(&mut self, cx: &mut Context) {
-        self.catch_up.replay = None;
+        if self.catch_up.replay.take().is_some() {
+            cx.ledger.write(vec![schema::clear(schema::WANTED)]);
+        }
         cx.gate.set_catching_up(false);
     }
 
@@ -329,7 +319,7 @@ impl Syncer {
             return;
         };
         self.await_pages(cx, &mut replay);
-        let done = replay.keys.is_empty()
+        let done = replay.wanted.is_empty()
             && replay.requests.is_empty()
             && replay.complete_at >= Some(cx.ledger.metadata().frontier);
         if let (true, Some(epoch)) = (done, replay.complete_at) {
@@ -377,11 +367,10 @@ impl Syncer {
         Some(Replay {
             at: None,
             kept: Epoch(1),
-            epoch: (applied + 1).max(cx.ledger.metadata().oldest),
-            row: 0,
+            history: HistoryCursor::start_of((applied + 1).max(cx.ledger.metadata().oldest)),
             complete_at: None,
             ranges,
-            keys: BTreeSet::new(),
+            wanted: Wanted::default(),
             requests: Vec::new(),
             usual: Duration::ZERO,
             transfer: Duration::ZERO,
@@ -422,8 +411,7 @@ impl Syncer {
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
         peers.sort_by_key(|peer| self.catch_up.delays[peer.seat]);
-        let asked = peers.len().clamp(VOUCH, SOURCES);
-        for (number, peer) in peers.into_iter().take(asked).enumerate() {
+        for (number, peer) in peers.into_iter().take(sources_of(&query.selection)).enumerate() {
             asked_in_full[peer.seat] = number == 0;
             self.catch_up.delays[peer.seat] += PENALTY;
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
@@ -432,7 +420,6 @@ impl Syncer {
             tag,
             query,
             sent_at: cx.now,
-            asked,
             asked_in_full,
             widened: false,
             is_timed: false,
@@ -479,7 +466,7 @@ impl Syncer {
         let mut has_failed = false;
         for mut request in std::mem::take(&mut replay.requests) {
             let is_late = cx.now >= replay.deadline(&request);
-            if let Some(page) = self.take_vouched_page(cx, &mut request, is_late) {
+            if let Some(page) = self.take_vouched_page(cx, replay, &mut request) {
                 replay.failures = 0;
                 replay.note_transfer(request.page_took.unwrap_or_default());
                 if continues_our_chain(cx, &page) {
@@ -487,12 +474,13 @@ impl Syncer {
                     continue;
                 }
             }
+            let have_answered = request.answers.len() >= sources_of(&request.query.selection);
             if request.is_over(is_late) {
                 has_failed = true;
                 if is_late && request.is_under_way && request.page_took.is_none() {
                     replay.note_transfer(cx.now.since(request.sent_at));
                 }
-            } else if !request.widened && (request.answers.len() >= request.asked || is_late) {
+            } else if !request.widened && (have_answered || is_late) {
                 widen(cx, &mut request);
             }
             replay.requests.push(request);
@@ -505,20 +493,21 @@ impl Syncer {
     fn take_vouched_page(
         &mut self,
         cx: &mut Context,
+        replay: &Replay,
         request: &mut PageRequest,
-        is_late: bool,
     ) -> Option<Page> {
-        let vouched = request.vouched_digest(cx, is_late)?;
-        let agrees = |seat: &Seat| request.answers.get(*seat) == Some(&Some(vouched));
-        let mut offers = Seat::all().filter(agrees);
-        let page = offers.find_map(|seat| {
-            let page = request.pages[seat].take()?;
-            let holds = seals_hold(cx, &page);
+        let (source, page) = Seat::all().find_map(|seat| {
+            let is_seconded = request.is_seconded(seat);
+            let page = request.pages[seat].take_if(|_| is_seconded)?;
+            let holds = is_as_sealed(cx, replay, &request.query, &page) && seals_hold(cx, &page);
             if !holds {
+                cx.events.note(Event::PageDisputed);
                 self.catch_up.delays[seat] += PENALTY;
+                request.asked_in_full[seat] = false;
             }
-            holds.then_some(page)
+            holds.then_some((seat, page))
         })?;
+        let agrees = |seat: &Seat| request.answers.get(*seat) == request.answers.get(source);
         let has_answered = |seat: &Seat| matches!(request.answers.get(*seat), Some(Some(_)));
         for seat in Seat::all().filter(|seat| has_answered(seat) && !agrees(seat)) {
             cx.events.note(Event::PageDisputed);

@@ -4,10 +4,12 @@
 mod audit;
 mod backup_check;
 mod catch_up;
+mod history_cursor;
 mod key_ranges;
 mod page_server;
 mod salvage;
 mod scrub;
+mod wanted;
 
 use std::collections::BTreeMap;
 

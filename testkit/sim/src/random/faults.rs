@@ -3,7 +3,9 @@
 use std::mem::discriminant;
 use std::time::Duration;
 
-use ledgerline_protocol::{Address, Message, Phase, ReplicaId, ShardId, Statement, Timestamp};
+use ledgerline_protocol::{
+    Address, Message, Peer, Phase, ReplicaId, Selection, ShardId, Statement, Timestamp,
+};
 
 use super::paths::Path;
 use super::plan::{Cargo, Traitor};
@@ -280,9 +282,37 @@ impl Run {
             _ if self.traitor(victim.shard).is_none() && self.world.corrupt_store(victim) => {
                 Path::CorruptStore
             }
-            _ => return,
+            _ => return self.serve_old_rows(victim),
         };
         self.disk_failed(victim, path, outage);
+    }
+
+    /// The traitor and `victim` cut the same wrong pages, as if both had lost their latest rows. A third
+    /// replica has to copy meanwhile, and hears from the rest late.
+    fn serve_old_rows(&mut self, victim: ReplicaId) {
+        let Some((traitor, _)) = self.traitor(victim.shard) else { return };
+        self.coverage.add(Path::OldRows);
+        let others = Vec::from_iter(victim.peers().filter(|peer| *peer != traitor));
+        let (copier, lost_epochs) = (self.dice.pick(&others), self.dice.within(1..=3));
+        self.world.note(|| format!("{traitor} and {victim} show {copier} old rows"));
+        let rule = self.world.rule(move |packet| {
+            let is_to_either = packet.is_to(traitor) || packet.is_to(victim);
+            let is_from_copier = packet.is_from(copier);
+            let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+            match &mut **peer {
+                Peer::WantPage { query, .. } if is_from_copier && is_to_either => {
+                    if !matches!(query.selection, Selection::History { .. }) {
+                        query.at = query.at - lost_epochs;
+                    }
+                    Fate::Pass
+                }
+                Peer::WantPage { .. } if is_from_copier => Fate::Delay(ms(400)),
+                _ => Fate::Pass,
+            }
+        });
+        self.schedule(2 * self.plan.storm, Action::Lift(rule));
+        let outage = self.dice.up_to(self.plan.storm);
+        self.crash(copier, outage);
     }
 
     /// A replica that is serving has had a position from the last second witnessed.

@@ -66,6 +66,7 @@ paths! {
     DamagedLog "fault: damaged log",
     DamagedStore "fault: damaged store",
     CorruptStore "fault: silently corrupt store",
+    OldRows "fault: the traitor and one more serve old rows",
     LastingOutage "fault: a liar and an outage together",
     FourDecided "seen: four decided and sealed everything",
     ViewOne "seen: ack in view 1",
@@ -74,7 +75,7 @@ paths! {
 }
 
 /// What a run with a liar and an outage together never draws.
-const NOT_BESIDE_AN_OUTAGE: [Path; 11] = [
+const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
     Path::Twins,
     Path::ReplacedBesideTraitor,
     Path::Blackout,
@@ -86,6 +87,7 @@ const NOT_BESIDE_AN_OUTAGE: [Path; 11] = [
     Path::DamagedLog,
     Path::DamagedStore,
     Path::CorruptStore,
+    Path::OldRows,
 ];
 
 /// A count for every path, reached or not.

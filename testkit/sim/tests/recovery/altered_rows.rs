@@ -91,7 +91,6 @@ fn nor_while_the_others_are_cut_off_or_outnumbered() {
 
 /// To the copier this is a silent liar, a peer that is down, and the only two that have the epoch.
 #[test]
-#[should_panic(expected = "bug 84:")]
 fn nor_while_one_of_the_others_is_behind_and_two_are_cut_off() {
     let mut world = with_a_sealed_record();
     let [_, _, copier, behind, unheard @ ..] = cast();

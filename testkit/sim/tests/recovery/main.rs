@@ -25,4 +25,5 @@ mod slow_pages;
 mod snapshots;
 mod starting;
 mod two_faults;
+mod two_sources;
 mod view_timers;

@@ -276,12 +276,20 @@ fn a_copy_ends_though_its_only_two_sources_have_pruned_unequally() {
     // A replica prunes only what its peers' beacons say that they have applied.
     drop_peer_to(&mut world, slow, |peer| matches!(peer, Peer::Beacon(_)));
     world.run_until(|world| world.count(quick, Event::HistoryPruned) > 8);
-    // The other three seem not to have the data.
+    // The other three seem not to have the history.
+    let mut of_data = BTreeSet::new();
     world.rule(move |packet| {
+        if let Some(Peer::WantPage { tag, query, .. }) = packet.peer()
+            && matches!(query.selection, Selection::Data { .. })
+        {
+            of_data.insert(*tag);
+        }
         let is_others = packet.is_to(empty) && !(packet.is_from(slow) || packet.is_from(quick));
         match packet.peer().filter(|_| is_others) {
             Some(Peer::Beacon(_)) => return Fate::Drop,
-            Some(&Peer::Page { tag, .. }) => packet.message = Peer::NoPage { tag }.into(),
+            Some(&Peer::Page { tag, .. }) if !of_data.contains(&tag) => {
+                packet.message = Peer::NoPage { tag }.into();
+            }
             _ => {}
         }
         Fate::Pass

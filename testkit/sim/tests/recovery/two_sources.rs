@@ -1,0 +1,194 @@
+//! Only two peers have what a replica lacks. They may be the last two sound ones that work, or a liar
+//! and a disk with an altered row, and the replica cannot tell which.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use ledgerline_protocol::{
+    Digest, Draft, Message, Page, Peer, Phase, ReplicaId, Seal, Write, decode, encode,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, Setup, World, ms};
+
+use crate::script::*;
+
+const COUNTER: &str = "acct/m6/n";
+const DELETED: &str = "rec/r0/g/deleted";
+
+fn write(world: &mut World, writes: impl IntoIterator<Item = (String, Write)>) {
+    let writes = writes.into_iter().map(|(key, write)| (key.into(), write)).collect();
+    let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+    assert_saved(&world.commit(&submission));
+}
+
+/// One epoch of two slices, with every kind of write.
+fn write_a_busy_epoch(world: &mut World) {
+    let start = world.charter().end_of(world.charter().epoch_of(world.now()));
+    world.run_for(start.since(world.now()));
+    for numbers in [0..600, 600..1_200] {
+        write(world, numbers.map(|it| (format!("rec/r0/g/{it}"), Write::Put([].into()))));
+    }
+    let writes = [
+        (KEY, Write::Put("new".into())),
+        (DELETED, Write::Delete),
+        (COUNTER, Write::Add(7)),
+        ("acct/m6/rest", Write::Add(-7)),
+    ];
+    write(world, writes.map(|(key, write)| (key.into(), write)));
+}
+
+/// A page's digest leaves out the signatures on its seals.
+fn digest_of(page: &Page) -> Digest {
+    let mut page = page.clone();
+    for (_, row) in page.rows.iter_mut().filter(|(key, _)| key[0] == b'h' && key[9..] == [0; 4]) {
+        let (kind, seal): (u8, Seal) = decode(row.as_ref().unwrap()).unwrap();
+        *row = Some(encode(&(kind, Seal { signatures: Default::default(), ..seal })));
+    }
+    page.digest()
+}
+
+/// A change to one row of a page. It is given the row's key, and drops the row by returning false.
+type Alteration = Box<dyn Fn(&[u8], &mut Option<Vec<u8>>) -> bool>;
+
+/// L and R alter their pages alike, a third peer says that it lacks them, and the others are cut off.
+/// Returns whether any page has been altered.
+fn offer_altered_pages(world: &mut World, alter: Alteration) -> Rc<Cell<bool>> {
+    let [l, r, copier, behind, ..] = cast();
+    let was_altered = Rc::new(Cell::new(false));
+    let altering = was_altered.clone();
+    world.rule(move |packet| {
+        let is_from_either = packet.is_from(l) || packet.is_from(r);
+        let (is_to_copier, is_from_behind) = (packet.is_to(copier), packet.is_from(behind));
+        let Message::Peer(peer) = &mut packet.message else { return Fate::Pass };
+        match &mut **peer {
+            Peer::WantPage { full, .. } => *full = true,
+            Peer::Page { digest, page: Some(page), .. } if is_to_copier && is_from_either => {
+                let truth = page.clone();
+                page.rows.retain_mut(|(key, row)| alter(key, row));
+                *digest = digest_of(page);
+                altering.set(altering.get() || *page != truth);
+            }
+            Peer::Page { tag, .. } if is_from_behind => **peer = Peer::NoPage { tag: *tag },
+            Peer::Page { .. } if is_to_copier => return Fate::Drop,
+            _ => {}
+        }
+        Fate::Pass
+    });
+    was_altered
+}
+
+fn set_row(key: &'static str, to: Option<Vec<u8>>) -> Alteration {
+    Box::new(move |name, row| {
+        if name[1..] == *key.as_bytes() {
+            row.clone_from(&to);
+        }
+        true
+    })
+}
+
+fn replace_bytes(old: &'static [u8], new: &'static [u8]) -> Alteration {
+    Box::new(move |_, row| {
+        let place = row.as_ref().and_then(|row| row.windows(old.len()).position(|it| it == old));
+        if let (Some(place), Some(row)) = (place, row) {
+            row[place..][..new.len()].copy_from_slice(new);
+        }
+        true
+    })
+}
+
+fn drop_slice(number: u8) -> Alteration {
+    Box::new(move |key, _| key[0] != b'h' || key[9..] != [0, 0, 0, number])
+}
+
+/// The copier misses a busy epoch, and is offered an altered form of it. The world compares its store
+/// with the others' at every seal that it reaches. `alteration` is shown the stores from before.
+fn assert_is_not_misled_by(alteration: impl Fn(&World) -> Alteration) {
+    let mut world = with_a_sealed_record();
+    let [l, _, copier, ..] = cast();
+    let deleted = save(&mut world, DELETED, "old");
+    world.run_until_sealed(deleted.ts());
+    let alter = alteration(&world);
+    world.corrupt(l);
+    world.crash(copier);
+    write_a_busy_epoch(&mut world);
+    world.run_for(ms(8_000));
+    let was_altered = offer_altered_pages(&mut world, alter);
+    world.start(copier);
+    world.run_for(ms(5_000));
+    assert!(was_altered.get());
+    assert_eq!(world.count(copier, Event::CaughtUp), 0);
+    world.settle();
+}
+
+#[test]
+fn a_liar_and_one_disk_cannot_pass_an_altered_record() {
+    assert_is_not_misled_by(|_| replace_bytes(b"\x03\0\0\0new", b"\x03\0\0\0bad"));
+}
+
+#[test]
+fn nor_a_record_that_is_missing_or_old_or_deleted() {
+    assert_is_not_misled_by(|_| set_row(KEY, None));
+    for key in [KEY, DELETED] {
+        assert_is_not_misled_by(|world| set_row(key, world.stored_row(cast()[0], key)));
+    }
+}
+
+#[test]
+fn nor_a_history_that_names_another_key() {
+    assert_is_not_misled_by(|_| replace_bytes(b"deleted", b"deletes"));
+}
+
+#[test]
+fn nor_a_history_that_lacks_a_slice() {
+    assert_is_not_misled_by(|_| drop_slice(1));
+    assert_is_not_misled_by(|_| drop_slice(2));
+}
+
+#[test]
+fn nor_a_history_that_lacks_an_epoch() {
+    assert_is_not_misled_by(|world| {
+        let busy = world.charter().epoch_of(world.now()) + 1;
+        Box::new(move |key, _| key[0] != b'h' || key[1..9] != busy.0.to_be_bytes())
+    });
+}
+
+/// Two replicas miss what the liar and the other three seal. Then the liar falls silent and one of the
+/// three goes down, and the shard needs those two.
+fn assert_four_go_on(mut world: World, away_ms: u64) {
+    let [l, down, a, _, behind @ ..]: [ReplicaId; 6] = cast();
+    let absences = behind.map(|it| world.isolate(it));
+    write_a_busy_epoch(&mut world);
+    world.run_for(ms(away_ms));
+    world.take_over(l);
+    world.crash(down);
+    absences.into_iter().for_each(|rule| world.lift(rule));
+    let present = world.charter().epoch_of(world.now());
+    let is_back = |world: &World, it| {
+        world.phase(it) == Some(Phase::Serving) && world.health(it).applied > present
+    };
+    assert!(world.run_within(ms(20_000), |world| behind.iter().all(|it| is_back(world, *it))));
+    for key in [KEY, COUNTER] {
+        assert!(behind.iter().all(|it| world.stored_row(*it, key) == world.stored_row(a, key)));
+    }
+    save(&mut world, KEY, "later");
+    world.settle();
+}
+
+#[test]
+fn four_go_on_although_two_of_them_must_copy_from_the_other_two() {
+    assert_four_go_on(with_a_sealed_record(), 8_000);
+}
+
+#[test]
+fn and_although_those_two_have_no_data_at_all() {
+    assert_four_go_on(World::new(Setup::default()), 8_000);
+}
+
+#[test]
+fn and_although_they_were_away_for_longer_than_the_retention_period() {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 6;
+    let mut world = World::new(setup);
+    world.run_for(ms(15_000));
+    assert_four_go_on(world, 30_000);
+}
