@@ -9,7 +9,7 @@ peers, and passed a page on the word of one.
 **Fix.** `--for` is gone, and renaming a backup's owner does not bring it back: a backup lists its files under a MAC from
 the replica's key, and the replica empties a restored store that does not match. Its own backup needs no other check. It is
 a copy of what that replica held, so a wrong row in it is the same one fault as a wrong row in its store. The scrub passes
-a page on two peers and condemns on four. A copy wants three digests, and takes two only when a third peer lacks the page.
+a page on two peers and condemns on four. A copy is [held against the seals](84-misled-copier.md), or takes three digests.
 
 **Test.** `a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it_lent`, in
 `crates/cli/tests/backup/restoring.rs`, and `testkit/sim/tests/recovery/altered_rows.rs`.
@@ -19,10 +19,9 @@ of the key save no copying. The scrub asks two peers for each page and a copy th
 
 **What failed.** Comparing a restored store with the peers' before serving takes as many round trips as copying it. Always
 demanding three digests would [stop a shard](../../docs/protocol/sealed-data.md#catching-up) that is within the threat model.
-What is left of that is [bug 84](84-misled-copier.md). A peer's whole data folder, copied by hand with its owner's mark renamed,
+What was left of that became [bug 84](84-misled-copier.md). A peer's whole data folder, copied by hand with its owner's mark renamed,
 is not detected, and counts as a disk with altered rows.
 
 **Found by an independent check.** A copier took two digests whenever the rest were slow, even if a third differed. Then three
-replicas held the altered row, which was enough to make the three sound ones empty their stores. Now two digests need a third
-peer that lacks the page, and it takes four to condemn. So a copy waits while only two peers answer, and the repair of an altered
-row waits while two are away.
+replicas held the altered row, which was enough to make the three sound ones empty their stores. Now it takes four to condemn, so
+the repair of an altered row waits while two are away.

@@ -166,7 +166,7 @@ pub enum Selection {
     Data { after: Option<Key> },
     /// The records and counters with these keys.
     Keys(#[borsh(deserialize_with = "at_most::<PAGE_KEYS, _>")] Vec<Key>),
-    /// Seals, headers and lists of changed keys, from this epoch's row with this number on.
+    /// Seals, headers and what they wrote, from this epoch's row with this number on.
     History { epoch: Epoch, row: u32 },
 }
 

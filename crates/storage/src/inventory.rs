@@ -1,6 +1,6 @@
 //! How a replica knows that a restored store is its own.
 //!
-//! Seals do not cover values, so a member could lend a backup with a forged one, and the borrower would
+//! Seals cover few values, so a member could lend a backup with a forged one, and the borrower would
 //! be the second replica to vouch for it. The name of a backup's owner is easily changed. So a backup
 //! has an `inventory`: the digest of each of its files, under a MAC. The replica leaves the key for that
 //! in its data folder, as `backup-key`, and checks a restored store before it first opens it.
