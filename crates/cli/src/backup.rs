@@ -109,7 +109,7 @@ fn check_rows(
 ) -> anyhow::Result<()> {
     let copy = check(backup, charter)?;
     let Some(other) = against else {
-        return Ok(say("Seals do not cover values. To check those, use --against.")?);
+        return Ok(say("Values were not checked. To check them, use --against.")?);
     };
     let other = check(&Backup::open(other)?, charter)?;
     let Compared { same, changed } = copy.compare(&other, charter)?;

@@ -305,6 +305,6 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     };
     assert_fails_with(&altered(&rot), "the store is damaged");
 
-    assert!(printed_by(&altered(&change_the_value)).contains("Seals do not cover values"));
+    assert!(printed_by(&altered(&change_the_value)).contains("Values were not checked"));
     assert_fails_with(&check(&cluster, &copy, &against), "disagree on 1 keys");
 }

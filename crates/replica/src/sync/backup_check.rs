@@ -1,6 +1,6 @@
 //! Examining a copy of a store, such as a backup, with no replica running on it.
 //!
-//! This holds headers and versions against the seals. But most values are older than the history that
+//! This holds the history and the versions against the seals. But most values are older than the history that
 //! is kept, so only a second member's copy can vouch for the data.
 
 use std::collections::BTreeSet;
@@ -39,7 +39,7 @@ pub enum Flaw {
     Unsealed(Epoch),
     #[error("the seal of epoch {0} does not belong to the chain")]
     BrokenChain(Epoch),
-    #[error("the headers of epoch {0} are not the ones that were sealed")]
+    #[error("the headers of epoch {0}, or their writes, are not the ones that were sealed")]
     Headers(Epoch),
     #[error("a key that was written in epoch {0} is lost, older, or by no sealed transaction")]
     Overwritten(Epoch),
@@ -148,8 +148,10 @@ impl<S: Store> SealedCopy<S> {
         let epoch = report.epoch;
         let (mut stamps, mut written) = (Vec::new(), BTreeSet::new());
         let (first, before) = (schema::history(epoch, 1), schema::history(epoch + 1, 0));
+        let mut next = report.history;
         self.visit(&first, &before, |_, row| match decode_stored(row) {
             Ok(History::Slice { keys, headers, .. }) => {
+                next = schema::follow_slice(row, next).ok_or(Flaw::Headers(epoch))?;
                 stamps.extend(headers.iter().map(|header| header.stamp()));
                 written.extend(keys);
                 Ok(())
