@@ -19,8 +19,11 @@ of the key save no copying. The scrub asks two peers for each page and a copy th
 
 **What failed.** Comparing a restored store with the peers' before serving takes as many round trips as copying it. Always
 demanding three digests would [stop a shard](../../docs/protocol/sealed-data.md#catching-up) that is within the threat model.
-What was left of that became [bug 84](84-misled-copier.md). A peer's whole data folder, copied by hand with its owner's mark renamed,
-is not detected, and counts as a disk with altered rows.
+What was left of that became [bug 84](84-misled-copier.md).
+
+**A twin.** A peer's whole data folder, or only its log or its store, could be copied by hand and the owner renamed. Each of the two
+now holds a signature by its replica, which is never sent or backed up, and a replica refuses to start without its own
+(`a_peers_log_or_store_is_refused_under_any_name`). Whoever also moves that file by hand is the shard's one fault.
 
 **Found by an independent check.** A copier took two digests whenever the rest were slow, even if a third differed. Then three
 replicas held the altered row, which was enough to make the three sound ones empty their stores. Now it takes four to condemn, so

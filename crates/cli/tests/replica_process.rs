@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::Path;
 use std::process::{Command, Output};
 
 use common::{BINARY, TestCluster, assert_fails_with, contents_of, eventually, replica};
@@ -100,6 +101,39 @@ fn another_replicas_folder_is_refused_and_left_as_it_is() {
         assert_fails_with(&run(&ours, &[]), complaint);
         assert!(contents_of(&mine) == before, "{complaint}");
         fs::remove_dir_all(&mine).unwrap();
+    }
+}
+
+#[test]
+fn a_peers_log_or_store_is_refused_under_any_name() {
+    let mut cluster = TestCluster::start(&Plan::default());
+    cluster.wait_until_sealed();
+    cluster.kill_all().unwrap();
+    let (me, mine) = (replica(0, 0), cluster.data_dir(replica(0, 0)));
+    let exchange = |theirs: &Path, name: &str| {
+        let places = [mine.join(name), theirs.join(name), theirs.join("aside")];
+        for (from, to) in [(0, 2), (1, 0), (2, 1)] {
+            fs::rename(&places[from], &places[to]).unwrap();
+        }
+    };
+    let is_mark = |file: &std::path::PathBuf| file.to_string_lossy().contains("/mark-");
+    for (seat, names, loses_marks) in [
+        (1, &["log", "store"][..], false),
+        (2, &["log"], false),
+        (3, &["store"], false),
+        (4, &["log", "store"], true),
+    ] {
+        let theirs = cluster.data_dir(replica(0, seat));
+        for mark in contents_of(&theirs).into_keys().filter(|it| loses_marks && is_mark(it)) {
+            fs::remove_file(mark).unwrap();
+        }
+        names.iter().for_each(|name| exchange(&theirs, name));
+        let before = contents_of(&mine);
+        cluster.restart(me).unwrap();
+        eventually("it has stopped", || cluster.dead().contains(&me));
+        assert_fails_with(&run(&cluster, &[]), "was not made by this replica");
+        assert!(contents_of(&mine) == before, "{names:?}");
+        names.iter().for_each(|name| exchange(&theirs, name));
     }
 }
 

@@ -13,6 +13,7 @@ mod ed25519;
 mod encoding;
 mod evidence;
 mod feed;
+mod folder_mark;
 mod hash;
 mod identity;
 mod key;
@@ -55,6 +56,7 @@ pub use evidence::{
     Appeal, Appealed, Certificate, Evidence, Final, Justification, Justified, Votes,
 };
 pub use feed::{Change, FeedPage, FeedQuery, Place, Scope};
+pub use folder_mark::FolderMark;
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Charter, SecretKey, Timestamp};
+use ledgerline_protocol::{Charter, FolderMark, ReplicaId, SecretKey, Timestamp};
 use ledgerline_replica::{Recovery, StoreError};
 use ledgerline_storage::{Condition, DataFolder, Owner, RocksStore, VoteLog};
 use ledgerline_transport::{FileError, read_charter};
@@ -55,7 +55,7 @@ pub(crate) fn found(config: &Config) -> Result<(), ServerError> {
         return Err(ServerError::NotAFounder);
     }
     let owner = Owner { consortium: config.charter.consortium(), replica };
-    DataFolder::found(&config.data_dir, owner)?;
+    DataFolder::found(&config.data_dir, owner, &config.key)?;
     tracing::info!(%replica, "founded; from now on start it without --found");
     Ok(())
 }
@@ -66,6 +66,17 @@ pub(crate) struct Disk(DataFolder);
 impl Disk {
     pub fn lock(data_dir: &Path, owner: Owner) -> Result<Disk, ServerError> {
         Ok(Disk(DataFolder::lock(data_dir, owner)?))
+    }
+
+    /// Refuses a log or a store that is not this replica's. A restored store is [vetted](Self::vet_restored).
+    pub fn check_marks(&self, config: &Config, me: ReplicaId) -> Result<(), ServerError> {
+        let operator = &config.own_terms(me).operator;
+        let is_ours = |mark: FolderMark| mark.is_by(operator, me, &config.charter);
+        DataFolder::check_marks(&self.0.log(), is_ours)?;
+        if !self.0.inventory().exists() {
+            DataFolder::check_marks(&self.0.store(), is_ours)?;
+        }
+        Ok(())
     }
 
     pub fn has_log(&self) -> bool {
@@ -87,7 +98,7 @@ impl Disk {
 
     /// Lets backups be taken in the replica's name, and drops a restored store that was not. That
     /// would be another member's word, which this replica would then repeat as its own.
-    pub fn vet_restored(&self, key: &SecretKey) -> Result<(), ServerError> {
+    pub fn vet_restored(&self, key: &SecretKey, mark: FolderMark) -> Result<(), ServerError> {
         let key = key.backup_key();
         self.0.keep_backup_key(&key)?;
         if self.0.holds_foreign_backup(&key)? {
@@ -95,18 +106,26 @@ impl Disk {
                 "it was restored from a backup that is not this key's, or has been altered",
             )?;
         }
+        DataFolder::mark(&self.0.store(), mark)?;
         Ok(self.0.forget_inventory()?)
     }
 
     /// Opens the store, or an empty one in its place if it is damaged.
-    pub fn open_store(&self, cache_bytes: usize) -> Result<RocksStore, ServerError> {
-        let open = || RocksStore::open_with_cache(self.0.store(), cache_bytes);
+    pub fn open_store(
+        &self,
+        cache_bytes: usize,
+        mark: FolderMark,
+    ) -> Result<RocksStore, ServerError> {
+        let open = || {
+            DataFolder::mark(&self.0.store(), mark)?;
+            RocksStore::open_with_cache(self.0.store(), cache_bytes).map_err(ServerError::Store)
+        };
         match open() {
-            Err(StoreError::Damaged(damage)) => {
+            Err(ServerError::Store(StoreError::Damaged(damage))) => {
                 self.discard_store(&damage)?;
-                open().map_err(ServerError::Store)
+                open()
             }
-            opened => opened.map_err(ServerError::Store),
+            opened => opened,
         }
     }
 
@@ -117,7 +136,12 @@ impl Disk {
         RocksStore::destroy(self.0.store()).map_err(ServerError::Store)
     }
 
-    pub fn replay_log(&self, recovery: &mut Recovery<RocksStore>) -> Result<VoteLog, ServerError> {
+    pub fn replay_log(
+        &self,
+        recovery: &mut Recovery<RocksStore>,
+        mark: FolderMark,
+    ) -> Result<VoteLog, ServerError> {
+        DataFolder::mark(&self.0.log(), mark)?;
         let mut records = 0_u64;
         let replay = |record: &[u8]| {
             records += 1;

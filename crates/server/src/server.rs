@@ -4,7 +4,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ledgerline_protocol::{Charter, Health, MacKeys, Phase, Signer, Timestamp, Verifier};
+use ledgerline_protocol::{
+    Charter, FolderMark, Health, MacKeys, Phase, Signer, Timestamp, Verifier,
+};
 use ledgerline_replica::{Effects, Recovery, Replica, StoreError};
 use ledgerline_storage::{DataFolder, Owner, RocksStore};
 use ledgerline_transport::Cadence;
@@ -63,14 +65,16 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
     }
     // The port comes first, so that a clash is reported now and not after a long replay.
     let mut network = Network::listen(&config, me, intercept)?;
-    let disk = Disk::lock(&config.data_dir, Owner { consortium, replica: me })?;
+    let owner = Owner { consortium, replica: me };
+    let (disk, mark) = (Disk::lock(&config.data_dir, owner)?, owner.mark(&config.key));
+    disk.check_marks(&config, me)?;
     disk.keep_charter(&config.charter, kept_links)?;
     if !disk.has_log() {
         tracing::warn!(
             "it has no vote log, and will rejoin as after a loss. A founder needs --found"
         );
     }
-    disk.vet_restored(&config.key)?;
+    disk.vet_restored(&config.key, mark)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
@@ -83,7 +87,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
     let (load, clock) = (Load::new(), Clock::default());
     let mut server =
-        Server { config, mac_keys, disk, metrics, read_log, stop, cadence, load, clock };
+        Server { config, mac_keys, disk, mark, metrics, read_log, stop, cadence, load, clock };
     loop {
         let began = Instant::now();
         match server.serve(&mut network)? {
@@ -102,6 +106,7 @@ struct Server {
     config: Config,
     mac_keys: Arc<MacKeys>,
     disk: Disk,
+    mark: FolderMark,
     metrics: Option<Metrics>,
     read_log: Option<ReadLog>,
     stop: StopSignal,
@@ -164,11 +169,11 @@ impl Server {
 
     fn recover(&self) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
-        let store = self.disk.open_store(self.config.cache_bytes)?;
+        let store = self.disk.open_store(self.config.cache_bytes, self.mark)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));
-        let log = self.disk.replay_log(&mut recovery)?;
+        let log = self.disk.replay_log(&mut recovery, self.mark)?;
         let signer =
             Signer::new(self.config.charter.consortium(), self.mac_keys.owner(), &self.config.key);
         let (syncs, mut clock) =

@@ -2,7 +2,7 @@
 //!
 //! - `format-<number>`: an empty file. The number is in its name so that damage cannot change it.
 //! - `owner-<replica>-of-<consortium>`: another, which says whose the folder is.
-//! - `log`, `store`: the vote log, which a backup lacks, and the store.
+//! - `log`, `store`: the vote log, which a backup lacks, and the store. See `marks.rs`.
 //! - `charter.toml`: the chain of charters, once it has been amended.
 //! - `charter-link-<version>.toml`: each later link, so that a change writes only what it adds.
 //! - `backup-key`, `inventory`: see `inventory.rs`.
@@ -12,7 +12,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use ledgerline_protocol::{ConsortiumId, ReplicaId};
+use ledgerline_protocol::{ConsortiumId, FolderMark, ReplicaId, SecretKey};
 use ledgerline_replica::{DISK_FORMAT, Log, founding_record};
 
 use crate::{VoteLog, directory};
@@ -46,6 +46,11 @@ pub enum FolderError {
     )]
     Unowned(PathBuf),
     #[error(
+        "{0} was not made by this replica, and another's files may hold anything. Start it on its \
+         own folder, its own backup or an empty folder"
+    )]
+    Unmarked(PathBuf),
+    #[error(
         "{0} is in use already, and a replica is founded only once. Nothing in it has been changed"
     )]
     Founded(PathBuf),
@@ -61,6 +66,10 @@ pub struct Owner {
 }
 
 impl Owner {
+    pub fn mark(self, key: &SecretKey) -> FolderMark {
+        FolderMark::new(self.consortium, self.replica, key)
+    }
+
     fn from_file_name(name: &str) -> Option<Owner> {
         let (replica, consortium) = name.strip_prefix(OWNER_PREFIX)?.split_once("-of-")?;
         let consortium = ConsortiumId(hex::FromHex::from_hex(consortium).ok()?);
@@ -105,11 +114,12 @@ impl DataFolder {
     }
 
     /// Makes the folder of a founder that has never run. Any other empty folder counts as a lost disk.
-    pub fn found(path: &Path, owner: Owner) -> Result<(), FolderError> {
+    pub fn found(path: &Path, owner: Owner, key: &SecretKey) -> Result<(), FolderError> {
         let folder = DataFolder::lock(path, owner)?;
         if folder.holds_data() {
             return Err(FolderError::Founded(folder.path));
         }
+        DataFolder::mark(&folder.log(), owner.mark(key))?;
         let write_log = || {
             let ((mut log, _), (epoch, record)) =
                 (VoteLog::open(folder.log(), |_| {})?, founding_record());

@@ -7,6 +7,7 @@ mod data_folder;
 mod directory;
 mod inventory;
 mod log;
+mod marks;
 #[cfg(feature = "store")]
 mod store;
 

@@ -76,6 +76,7 @@ impl Cluster {
             DataFolder::found(
                 &folder.data(replica),
                 Owner { consortium: charter.consortium(), replica },
+                key,
             )?;
         }
         for liar in liars {
