@@ -10,19 +10,24 @@ that was kept from one had no reason to fetch it. And a pause waited for every a
 states a headroom of 0 and leaves it to the voters. Replicas name to their peers the adds that commit off the fast path, and fetch what
 two have named. An add that is stamped before a pause is refused once the pause is 50 ms old.
 
-**Open.** A payer can still keep the balance from being read, with an add that stays undecided for all 250 ms of each long pause. It can have
-the add wait for a key. At a round trip of 70 ms it need only withhold a part. A debit that is covered is saved all the same, but
-an overdraft then ends as a conflict, and not as a denial.
+That left the adds that stay undecided for all 250 ms of each long pause, because they wait for a key, or lack a part at a round trip of
+70 ms. An overdraft then ended as a conflict too. So a reader now [keeps a long pause open](../../docs/reading.md#counters) until it is
+cleared, and a debit that has been refused twice waits for the balance. The round that ends such a pause is no longer waited for: a liar
+could stay silent in it, and so have later adds pass the one honest replica that was still pending.
 
 **Found by an independent check.** A liar that had filled what is remembered of it could repeat one honest peer's name, and each
 repeat had a part asked for: 256 for one message. A name that is too old to keep now counts for nothing.
 
-**Test.** `client::paying`, and `voting_attacks::hostile_payers`, in which two tests are expected to fail.
+**Test.** `client::paying`, `voting_attacks::hostile_payers`, and `hostile_readers_that_keep_asking_refuse_no_add_and_leave_three_tenths_of_the_time`.
 
 **Cost.** Beginning a round takes two round trips where it took one, and its headroom leaves out the last few seconds' credits, so an
 account that spends what it has just been paid begins rounds more often. Off the fast path, each voter sends each peer 40 bytes for an add.
 
+Adds can wait for longer than was promised, which is [bug 92](92-open-pauses.md). Under attack, on real processes, a balance took up to 1.8 s to read,
+and an overdraft up to 2.5 s to be denied.
+
 **What failed.** A part that waits for a key was made to give up at the end of its grace, if another shard's finishers were asking for it. That
 ended the first way, but only at a short round trip, and an honest write then starved in
-`a_liar_and_one_replica_that_lacks_the_part_do_not_starve_a_waiting_write`, so it was taken out. A pause that outlasts every stall would have to
-be over half a second long. It would come half as often, or honest adds would wait for more than two fifths of the time.
+`a_liar_and_one_replica_that_lacks_the_part_do_not_starve_a_waiting_write`, so it was taken out. To keep a pause open only where
+the slow add is held does not do: the other replicas let later adds commit. To refuse the adds of a member that has spoiled a pause lets each of a
+hundred spoil one.

@@ -62,7 +62,7 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 
 ## One party stalls the others
 
-- [49. Any member could stop another from paying, or from reading its balance](49-hidden-credits.md) (**open**)
+- [49. Any member could stop another from paying, or from reading its balance](49-hidden-credits.md)
 - [50. A member could stop a shard with small parts that wait for each other](50-parts-that-wait.md)
 - [51. A hospital could stop a shard with parts whose rules are slow to check](51-slow-rules.md)
 - [52. A member could stop a shard with scans](52-scans.md)
@@ -116,3 +116,4 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)
 - [90. One call could keep a whole queue of batched calls from being sent](90-batch-that-was-never-sent.md)
 - [91. `backup check` passed a backup that its replica would throw away](91-backup-that-checks.md)
+- [92. A reader can have adds wait for longer than was promised](92-open-pauses.md) (**open**)

@@ -1,6 +1,7 @@
 //! Fitting a transaction's debits into the rounds of their accounts. See [`CreditLine`].
 
 use std::mem::replace;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{join, try_join};
@@ -154,8 +155,11 @@ impl Client {
     /// only by a balance that is confirmed. If payers hold that up, or voters may lack some of its credits,
     /// it is 0: that asks them for no more than this debit takes.
     async fn unsealed_headroom(&self, debit: &Debit, refusals: u32) -> Result<i128, Error> {
-        // Ever longer, or an overdraft of a busy account would never be denied.
-        let patience = self.charter().timing().grace() * (1 << refusals.min(8));
+        // Twice refused, it is most likely an overdraft, which only the balance can show.
+        let patience = match refusals {
+            0 | 1 => self.charter().timing().grace() * (1 + refusals),
+            _ => Duration::MAX,
+        };
         let headroom = match timeout(patience, self.confirmed(debit.account.clone())).await {
             Err(_) | Ok(Err(Error::Conflict)) => 0,
             Ok(balance) => debit.headroom(total_of(&balance?)),

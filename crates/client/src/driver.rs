@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, Weak};
+use std::sync::{Arc, LazyLock, OnceLock, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -153,9 +153,39 @@ impl Handle {
         self.run(Weak::new(), |session, _| Ok((start(session), ()))).await?.0
     }
 
+    /// The same, but the task ends if this future is dropped. It is for one that keeps others waiting.
+    pub async fn ask_while_wanted(
+        &self,
+        start: impl FnOnce(&mut Session) -> Tag + Send + 'static,
+    ) -> Result<Done, Error> {
+        let tag = Arc::new(OnceLock::new());
+        let mut unwanted = Unwanted { handle: self, tag: Some(tag.clone()) };
+        let done = self.ask(move |session| *tag.get_or_init(|| start(session))).await;
+        unwanted.tag = None;
+        done
+    }
+
     /// A stopped driver drops the command, which its caller sees as a closed channel.
     async fn send(&self, command: Command) {
         drop(self.commands.send(command).await);
+    }
+}
+
+/// Cancels a task when it is dropped. If the driver's queue is full, the task runs to its end.
+struct Unwanted<'a> {
+    handle: &'a Handle,
+    tag: Option<Arc<OnceLock<Tag>>>,
+}
+
+impl Drop for Unwanted<'_> {
+    fn drop(&mut self) {
+        let Some(tag) = self.tag.take() else { return };
+        _ = self.handle.commands.try_send(Box::new(move |driver, _| {
+            if let Some(tag) = tag.get() {
+                driver.session.cancel(*tag);
+                driver.waiters.remove(tag);
+            }
+        }));
     }
 }
 

@@ -5,10 +5,12 @@
 //! Four are enough for [records that are sealed](crate::quiet_reads).
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_protocol::quorum::{CLEARANCES, FAULTS, OVERLAP, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Check, Entry, Finding, Key, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally, Timestamp,
+    Check, Entry, Finding, Key, Pause, ReplicaId, Reply, Request, Seat, ShardId, Tag, Tally,
+    Timestamp,
 };
 
 use crate::context::Context;
@@ -20,6 +22,10 @@ pub(crate) struct Checker {
     shards: Vec<Share>,
     /// The rounds that are still to come after this one.
     round: u8,
+    /// A long pause is kept open by asking. Its last round only ends it, and is not waited for, or a
+    /// replica that had answered would let adds pass one that has yet to.
+    long_pause: Option<Pause>,
+    renews_at: Timestamp,
 }
 
 /// One round of the check in one shard.
@@ -43,13 +49,20 @@ pub(crate) struct Share {
 }
 
 impl Checker {
-    pub fn new(tag: Tag, at: Timestamp, rounds: u8, shards: Vec<Share>) -> Checker {
-        Checker { tag, at, shards, round: rounds - 1 }
+    pub fn new(
+        tag: Tag,
+        at: Timestamp,
+        rounds: u8,
+        shards: Vec<Share>,
+        long_pause: Option<Pause>,
+    ) -> Checker {
+        let round = rounds - u8::from(long_pause.is_none());
+        Checker { tag, at, shards, round, long_pause, renews_at: Timestamp::NEVER }
     }
 
     pub fn next_wake(&self) -> Timestamp {
         let open = self.shards.iter().filter(|share| share.result.is_none());
-        open.map(|it| it.asks_again_at.min(it.gives_up_at)).min().unwrap_or(Timestamp::NEVER)
+        open.map(|it| it.asks_again_at.min(it.gives_up_at)).fold(self.renews_at, Timestamp::min)
     }
 
     pub fn receive(&mut self, from: ReplicaId, reply: Reply) {
@@ -75,29 +88,55 @@ impl Checker {
     }
 
     pub fn advance(&mut self, context: &mut Context) -> Option<Result<Cleared, Doubt>> {
+        let kept_for = self.long_pause.map(|pause| pause.limit.since(pause.begins));
         for share in self.shards.iter_mut().filter(|share| share.result.is_none()) {
-            share.result = share.advance(self.tag, self.round, context);
+            share.result = share.advance(self.tag, self.round, kept_for, context);
         }
         let results = || self.shards.iter().map(|share| share.result);
         if results().any(|result| result == Some(Err(Doubt::TooFew))) {
             return Some(Err(Doubt::TooFew));
         }
         if results().any(|result| result.is_none()) {
+            self.keep_pause_open(context);
             return None;
         }
         if results().any(|result| result != Some(Ok(()))) {
             let newest: Option<Vec<_>> = self.shards.iter().map(Share::newest).collect();
             return Some(Err(Doubt::Stale { newest: newest.and_then(|it| it.into_iter().max()) }));
         }
-        let Some(round) = self.round.checked_sub(1) else {
+        if self.round == u8::from(self.long_pause.is_some()) {
+            if self.long_pause.is_some() {
+                self.ask_all_that_pause(0, context);
+            }
             let counters = self.shards.iter().flat_map(Share::counters).collect();
             return Some(Ok(Cleared { at: self.at, counters }));
-        };
-        self.round = round;
+        }
+        self.round -= 1;
         for share in &mut self.shards {
             *share = Share::new(share.shard, share.check.clone(), share.order, &[]);
         }
         self.advance(context)
+    }
+
+    /// Even where it is clear: the add that holds it up may be in another shard, or have been shown to few.
+    fn keep_pause_open(&mut self, context: &mut Context) {
+        let is_due = context.now >= self.renews_at;
+        let has_failed = self.shards.iter().any(|share| matches!(share.result, Some(Err(_))));
+        if is_due && !has_failed {
+            self.ask_all_that_pause(self.round, context);
+        }
+        if is_due || self.renews_at == Timestamp::NEVER && self.long_pause.is_some() {
+            self.renews_at = context.now + context.verifier.charter().timing().grace() / 2;
+        }
+    }
+
+    fn ask_all_that_pause(&self, round: u8, context: &mut Context) {
+        for share in self.shards.iter().filter(|share| share.is_at_a_pause()) {
+            for replica in share.shard.replicas() {
+                let check = share.check.clone();
+                context.send(replica, Request::Check { tag: self.tag, round, check });
+            }
+        }
     }
 }
 
@@ -153,7 +192,14 @@ impl Share {
         self.newest.reached_by(beyond_four + 1)
     }
 
-    fn advance(&mut self, tag: Tag, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {
+    /// Its pause can be `kept_for` so long, if that is a long one.
+    fn advance(
+        &mut self,
+        tag: Tag,
+        round: u8,
+        kept_for: Option<Duration>,
+        context: &mut Context,
+    ) -> Option<Result<(), Doubt>> {
         let (now, hedge) = (context.now, context.scores.hedge_after(self.shard));
         let patience = context.scores.retry_after(self.shard, 0);
         if self.began == Timestamp::NEVER {
@@ -166,8 +212,15 @@ impl Share {
             return Some(result);
         }
         let is_overdue = now >= self.asks_again_at;
-        if self.count(Finding::Pending) >= VOUCH {
-            self.gives_up_at = (now + patience).min(self.began + PARKED_FOR).max(self.gives_up_at);
+        let may_yet_clear = self.count(Finding::Clear) + self.count(Finding::Pending) >= CLEARANCES;
+        match kept_for.filter(|_| self.is_at_a_pause() && may_yet_clear) {
+            Some(kept_for) => {
+                self.wait_until((now + patience).min(self.began + kept_for + patience))
+            }
+            None if self.count(Finding::Pending) >= VOUCH => {
+                self.wait_until((now + patience).min(self.began + PARKED_FOR));
+            }
+            None => {}
         }
         let interval = match self.is_at_a_pause() && !self.is_split() {
             // Replicas answer unasked when the pause ends.
@@ -193,6 +246,10 @@ impl Share {
         }
         self.asked = self.asked.max(wanted);
         None
+    }
+
+    fn wait_until(&mut self, time: Timestamp) {
+        self.gives_up_at = self.gives_up_at.max(time);
     }
 
     fn conclude(&self, round: u8, context: &mut Context) -> Option<Result<(), Doubt>> {

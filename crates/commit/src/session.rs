@@ -246,13 +246,14 @@ impl Session {
         let Ok(shares) = check.split(&self.charter) else {
             return self.reject(tag, Done::Checked(Err(Doubt::TooFew)));
         };
-        let is_repeated = check.needs_second_round(shares.len(), self.charter.timing());
-        let rounds = if is_repeated { 2 } else { 1 };
+        let rounds = if check.needs_second_round(shares.len()) { 2 } else { 1 };
         let share = |(shard, check): (ShardId, Check)| {
             let cleared = Vec::from_iter(self.quiet_reads.witnesses(&check, after));
             Share::new(shard, Arc::new(check), self.scores.readers(shard, self.last_step), &cleared)
         };
-        let checker = Checker::new(tag, check.at, rounds, shares.into_iter().map(share).collect());
+        let (shares, pause) =
+            (shares.into_iter().map(share).collect(), check.long_pause(self.charter.timing()));
+        let checker = Checker::new(tag, check.at, rounds, shares, pause);
         self.start(tag, Machine::Check(checker), deadline)
     }
 

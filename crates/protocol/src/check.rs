@@ -1,6 +1,8 @@
 //! How a transaction that only reads asks whether what it read still holds, without a vote.
 
 use std::collections::BTreeMap;
+use std::iter;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -31,8 +33,11 @@ pub struct Check {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pause {
     pub begins: Timestamp,
-    /// At the latest. It usually ends as soon as the adds that are in flight have been decided.
+    /// Unless it is long, and its reader is still asking. It usually ends sooner, when the adds that are
+    /// in flight have been decided.
     pub ends: Timestamp,
+    /// Whatever its readers do.
+    pub limit: Timestamp,
 }
 
 impl Pause {
@@ -42,12 +47,24 @@ impl Pause {
         let micros = (period.as_micros() as u64).max(1);
         let number = time.0.div_ceil(micros);
         let begins = Timestamp(number.saturating_mul(micros));
-        Pause { begins, ends: begins + if number.is_multiple_of(4) { period } else { short } }
+        let (ends, limit) = match number % 8 {
+            0 => (period, 6 * period),
+            4 => (period, 2 * period),
+            _ => (short, short),
+        };
+        Pause { begins, ends: begins + ends, limit: begins + limit }
     }
 
-    /// One in four is. It outlasts an add whose author is withholding a part.
-    pub fn is_long(&self, timing: &Timing) -> bool {
-        self.ends.since(self.begins) > timing.grace()
+    /// The first long one that begins at or after `time`.
+    pub fn next_long(timing: &Timing, time: Timestamp) -> Pause {
+        let after = |it: &Pause| Some(Pause::next(timing, it.begins + Duration::from_micros(1)));
+        let pauses = iter::successors(Some(Pause::next(timing, time)), after);
+        pauses.take(4).find(Pause::is_long).unwrap_or(Pause::next(timing, time))
+    }
+
+    /// One in four is. Its reader can keep it open for an add that is slow to be decided.
+    pub fn is_long(&self) -> bool {
+        self.ends < self.limit
     }
 }
 
@@ -106,13 +123,16 @@ impl Check {
     ///
     /// A counter that the check reads may have changed since the checks began. One replica sees all
     /// of a shard's keys at one moment, but between `shards` only a second round shows such a moment.
-    /// A long pause gets one too, which keeps it open for replicas that an add was hidden from.
-    pub fn needs_second_round(&self, shards: usize, timing: &Timing) -> bool {
+    pub fn needs_second_round(&self, shards: usize) -> bool {
         let has_absence = self.reads.iter().any(|(_, version)| *version == Version::Absent);
         !self.scans.is_empty()
             || has_absence && self.key_count() > 1
-            || !self.counters.is_empty()
-                && (shards > 1 || Pause::next(timing, self.at).is_long(timing))
+            || !self.counters.is_empty() && shards > 1
+    }
+
+    /// The long pause at which it reads counters, if it does.
+    pub fn long_pause(&self, timing: &Timing) -> Option<Pause> {
+        Some(Pause::next(timing, self.at)).filter(|it| it.is_long() && !self.counters.is_empty())
     }
 
     /// What each shard is to be asked.

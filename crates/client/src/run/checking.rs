@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ledgerline_commit::{Cleared, Done, Doubt};
+use ledgerline_commit::{Cleared, Done, Doubt, Session};
 use ledgerline_protocol::{Check, Draft, Entry, Key, Pause, Timestamp};
 
 use super::Run;
@@ -24,6 +24,9 @@ const STALE_CHECKS_OF_COUNTERS: u32 = 10;
 
 /// After so many, its counters are taken to be busy.
 const STALE_CHECKS_BEFORE_PAUSE: u32 = 2;
+
+/// After so many, only a long pause is tried. A short one could make it miss the next.
+const STALE_CHECKS_BEFORE_LONG_PAUSE: u32 = 4;
 
 /// How an attempt took effect.
 pub(crate) enum Effect {
@@ -49,6 +52,11 @@ impl Checks {
     /// Whether the next attempt is to begin at once, since it is timed for a pause or follows one.
     pub fn is_in_step(&self) -> bool {
         !self.known.is_empty()
+    }
+
+    /// Whether this `attempt` runs on reads that are confirmed, and so may have nothing to send.
+    pub fn is_confirmed(&self, attempt: u32) -> bool {
+        self.confirmed.as_ref().is_some_and(|(number, ..)| *number == attempt)
     }
 
     pub fn take_known(&mut self) -> BTreeMap<Key, Entry> {
@@ -118,7 +126,7 @@ impl Run<'_> {
         draft: &Draft,
         busy: Vec<Key>,
     ) -> Result<Result<Cleared, Doubt>, Error> {
-        let (deadline, timing) = (self.deadlines.sending, self.client.charter().timing());
+        let (mut deadline, timing) = (self.deadlines.sending, self.client.charter().timing());
         let mut slots = Some(self.slots_for(draft).await?);
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
@@ -130,11 +138,11 @@ impl Run<'_> {
             check = check.reading(busy, timing);
             // Waiting for a pause is no load, and says nothing of the load.
             (slots, self.slots) = (None, None);
+            deadline = self.deadlines.outcome;
         }
         let (after, sent_at) = (self.began_after, Instant::now());
-        let Done::Checked(result) =
-            self.client.driver().ask(move |session| session.check(check, after, deadline)).await?
-        else {
+        let start = move |session: &mut Session| session.check(check, after, deadline);
+        let Done::Checked(result) = self.client.driver().ask_while_wanted(start).await? else {
             unreachable!("a check ends with its result")
         };
         if result.is_ok() && slots.is_some() {
@@ -175,7 +183,9 @@ impl Run<'_> {
             && (STALE_CHECKS_BEFORE_PAUSE..STALE_CHECKS_OF_COUNTERS).contains(&stale)
         {
             let earliest = self.client.now() + self.notice() * 3 / 2;
-            let pause = Pause::next(self.client.charter().timing(), earliest);
+            let next =
+                if stale < STALE_CHECKS_BEFORE_LONG_PAUSE { Pause::next } else { Pause::next_long };
+            let pause = next(self.client.charter().timing(), earliest);
             let wait = pause.begins.since(earliest);
             (self.slots, self.checks.known) = (None, counters);
             tokio::time::sleep(wait.min(self.deadlines.sending.since(now()))).await;

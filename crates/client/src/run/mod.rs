@@ -183,7 +183,7 @@ impl<'a> Run<'a> {
 
     /// Makes sure that it is first among this client's transactions at the keys that it updates.
     fn take_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
-        if now() >= self.deadlines.sending {
+        if now() >= self.deadlines.sending && !self.checks.is_confirmed(self.attempts) {
             return Err(Error::from(self.delayed_by).into());
         }
         if self.tickets.is_empty() {

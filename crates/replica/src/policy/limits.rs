@@ -69,6 +69,10 @@ pub(crate) const FINISHERS: usize = 256;
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
 
+/// A reader can keep a long pause open for as long as an add may wait for a key, and then for this long and
+/// for [`PATIENT_ROUND_TRIPS`], in which that add is decided even if it takes a change of view.
+pub(super) const DECIDING_GRACES: f64 = 1.5;
+
 /// How far into a pause an add that is stamped before it may still get a commit vote.
 pub(super) const LATE_ADD_GRACES: f64 = 0.25;
 

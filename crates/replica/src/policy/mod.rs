@@ -38,8 +38,8 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
-    IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
+    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, DECIDING_GRACES, FEW_KEYS, FEW_LOCKS,
+    FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
     PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
     UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
@@ -85,6 +85,8 @@ pub(crate) struct Charge {
 #[derive(Default)]
 pub(crate) struct Tab {
     slots: window::Slots,
+    /// When a pause last held it back, by the shard's clock. All that one has held need their slots at once.
+    paused_at: Timestamp,
     queued_at: Option<Timestamp>,
     /// The locks that it met when it last joined a queue, for as long as it waits there.
     locks_met: usize,
@@ -201,7 +203,7 @@ impl Policy {
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        match header.ts() + self.patience(0) {
+        match header.ts().max(tab.paused_at) + self.patience(0) {
             _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
             until if clock < until => Err(Objection::HoldBack(until)),
             _ => Err(Objection::Abort(Reason::Throttled)),
@@ -215,7 +217,11 @@ impl Policy {
 
     /// When a part stops waiting for a key, by the shard's clock. What it waits for takes round trips.
     pub fn waits_until(&self, header: &Header) -> Timestamp {
-        header.ts() + self.paced(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
+        header.ts() + self.longest_wait()
+    }
+
+    fn longest_wait(&self) -> Duration {
+        self.paced(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
     }
 
     /// When a `write` that is waiting begins to shut out the parts that are stamped before it. Those that
@@ -382,17 +388,25 @@ impl Policy {
 
     // Readers of busy counters.
 
-    /// Has the adds to a check's counters wait at `pause`, if it may, until they [`resume`](Self::resume).
+    /// Until when a `pause` goes on for a reader that asks now, and never again.
+    pub fn keeps_open(&self, pause: Pause, clock: Timestamp) -> Timestamp {
+        let deciding = self.grace.mul_f64(DECIDING_GRACES) + self.round_trip * PATIENT_ROUND_TRIPS;
+        let latest = pause.begins + self.longest_wait() + deciding;
+        (clock + self.grace).min(latest).clamp(pause.ends, pause.limit)
+    }
+
+    /// Has the adds to a check's counters wait at `pause`, if it may, `until` then or until they
+    /// [`resume`](Self::resume).
     pub fn pause(
         &mut self,
         reader: MemberId,
         pause: Pause,
+        until: Timestamp,
         check: &Check,
         clock: Timestamp,
     ) -> bool {
-        let is_timely =
-            clock < pause.ends && pause.begins <= clock + self.grace * PAUSE_NOTICE_GRACES;
-        is_timely && check.at == pause.begins && self.pauses.enter(reader, pause, check)
+        let is_timely = clock < until && pause.begins <= clock + self.grace * PAUSE_NOTICE_GRACES;
+        is_timely && check.at == pause.begins && self.pauses.enter(reader, pause, until, check)
     }
 
     pub fn resume(&mut self, reader: MemberId, pause: Pause, check: &Check) {
@@ -405,6 +419,7 @@ impl Policy {
         &mut self,
         stamp: Stamp,
         part: &Part,
+        tab: &mut Tab,
         clock: Timestamp,
     ) -> Result<(), Objection> {
         if self.pauses.is_backdated(
@@ -415,7 +430,9 @@ impl Policy {
         ) {
             return Err(Objection::Abort(Reason::Overtaken));
         }
-        self.pauses.hold(stamp, part, clock).map_or(Ok(()), |until| Err(Objection::HoldBack(until)))
+        let Some(until) = self.pauses.hold(stamp, part, clock) else { return Ok(()) };
+        tab.paused_at = clock;
+        Err(Objection::HoldBack(until))
     }
 
     /// Whether the marks of `check` would refuse an add that came in time, and waits for a pause to end.

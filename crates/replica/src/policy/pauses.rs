@@ -3,7 +3,7 @@
 //! A check is cleared only at a moment when no add to its counters is undecided. A busy counter has
 //! no such moment unless the later adds wait. [`Pause`] fixes when they do, and for how long at most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_protocol::{Check, Key, MemberId, Part, Pause, Stamp, Timestamp};
 
@@ -12,7 +12,9 @@ use super::limits::PAUSED_ITEMS;
 #[derive(Default)]
 struct Paused {
     readers: usize,
-    held: Vec<Stamp>,
+    /// The latest that any of them has kept it open until.
+    until: Timestamp,
+    held: BTreeSet<Stamp>,
 }
 
 #[derive(Default)]
@@ -27,15 +29,32 @@ fn items(check: &Check) -> usize {
     check.key_count() + check.scans.len()
 }
 
+fn open<'a>(
+    counters: &'a BTreeMap<Key, Paused>,
+    key: &Key,
+    clock: Timestamp,
+) -> Option<&'a Paused> {
+    counters.get(key).filter(|paused| clock < paused.until)
+}
+
 impl Pauses {
-    pub fn enter(&mut self, reader: MemberId, pause: Pause, check: &Check) -> bool {
+    pub fn enter(
+        &mut self,
+        reader: MemberId,
+        pause: Pause,
+        until: Timestamp,
+        check: &Check,
+    ) -> bool {
         let taken = self.items.entry(reader).or_default();
         if *taken + items(check) > PAUSED_ITEMS {
             return false;
         }
         *taken += items(check);
         let counters = self.counters.entry(pause).or_default();
-        check.counters.iter().for_each(|key| counters.entry(key.clone()).or_default().readers += 1);
+        for key in &check.counters {
+            let paused = counters.entry(key.clone()).or_default();
+            (paused.readers, paused.until) = (paused.readers + 1, paused.until.max(until));
+        }
         true
     }
 
@@ -50,11 +69,12 @@ impl Pauses {
 
     /// Until when, at the latest, a part has to wait.
     pub fn hold(&mut self, stamp: Stamp, part: &Part, clock: Timestamp) -> Option<Timestamp> {
-        let begun = self.counters.iter_mut().take_while(|(pause, _)| pause.begins < stamp.ts);
-        begun.filter(|(pause, _)| clock < pause.ends).find_map(|(pause, counters)| {
-            let (key, _) = part.writes().find(|(key, _)| counters.contains_key(*key))?;
-            counters.get_mut(key)?.held.push(stamp);
-            Some(pause.ends)
+        let mut begun = self.counters.iter_mut().take_while(|(pause, _)| pause.begins < stamp.ts);
+        begun.find_map(|(_, counters)| {
+            let (key, _) = part.writes().find(|(key, _)| open(counters, key, clock).is_some())?;
+            let paused = counters.get_mut(key)?;
+            paused.held.insert(stamp);
+            Some(paused.until)
         })
     }
 
@@ -67,15 +87,16 @@ impl Pauses {
         clock: Timestamp,
     ) -> bool {
         let begun = self.counters.iter().take_while(|(pause, _)| pause.begins <= then);
-        (begun.filter(|(pause, _)| ts <= pause.begins && clock < pause.ends))
-            .any(|(_, counters)| part.writes().any(|(key, _)| counters.contains_key(key)))
+        (begun.filter(|(pause, _)| ts <= pause.begins))
+            .any(|(_, counters)| part.writes().any(|(key, _)| open(counters, key, clock).is_some()))
     }
 
     /// Whether `check` would pass an add that is waiting, which has no lock to show for it.
     pub fn is_passed_by(&self, check: &Check, clock: Timestamp) -> bool {
-        let begun = self.counters.iter().take_while(|(pause, _)| pause.begins < check.at);
-        begun.filter(|(pause, _)| clock < pause.ends).any(|(_, counters)| {
-            check.keys().filter_map(|key| counters.get(key)).any(|paused| !paused.held.is_empty())
+        let mut begun = self.counters.iter().take_while(|(pause, _)| pause.begins < check.at);
+        begun.any(|(_, counters)| {
+            let mut paused = check.keys().filter_map(|key| open(counters, key, clock));
+            paused.any(|paused| !paused.held.is_empty())
         })
     }
 

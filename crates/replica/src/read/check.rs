@@ -18,7 +18,7 @@ use crate::policy::{Rota, SHIFTS_WAITED};
 use crate::safety::read_rules::{self, Sight};
 use crate::safety::vote_rules::Lock;
 use crate::state::{CutShort, Reach};
-use crate::txn::Transactions;
+use crate::txn::{Transaction, Transactions};
 
 pub(crate) struct CheckRequest {
     pub from: Address,
@@ -33,6 +33,8 @@ struct Waiting {
     member: MemberId,
     /// It has been cleared, and the pause goes on until its next round.
     is_cleared: bool,
+    /// Or until then, unless its reader asks again.
+    until: Timestamp,
 }
 
 #[derive(Default)]
@@ -52,20 +54,24 @@ impl Checks {
         let mut arrived =
             std::mem::take(&mut self.arrived).into_iter().map(|it| (it.from.party(), it));
         while let Some(request) = self.rota.next(cx.lap(), &mut arrived) {
-            self.examine(cx, txns, told, request, true);
+            self.examine(cx, txns, told, request, None);
         }
         cx.end_shift(&self.rota);
         let begun = self.waiting.iter().take_while(|((pause, ..), _)| pause.begins <= cx.clock);
         for name in Vec::from_iter(begun.map(|(name, _)| *name)) {
-            if name.0.ends <= cx.clock || !self.waiting[&name].is_cleared {
+            if self.waiting[&name].until <= cx.clock || !self.waiting[&name].is_cleared {
                 match self.take(cx, name).expect("it is waiting") {
                     Waiting { is_cleared: true, .. } => {}
-                    Waiting { request, .. } => self.examine(cx, txns, told, request, false),
+                    Waiting { request, until, .. } => {
+                        self.examine(cx, txns, told, request, Some(until));
+                    }
                 }
             }
         }
-        if let Some(((pause, ..), _)) = self.waiting.first_key_value() {
-            let next = if cx.clock < pause.begins { pause.begins } else { pause.ends };
+        let changes = self.waiting.iter().map(|((pause, ..), waiting)| {
+            if cx.clock < pause.begins { pause.begins } else { waiting.until }
+        });
+        if let Some(next) = changes.min() {
             cx.wake_by(cx.now + next.since(cx.clock));
         }
     }
@@ -76,14 +82,14 @@ impl Checks {
         Some(waiting)
     }
 
-    /// Answers a check, unless it is still pending and has been told so before.
+    /// Answers a check, unless it is still pending and has been told so before: it then `waits_until` a time.
     fn examine(
         &mut self,
         cx: &mut Context,
         txns: &mut Transactions,
         told: &mut Disclosures,
         request: CheckRequest,
-        is_new: bool,
+        waits_until: Option<Timestamp>,
     ) {
         let CheckRequest { from, tag, round, ref check } = request;
         let pause = Pause::next(cx.charter.timing(), check.at);
@@ -101,9 +107,14 @@ impl Checks {
                 return cx.effects.reply(from, Reply::Refused { subject, refusal });
             }
         };
+        // Its pause would refuse such an add as surely as its marks.
+        let has_begun = !check.counters.is_empty() && check.at <= cx.clock;
         if finding == Finding::Clear && !check.is_sealed && is_reserved(cx, member, check) {
             finding = Finding::Pending;
-        } else if finding == Finding::Clear && cx.policy.would_pass_an_add(check, cx.clock) {
+        }
+        if (finding == Finding::Clear || has_begun) && cx.policy.would_pass_an_add(check, cx.clock)
+            || awaited.iter().any(|add| txns.get(*add).is_some_and(Transaction::is_stuck))
+        {
             finding = Finding::Stale;
         }
         let mut counters = Vec::new();
@@ -117,11 +128,13 @@ impl Checks {
 
         let (is_cleared, leaves_marks) = (finding == Finding::Clear, !check.is_sealed);
         if !check.counters.is_empty() && (finding == Finding::Pending || is_cleared && round > 0) {
-            if cx.policy.pause(member, pause, check, cx.clock) {
+            let until = waits_until.unwrap_or(cx.policy.keeps_open(pause, cx.clock));
+            if cx.policy.pause(member, pause, until, check, cx.clock) {
                 awaited.sort_unstable();
                 awaited.dedup();
                 awaited.into_iter().for_each(|add| txns.hasten(cx, add, true));
-                self.waiting.insert((pause, from, tag), Waiting { request, member, is_cleared });
+                let waiting = Waiting { request, member, is_cleared, until };
+                self.waiting.insert((pause, from, tag), waiting);
             } else if !is_cleared {
                 finding = Finding::Stale;
             }
@@ -129,7 +142,7 @@ impl Checks {
         let reply = Reply::Checked { tag, round, finding, newest, counters };
         match finding {
             Finding::Clear if leaves_marks => cx.effects.reply_after_sync(from, reply),
-            Finding::Pending if !is_new => {}
+            Finding::Pending if waits_until.is_some() => {}
             _ => cx.effects.reply(from, reply),
         }
     }

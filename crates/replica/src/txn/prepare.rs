@@ -357,8 +357,9 @@ impl Transactions {
             self.displace(cx, header, part, appealed);
             return abort(Reason::Overtaken);
         }
+        let tab = &mut self.load_or_add(cx, header).pending.tab;
         cx.policy
-            .let_add(stamp, part, cx.clock)
+            .let_add(stamp, part, tab, cx.clock)
             .inspect_err(|_| self.say_blocked(cx, header, None))?;
         let pending = &mut self.load_or_add(cx, header).pending;
         cx.policy.check(author, part, cx.now)?;

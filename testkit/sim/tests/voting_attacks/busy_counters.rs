@@ -30,6 +30,13 @@ pub fn next_pause(world: &World, length_ms: u64) -> Pause {
     pauses.find(|it| it.ends.since(it.begins) == ms(length_ms)).unwrap()
 }
 
+/// The next that can be kept open for the longest.
+pub fn longest_pause(world: &World) -> Pause {
+    let after = |time| Pause::next_long(world.charter().timing(), time + ms(100));
+    let mut pauses = std::iter::successors(Some(after(world.now())), |it| Some(after(it.begins)));
+    pauses.find(|it| it.limit.since(it.begins) == ms(1_500)).unwrap()
+}
+
 pub fn start_reading(world: &mut World, at: Timestamp, counters: &[Key]) -> Ticket {
     world.start_check(HONEST, Check { at, counters: counters.to_vec(), ..Check::default() })
 }
@@ -215,6 +222,62 @@ fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
     };
     assert_eq!(payments.iter().filter(has_waited).count(), 40);
     world.settle();
+}
+
+/// How many of 200 adds wait, in 2 s, if readers ask all the time for every pause that may be open.
+fn waits_beside_readers_that_keep_asking() -> usize {
+    let (mut world, all) = one_shard();
+    let (pay, counters) = (payment(&world, 0, 1), vec![balance(&world, 0)]);
+    let start = longest_pause(&world).begins;
+    run_to(&mut world, start - ms(10));
+    let mut payments = Vec::new();
+    for step in 0..=200 {
+        for tag in (0..8).filter(|_| step % 5 == 0) {
+            let (at, counters) = (start + ms(250 * tag), counters.clone());
+            let check = Arc::new(Check { at, counters, ..Check::default() });
+            for to in all {
+                world.send(raw(HONEST), to, Request::Check { tag, round: 1, check: check.clone() });
+            }
+        }
+        let payment = world.build_at(RIVAL, &pay, world.now() + ms(5));
+        payments.extend((step > 0).then(|| world.start_commit(&payment)));
+        world.run_for(ms(10));
+    }
+    let has_waited = |ticket: &&Ticket| match world.done(**ticket) {
+        Some(Done::Committed { held_up, .. }) => *held_up,
+        other => panic!("a payment ended in {other:?}"),
+    };
+    let waited = payments.iter().filter(has_waited).count();
+    world.settle();
+    waited
+}
+
+#[test]
+fn hostile_readers_that_keep_asking_refuse_no_add_and_leave_three_tenths_of_the_time() {
+    let waited = waits_beside_readers_that_keep_asking();
+    assert!(waited <= 140, "{waited} waited");
+}
+
+#[test]
+#[should_panic(expected = "bug 92:")]
+fn hostile_readers_that_keep_asking_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
+    let waited = waits_beside_readers_that_keep_asking();
+    assert!(waited <= 80, "bug 92: {waited} waited");
+}
+
+#[test]
+fn a_pause_is_not_kept_open_for_an_add_that_is_stuck() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (counters, payer) = ([balance(&world, 0)], world.account(ATTACKER, ShardId(1)));
+    seats(1).into_iter().for_each(|replica| world.crash(replica));
+    let pay = draft([], [(payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1))]);
+    let stuck = world.build(ATTACKER, &pay);
+    world.prepare(&stuck, seats(0));
+    world.run_for(ms(2_500));
+    let pause = longest_pause(&world);
+    run_to(&mut world, pause.begins - ms(20));
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    assert!(is_stale(world.wait(reader)) && world.now() < pause.ends);
 }
 
 /// The second check comes while the pause goes on, or together with the round that ends it.

@@ -1,11 +1,13 @@
 //! Members that pay into a counter in order to keep it from being read.
 
-use ledgerline_adversary::LiarKind;
+use ledgerline_adversary::{LiarKind, Misbehaviour};
 use ledgerline_commit::{Breadth, Done, Doubt};
-use ledgerline_protocol::{Peer, Query, Request, ShardId, Stamp, Target, Write};
+use ledgerline_protocol::{MemberId, Peer, Query, Request, ShardId, Stamp, Target, Write};
 use ledgerline_sim::{Setup, Weather, World, client, ms, raw};
 
-use crate::busy_counters::{balance, next_pause, payment, run_to, start_reading, totals};
+use crate::busy_counters::{
+    balance, longest_pause, next_pause, payment, run_to, start_reading, totals,
+};
 use crate::script::*;
 
 #[test]
@@ -100,7 +102,6 @@ fn a_stream_of_adds_that_are_stamped_before_the_pause_does_not_outlast_it() {
 
 /// What it waits for is not finished, as if an accomplice had put one stall behind another.
 #[test]
-#[should_panic(expected = "bug 49:")]
 fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
     let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
@@ -120,7 +121,7 @@ fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
     world.lift(held);
     world.settle();
     assert_ne!(read, Err(Doubt::TooFew));
-    assert!(read.is_ok(), "bug 49: the reader ended in {read:?}");
+    assert!(read.is_ok(), "the reader ended in {read:?}");
 }
 
 /// Reads at a long pause, before which a payer has sent only one of its add's two parts if it `withholds`.
@@ -145,10 +146,80 @@ fn read_at_a_distance(withholds: bool) -> Result<Vec<i128>, Doubt> {
 }
 
 #[test]
-#[should_panic(expected = "bug 49:")]
 fn an_add_whose_part_is_withheld_does_not_keep_a_distant_counter_from_being_read() {
     assert_eq!(read_at_a_distance(false), Ok(vec![1]));
     let read = read_at_a_distance(true);
-    assert!(!matches!(read, Err(Doubt::Stale { .. })), "bug 49: the add outlasted the pause");
+    assert!(!matches!(read, Err(Doubt::Stale { .. })), "the add outlasted the pause");
     assert_eq!(read, Ok(vec![0]));
+}
+
+/// The only honest replica that holds it is needed, once the liar has stopped answering.
+#[test]
+fn a_liar_that_clears_a_reader_only_once_does_not_let_later_adds_pass_it() {
+    let (mut world, [holder, .., liar]) = one_shard();
+    world.corrupt(liar);
+    world.drop_if(move |it| {
+        it.is_to(liar) && matches!(it.request(), Some(Request::Check { round: 0, .. }))
+    });
+    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    run_to(&mut world, at - ms(20));
+    let reader = start_reading(&mut world, at, &counters);
+    let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);
+    world.send(raw(RIVAL), holder, prepare(&hidden));
+    run_to(&mut world, at + ms(20));
+    world.run(RIVAL, payment(&world, 0, 1));
+    assert_eq!(totals(world.wait(reader)), Ok(vec![0]));
+    world.settle();
+}
+
+/// Every 20 ms another hostile member pays a cent, and misbehaves. Most also write a key in another shard, at
+/// which they wait for each other. An honest member pays as often. Returns how many of 3 reads failed.
+fn failed_reads_amid_stalls(latency_ms: u64, liar: LiarKind) -> usize {
+    let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+    world.set_weather(Weather { latency: ms(latency_ms), jitter: ms(2), ..Weather::default() });
+    [0, 1].into_iter().for_each(|shard| world.lie(seats(shard)[5], liar));
+    for _ in 0..10 {
+        world.run(HONEST, draft([], [(X, put("learns the distance"))]));
+    }
+    let (counters, mut number) = ([balance(&world, 0)], 0);
+    let mut pay = |world: &mut World| {
+        number += 1;
+        let member = MemberId(10 + number as u16 % 90);
+        let (payer, key) = (world.account(member, ShardId(1)), format!("rec/r1/g/{}", number % 4));
+        let (debit, credit) =
+            ((payer.as_str(), Write::Add(-1)), (counters[0].as_str(), Write::Add(1)));
+        let cent = match number % 4 {
+            0 => draft([], [debit, credit]),
+            _ => draft([], [debit, credit, (&key, put(""))]),
+        };
+        let ts = world.now() + ms(latency_ms);
+        let cent = world.build_at(member, &cent, ts);
+        world.misbehave(&cent, Misbehaviour::ALL[number % Misbehaviour::ALL.len()]);
+        let genuine = world.build_at(RIVAL, &payment(world, 0, 1), ts);
+        world.start_commit(&genuine);
+        world.run_for(ms(20));
+    };
+    let has_failed = |_: &u32| {
+        let at = longest_pause(&world).begins;
+        while world.now() + ms(70) < at {
+            pay(&mut world);
+        }
+        let reader = start_reading(&mut world, at, &counters);
+        while world.done(reader).is_none() {
+            pay(&mut world);
+        }
+        totals(world.wait(reader)).is_err()
+    };
+    let failed = (0..3).filter(has_failed).count();
+    world.settle();
+    failed
+}
+
+#[test]
+fn a_counter_is_read_beside_a_liar_while_a_crowd_of_payers_stalls_in_every_way() {
+    for (latency_ms, liar) in
+        [(1, LiarKind::Mixed), (35, LiarKind::Silent), (35, LiarKind::Equivocate)]
+    {
+        assert_eq!(failed_reads_amid_stalls(latency_ms, liar), 0, "{latency_ms} ms, {liar:?}");
+    }
 }
