@@ -9,9 +9,14 @@ two lapses, but it counted those only when a transaction was saved.
 
 **Fix.** It also counts them when it has asked for a commit and got an abort. So it loses two attempts, and no more.
 
-**Open.** If the round trip itself is longer than the grace, every write is still aborted. Votes are cast at `ts`, so dating it ahead does
-not help. A consortium with such members needs a longer `grace_ms`. A rule that waits longer on just two votes would only move the
-limit, and let deserted transactions hold their keys for longer. None was tried.
+That left an author whose round trip is itself longer than the grace. So an abort by just two votes is now
+[acked only on the word of the author or of an honest finisher](../../docs/protocol.md#the-log-shard). A replica that anyone else shows it to
+finishes the transaction itself, finds the four commit votes, and has the commit logged. How far off the author is no longer matters.
 
-**Test.** `an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits`, in `testkit/sim/tests/voting_attacks/missing_parts.rs`.
-The one after it is expected to fail.
+**Test.** The last four in `testkit/sim/tests/voting_attacks/missing_parts.rs`.
+
+**Cost.** A deserted transaction that has two abort votes, and could still get four commit votes, is aborted up to 80 ms later. That takes a replica that
+does not answer, or a wait for a key. If only one finisher has it, the log shard's own take as long again, and a round trip. None of this applies once its epoch has closed.
+
+**What failed.** Two other rules were thought through, and not built. If the replica that lacks a part asked its peers for it before voting, every withheld part
+would hold its keys for a round trip longer. If only those that hold it put off their acks, the liar and the one that lacks it would make the two acks that others adopt.

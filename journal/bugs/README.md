@@ -106,12 +106,10 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 ## Found while the others were being fixed
 
 - [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md) (**open**)
-- [84. A liar beside an altered row can mislead a copier](84-misled-copier.md) (**open**)
+- [84. A liar beside an altered row could mislead a copier](84-misled-copier.md)
 - [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md)
-- [84. A liar beside an altered row can mislead a copier](84-misled-copier.md)
-- [85. Lost disks during a rotation can stop a shard for good](85-lost-disks-in-a-rotation.md) (**open**)
 - [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
-- [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md) (**open**)
+- [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md)
 - [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md)
 - [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)
 - [90. One call could keep a whole queue of batched calls from being sent](90-batch-that-was-never-sent.md)

@@ -156,11 +156,19 @@ impl Appealed {
 
 /// A decision that the votes allow. The opposite one may be justified too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Justified(pub(crate) Decision);
+pub struct Justified {
+    pub(crate) decision: Decision,
+    pub(crate) is_narrow_abort: bool,
+}
 
 impl Justified {
     pub fn decision(self) -> Decision {
-        self.0
+        self.decision
+    }
+
+    /// See [`Poll::is_narrow_abort`].
+    pub fn is_narrow_abort(self) -> bool {
+        self.is_narrow_abort
     }
 }
 
@@ -192,7 +200,9 @@ impl Justification {
     }
 
     pub fn verify(&self, header: &Header, verifier: &mut Verifier) -> Result<Justified, Invalid> {
-        self.count(header, Strength::Justified, verifier).map(Justified)
+        let decision = self.count(header, Strength::Justified, verifier)?;
+        let is_narrow = |(_, votes): &(_, &Votes)| votes.poll(header, decision).is_narrow_abort();
+        Ok(Justified { decision, is_narrow_abort: self.votes(header).iter().any(is_narrow) })
     }
 
     /// Each shard's votes, as they claim to be.

@@ -87,6 +87,11 @@ impl Poll {
         }
     }
 
+    /// Whether they justify an abort, by so few that four honest replicas may have voted to commit.
+    pub fn is_narrow_abort(&self) -> bool {
+        self.count(&[VoteKind::Abort]) == VOUCH && !self.changes_charter
+    }
+
     /// Whether these votes entitle the replicas that voted abort to vote late.
     pub fn makes_appeal(&self) -> bool {
         self.commits() >= APPEAL && self.count(&[VoteKind::Abort]) > 0 && !self.changes_charter

@@ -158,7 +158,12 @@ impl Relayed {
     /// The counterpart of [`Justification::verify`](crate::Justification::verify).
     pub fn justifies(&self, header: &Header, keys: &MacKeys) -> Result<Justified, Garbled> {
         let count = self.count(header, keys)?;
-        count.votes(Strength::Justified).map(Justified).ok_or(count.garbled)
+        let Some(decision) = count.votes(Strength::Justified) else { return Err(count.garbled) };
+        let is_wide = |poll: Poll| {
+            poll.supports(Decision::Abort, Strength::Justified) && !poll.is_narrow_abort()
+        };
+        let is_narrow_abort = decision == Decision::Abort && !count.polls(decision).any(is_wide);
+        Ok(Justified { decision, is_narrow_abort })
     }
 
     /// The counterpart of [`Evidence::verify`](crate::Evidence::verify), for the fast and slow paths.
@@ -212,21 +217,24 @@ impl Count<'_> {
         good.map(|signer| signer.seat)
     }
 
-    fn votes(&self, strength: Strength) -> Option<Decision> {
-        let Relayed { statement: Statement::Vote { decision, .. }, macs, slow } = self.relayed
-        else {
-            return None;
-        };
-        let supports = |shard| {
-            let first = self.good(macs, shard).map(|seat| (seat, VoteKind::first(*decision)));
+    /// Each shard's good votes, if they are votes for `decision`.
+    fn polls(&self, decision: Decision) -> impl Iterator<Item = Poll> {
+        let Relayed { macs, slow, .. } = self.relayed;
+        self.header.shards().map(move |shard| {
+            let first = self.good(macs, shard).map(|seat| (seat, VoteKind::first(decision)));
             let slow = self.good(slow, shard).map(|seat| (seat, VoteKind::Slow));
-            Poll::new(self.header, first.chain(slow)).supports(*decision, strength)
-        };
+            Poll::new(self.header, first.chain(slow))
+        })
+    }
+
+    fn votes(&self, strength: Strength) -> Option<Decision> {
+        let Statement::Vote { decision, .. } = self.relayed.statement else { return None };
+        let supports = |poll: Poll| poll.supports(decision, strength);
         let enough = match decision {
-            Decision::Commit => self.header.shards().all(supports),
-            Decision::Abort => self.header.shards().any(supports),
+            Decision::Commit => self.polls(decision).all(supports),
+            Decision::Abort => self.polls(decision).any(supports),
         };
-        enough.then_some(*decision)
+        enough.then_some(decision)
     }
 }
 

@@ -15,7 +15,7 @@ use ledgerline_protocol::{
     VoteKind,
 };
 
-use self::plan::{Basis, Plan};
+use self::plan::{Aim, Basis, Plan};
 use crate::Done;
 use crate::context::{Context, vouched};
 use crate::read::NOT_READY_FOR;
@@ -121,9 +121,8 @@ pub(crate) struct Coordinator {
     deadline: Timestamp,
     retries: u32,
     retry_at: Timestamp,
-    /// The decision that the votes seem to justify, or none if they call for an appeal, and until when
-    /// something better is waited for.
-    patience: Option<(Option<Decision>, Timestamp)>,
+    /// What the votes call for, and until when something better is waited for.
+    patience: Option<(Aim, Timestamp)>,
     /// What the log shard has been asked to decide, and when it first was.
     logged: Option<Basis>,
     logged_at: Option<Timestamp>,

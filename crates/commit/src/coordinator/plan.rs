@@ -20,6 +20,15 @@ pub(super) enum Plan {
     Prove,
 }
 
+/// What the votes seem to call for, while something better is waited for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Aim {
+    Appeal,
+    Log(Decision),
+    /// The two abort votes may be much nearer than the commit votes, so those are given longer.
+    NarrowAbort,
+}
+
 /// Whose votes are to justify a decision.
 #[derive(Clone, Copy)]
 pub(super) enum Basis {
@@ -117,16 +126,35 @@ impl Coordinator {
             }
         };
         let aim = match plan {
-            Plan::Log(basis) => Some(basis.decision()),
-            _ => None,
+            Plan::Log(basis) if self.may_be_framed(basis, context) => Aim::NarrowAbort,
+            Plan::Log(basis) => Aim::Log(basis.decision()),
+            _ => Aim::Appeal,
         };
         let until = match self.patience {
             Some((earlier, until)) if earlier == aim => until,
+            _ if aim == Aim::NarrowAbort => context.now + self.grace_ends.since(self.due) / 2,
             _ => context.now + context.scores.patience(self.header.log_shard()),
         };
         self.patience = Some((aim, until));
         let has_waited = context.now >= until || !hopes_for_better;
         (has_waited && self.is_allowed(plan, context.now)).then_some(plan)
+    }
+
+    /// Whether the liar and one replica may be all that is against another's transaction. Once its epoch
+    /// has closed, those that hold it have had their chance to commit it, and a seal is waiting.
+    fn may_be_framed(&self, basis: Basis, context: &Context) -> bool {
+        let Basis::Abort { place } = basis else { return false };
+        !self.is_author
+            && context.now < self.due + context.verifier.charter().timing().close_after()
+            && self.participants[place].tally.poll().is_narrow_abort()
+            && self.may_commit(context.scores)
+    }
+
+    fn may_commit(&self, scores: &PeerScores) -> bool {
+        let at_best = |it: &Participant| it.at_best(Decision::Commit, scores);
+        self.participants
+            .iter()
+            .all(|it| at_best(it).supports(Decision::Commit, Strength::Justified))
     }
 
     /// A participant that needs a late vote, and has not been asked for one. An appeal aborts rivals,
@@ -162,7 +190,7 @@ impl Coordinator {
         match basis {
             Basis::Commit => supports(Decision::Commit, Strength::Final).all(|does| does),
             Basis::Abort { .. } => {
-                supports(Decision::Commit, Strength::Justified).all(|does| does)
+                self.may_commit(scores)
                     || supports(Decision::Abort, Strength::Final).any(|does| does)
             }
         }

@@ -326,6 +326,11 @@ impl Policy {
         now + (stamp.ts + self.stall()).since(clock)
     }
 
+    /// For how long an ack of a narrow abort is put off, if our own finisher gets nowhere.
+    pub fn look(&self) -> Duration {
+        self.paced(self.grace)
+    }
+
     pub fn finisher_life(&self) -> Duration {
         self.paced(self.grace * FINISHER_GRACES)
     }

@@ -7,10 +7,10 @@ use ledgerline_protocol::{
     Relayed, Reply, Statement,
 };
 
-use super::entry::{Pending, add_asker};
+use super::entry::{Pending, add_asker, has_honest_replica};
 use super::{Transactions, equivocation};
 use crate::context::Context;
-use crate::io::Event;
+use crate::io::{Event, Timer};
 use crate::policy::{Ending, Work};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
@@ -19,6 +19,17 @@ use crate::safety::txn_state::Fact;
 pub(crate) enum Votes {
     Signed(Justification),
     Relayed(Relayed),
+}
+
+impl Votes {
+    fn claim_commit(&self) -> bool {
+        match self {
+            Votes::Signed(votes) => votes.decision() == Decision::Commit,
+            Votes::Relayed(votes) => {
+                matches!(votes.statement, Statement::Vote { decision: Decision::Commit, .. })
+            }
+        }
+    }
 }
 
 /// Evidence that proves nothing is as dear as a forgery, even if each signature in it is good.
@@ -63,8 +74,11 @@ impl Transactions {
         }
 
         // Whatever would have us drop good signatures comes first, or they could be shown again and again.
+        let is_needless = |Pending { justified, looks_until, .. }: &Pending| {
+            justified.is_some() && !(looks_until.is_some() && votes.claim_commit())
+        };
         let found = match votes {
-            _ if self.get(stamp).is_some_and(|known| known.pending.justified.is_some()) => None,
+            _ if self.get(stamp).is_some_and(|known| is_needless(&known.pending)) => None,
             Votes::Signed(votes) => {
                 self.allow_ack(cx, from, header, votes.decision())?;
                 let justified = votes.verify(header, &mut cx.verifier);
@@ -84,6 +98,10 @@ impl Transactions {
         let pending = &mut self.load_or_add(cx, header).pending;
         if let Some((justified, justification)) = found {
             (pending.justified, pending.justification) = (Some(justified), justification);
+            let may_be_framed = justified.is_narrow_abort()
+                && outcome.is_none()
+                && cx.epoch_of(stamp) > cx.closed();
+            pending.looks_until = may_be_framed.then(|| cx.now + cx.policy.look());
         }
         add_asker(&mut pending.confirmation_askers, from);
         self.due.insert(stamp);
@@ -114,10 +132,28 @@ impl Transactions {
     /// Acks the justified decision that we were shown, if it is our first. The clock has reached it.
     pub(super) fn ack_if_justified(&mut self, cx: &mut Context, header: &Header) {
         let transaction = self.load_or_add(cx, header);
-        if let (None, Some(justified)) = (transaction.state.view(), transaction.pending.justified) {
+        if let (None, Some(justified)) = (transaction.state.view(), transaction.pending.justified)
+            && !self.look_before_abort(cx, header)
+        {
             self.ack(cx, header, justified.decision());
         }
         self.advance_agreement(cx, header);
+    }
+
+    /// The liar and one replica that lacks the part can justify an abort, before a distant author can show
+    /// its commit votes. So we take that only from the author, or from an honest finisher, which would
+    /// have found them. Until then we finish it ourselves, and say so.
+    fn look_before_abort(&mut self, cx: &mut Context, header: &Header) -> bool {
+        let (stamp, pending) = (header.stamp(), &self.table[&header.stamp()].pending);
+        let trusted = [Party::Member(header.author()), Party::Replica(cx.me)];
+        let is_trusted = has_honest_replica(&pending.confirmation_askers)
+            || pending.confirmation_askers.iter().any(|asker| trusted.contains(&asker.party()));
+        let Some(until) = pending.looks_until.filter(|until| cx.now < *until && !is_trusted) else {
+            return false;
+        };
+        cx.timers.set(stamp, Timer::Vote, until);
+        self.line_up(cx, stamp);
+        true
     }
 
     /// Whether votes for this transaction would be worth checking.
@@ -253,11 +289,11 @@ impl Transactions {
         }
         let (outcome, lacks_part) =
             (transaction.outcome_statement(), transaction.lacks_committed_part());
-        let Pending { vote_askers, confirmation_askers, justified, .. } =
+        let Pending { vote_askers, confirmation_askers, justified, looks_until, .. } =
             std::mem::take(&mut transaction.pending);
         // A request that came in this tick is still owed its vote or its ack.
         transaction.pending.vote_askers = vote_askers.clone();
-        if transaction.state.view().is_none() {
+        if transaction.state.view().is_none() && looks_until.is_none() {
             transaction.pending.justified = justified;
             transaction.pending.confirmation_askers = confirmation_askers.clone();
         }

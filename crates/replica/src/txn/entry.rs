@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
     Address, Decision, Header, Justification, Justified, Listed, Part, Poll, ReplicaId, ShardId,
-    Stamp, Statement, Stranded, Strength, VoteKind,
+    Stamp, Statement, Stranded, Strength, Timestamp, VoteKind,
 };
 use smallvec::SmallVec;
 
@@ -53,6 +54,8 @@ pub(super) struct Pending {
     /// The first justified decision that we were shown, and its votes if they were signed.
     pub justified: Option<Justified>,
     pub justification: Option<Box<Justification>>,
+    /// If that is a narrow abort: until when we put off our ack, and look for commit votes.
+    pub looks_until: Option<Timestamp>,
     pub tab: Tab,
     /// Kept, since a part that has to wait is judged again and again.
     pub verdict: Option<Verdict>,
@@ -70,6 +73,15 @@ pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
     if askers.len() < ASKERS && !askers.contains(&asker) {
         askers.push(asker);
     }
+}
+
+/// Whether they include an honest replica.
+pub(super) fn has_honest_replica(askers: &Askers) -> bool {
+    let shards = askers.iter().filter_map(|asker| match asker {
+        Address::Replica(replica) => Some(replica.shard),
+        Address::Member { .. } => None,
+    });
+    shards.clone().any(|shard| shards.clone().filter(|other| *other == shard).count() >= VOUCH)
 }
 
 impl Transaction {

@@ -70,6 +70,7 @@ impl Finishers {
 
 fn is_ours_to_finish(known: &&mut Transaction) -> bool {
     known.lock == Lock::Prepared
+        || known.pending.looks_until.is_some()
         || (known.state.view().is_some() && known.state.outcome().is_none())
 }
 

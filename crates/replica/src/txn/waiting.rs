@@ -1,10 +1,10 @@
 //! Parts that cannot be voted on yet: held back by the policy, or queued for a key. Every such wait
 //! has an end, and whoever is waited for gets finished.
 
-use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{Access, Address, Header, Part, Party, Reason, Reply, Stamp, Timestamp};
 
 use super::Transactions;
+use super::entry::has_honest_replica;
 use super::prepare::freshness;
 use crate::context::Context;
 use crate::io::{Event, Timer};
@@ -216,13 +216,7 @@ impl Transactions {
     /// Whether honest finishers are asking for our vote. If we were to hold it back, it would stay in
     /// someone's way elsewhere.
     pub(super) fn is_being_finished(&self, stamp: Stamp) -> bool {
-        let known = &self.table[&stamp];
-        let finishers = known.pending.vote_askers.iter().filter_map(|asker| match asker {
-            Address::Replica(replica) => Some(replica.shard),
-            Address::Member { .. } => None,
-        });
-        let of = |shard| finishers.clone().filter(|other| *other == shard).count();
-        finishers.clone().any(|shard| of(shard) >= VOUCH)
+        has_honest_replica(&self.table[&stamp].pending.vote_askers)
     }
 
     /// Names the undecided transaction that is in this one's way, and sees that it gets finished.

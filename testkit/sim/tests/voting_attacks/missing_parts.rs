@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use ledgerline_commit::Done;
-use ledgerline_protocol::Decision::Abort;
+use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Header, MemberId, Message, Refusal, ReplicaId, Reply, Request, ShardId, Statement, Subject,
-    Timestamp, Write,
+    Header, MemberId, Message, Peer, Refusal, ReplicaId, Reply, Request, ShardId, Statement,
+    Subject, Timestamp, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
@@ -242,7 +242,8 @@ fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
     world.ask(raw(ATTACKER), lacker, inquire(&write.header));
     let justification = world.justification(&write.header, ShardId(0), Abort);
     let log = Request::Log { header: write.header.clone(), justification };
-    seats(0).into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    // From one whose word is taken, like a finisher that had looked while the write was still waiting.
+    seats(0).into_iter().for_each(|to| world.send(raw(HONEST), to, log.clone()));
     world.run_for(ms(5));
     assert_eq!(world.decide(&write.header), Abort);
 
@@ -315,8 +316,58 @@ fn an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits() {
 }
 
 #[test]
-#[should_panic(expected = "bug 87:")]
 fn a_liar_cannot_abort_the_writes_of_an_author_that_is_a_grace_away_and_misses_one_replica() {
     let aborted = aborted_at_a_distance(ms(130));
-    assert!(aborted <= 2, "bug 87: {aborted} were aborted");
+    assert!(aborted <= 2, "{aborted} were aborted");
+}
+
+/// The two that vote abort are close to each other, and the rest are 70 ms from them and from each other. Only
+/// the one that lacks the part is shown their votes, and the liar acks the abort to all.
+#[test]
+fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
+    let (mut world, [holders @ .., lacker, liar]) = one_shard();
+    world.take_over(liar);
+    world.rule(move |it| if it.involves(liar) { Fate::Pass } else { Fate::Delay(ms(35)) });
+    world.run_for(ms(1_000));
+    let write = world.put(HONEST, X, "genuine");
+    world.prepare(&write, holders);
+    let (header, stamp) = (&write.header, write.header.stamp());
+    world.run_for((header.ts() + world.charter().timing().grace()).since(world.now()));
+    world.ask(liar, lacker, inquire(header));
+
+    let justification = world.justification(header, ShardId(0), Abort);
+    world.send(liar, lacker, Request::Log { header: header.clone(), justification });
+    let signed = world.sign(liar, Statement::Ack { stamp, view: 0, decision: Abort });
+    for to in holders {
+        world.send(liar, to, Peer::Ack { header: header.clone(), signed: signed.clone() });
+    }
+    world.run_for(ms(2));
+    let vote = Statement::Vote { stamp, decision: Abort };
+    let (signed, macs) = (world.sign(liar, vote), world.macs(liar, header, vote));
+    world.send(liar, lacker, Reply::Signed { signed, reason: None, macs });
+    world.run_until(|world| world.outcome(header).is_some());
+    assert_eq!(world.outcome(header), Some(Commit));
+}
+
+/// Its three commit votes justify nothing, and only a member that has since gone has had the liar's abort vote.
+#[test]
+fn a_narrow_abort_is_acked_in_the_end_if_no_finisher_finds_more() {
+    let (mut world, [holders @ .., _, lacker, liar]) = one_shard();
+    world.take_over(liar);
+    hold_finishers(&mut world);
+    let deserted = world.put(ATTACKER, X, "deserted");
+    world.prepare(&deserted, holders);
+    let (header, grace) = (&deserted.header, world.charter().timing().grace());
+    world.run_for(grace);
+    world.ask(raw(RIVAL), lacker, inquire(header));
+    let justification = world.justification(header, ShardId(0), Abort);
+    let log = Request::Log { header: header.clone(), justification };
+    seats(0).into_iter().for_each(|to| world.send(raw(RIVAL), to, log.clone()));
+    let confirmation = Statement::Confirm { stamp: header.stamp(), view: 0, decision: Abort };
+    let has_confirmed =
+        |world: &World| world.statements(lacker).iter().any(|it| it.statement == confirmation);
+    world.run_for(grace - ms(10));
+    assert!(!has_confirmed(&world));
+    world.run_for(ms(20));
+    assert!(has_confirmed(&world));
 }
