@@ -20,3 +20,5 @@ documents that were written past the mapping.
 **Found by an independent check.** A response that gave the patient's share as `memberliability`, or as a deductible and a
 copay, was read as leaving all that was unpaid: $1,050 was paid for $200. And one Claim that could not be priced stopped its
 whole file or batch. Such a Claim is now mapped, and is refused by itself.
+
+A response that gave only its `benefit` and a `discount` had the discount paid. That is now taken off what it leaves.

@@ -146,6 +146,7 @@ fn a_write_off_is_not_paid_however_the_earlier_responses_put_it() {
         vec![first(&[("deductible", 150), ("copay", 50)])],
         vec![first(&[("discount", 850), ("memberliability", 200)])],
         vec![first(&[("eligible", 1000)]), nothing],
+        vec![first(&[("discount", 850)])],
     ];
     for (responses, count) in cases.into_iter().zip(1..) {
         let mut claim = resource(&format!("A{count}"), 1850);

@@ -142,7 +142,11 @@ fn split(text: &str) -> Vec<(usize, &str)> {
         let length = match values.next() {
             None => return pieces,
             Some(Ok(_)) => values.byte_offset(),
-            Some(Err(_)) => start.find('\n').filter(|_| is_ndjson).unwrap_or(start.len()),
+            // If it has taken in more than its own line, the next lines may be parts of it.
+            Some(Err(error)) if is_ndjson && (error.line(), error.column()) <= (2, 1) => {
+                start.find('\n').unwrap_or(start.len())
+            }
+            Some(Err(_)) => start.len(),
         };
         line += rest[..rest.len() - start.len()].matches('\n').count();
         pieces.push((line, &start[..length]));

@@ -56,14 +56,15 @@ pub(super) fn remainder(
     contained: &[Value],
 ) -> Result<Option<Remainder>, Flaw> {
     let billed = claim.item.iter().map(|item| item.billed().map(u64::from));
-    let mut unpaid = billed.sum::<Result<u64, Flaw>>()?;
-    let mut remainder: Option<Remainder> = None;
+    let billed = billed.sum::<Result<u64, Flaw>>()?;
+    let (mut unpaid, mut remainder) = (billed, None);
     for plan in earlier(plans)? {
         let response = response_of(plan, contained).filter(|it| it.is_certain(claim));
         let response = response.ok_or(Flaw::Secondary)?;
         let paid = response.paid().ok_or(Flaw::Secondary)?;
         unpaid = unpaid.saturating_sub(paid);
-        let left = response.patients_share().unwrap_or(unpaid);
+        let left =
+            response.patients_share().unwrap_or(billed.saturating_sub(paid + response.discount()));
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
@@ -156,6 +157,13 @@ impl Response {
     fn paid(&self) -> Option<u64> {
         let payment = self.payment.as_ref().and_then(|it| cents(it.amount.value)).map(u64::from);
         payment.max(benefit(&self.total)).max(self.by_item(benefit))
+    }
+
+    /// What it says that the hospital has written off.
+    fn discount(&self) -> u64 {
+        let discount = |entries: &[Adjudication]| sum(entries, |it| it.has("discount"));
+        let of_items = self.item.iter().filter_map(|item| discount(&item.adjudication));
+        discount(&self.total).unwrap_or(of_items.sum())
     }
 
     fn patients_share(&self) -> Option<u64> {

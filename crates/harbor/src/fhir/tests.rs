@@ -237,6 +237,19 @@ fn json_and_ndjson_are_read_alike_and_a_fault_names_its_line() {
 }
 
 #[test]
+fn a_line_that_is_cut_short_stops_no_other_unless_they_may_be_its_own() {
+    let mapped = |start: &str| {
+        let each = File::new(&format!("{start}\n{}\n", claim())).each(&directory());
+        Vec::from_iter(each.iter().map(Result::is_ok))
+    };
+    for cut in [r#"{"id": "cu"#, r#"{"id": "cut""#, r#"{"id": "cut", "#, r#"{"id": 1"#] {
+        assert_eq!(mapped(cut), [false, true], "{cut}");
+    }
+    let transaction = r#"{"resourceType": "Bundle", "type": "transaction", "entry": [{"resource":"#;
+    assert_eq!(mapped(transaction), [false]);
+}
+
+#[test]
 fn the_response_says_how_far_the_claim_has_got() {
     let mut version = submitted(bill(&claim()).unwrap());
     let queued = ClaimResponse::new(&version).0;
