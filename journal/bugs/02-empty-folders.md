@@ -20,5 +20,8 @@ it waits up to a second for the fifth.
 **Found by an independent check.** Seals alone missed a second founding in two ways. A true copy that returned before the others
 had a seal served beside them, which made the test above fail once. One that returned after they had pruned the epoch that
 follows its own was overwritten. Now a log records that it has had a lease. Such a replica waits while four peers say that they
-remember all and have never heard of it, and stops if five do. Only the seals protect one whose log is damaged too, or whose key
-has run in the second history.
+remember all and have never heard of it, and stops if five do.
+
+That left one whose log was damaged too, or whose key had run in the second history: past the retention period it was still
+overwritten. Now every report names the first epoch in which its shard committed anything, which two foundings cannot share, so
+any later seal shows the fork. That adds 8 bytes to a report. The test is `so_does_one_that_returns_when_the_seal_after_its_own_has_been_pruned`.

@@ -21,6 +21,9 @@ pub struct Report {
     /// A salted digest of the keys that they wrote and what each was given, for a replica that copies
     /// the epoch. Zeros if nothing committed.
     pub history: Digest,
+    /// The first epoch in which the shard committed anything, or 0. A shard that is founded a second time
+    /// has another, so any two seals show whether they are of one history, whatever has been pruned between.
+    pub first_used: Epoch,
 }
 
 impl Report {
@@ -55,10 +58,22 @@ impl SealedIds {
         SealedIds(Tree::new(leaves))
     }
 
-    /// Ids do not show what was written, so its [`history`](Report::history) is an empty epoch's.
+    /// Ids do not show what was written, so its [`history`](Report::history) is an empty epoch's. It is
+    /// as if nothing had committed before: see [`report_after`](Self::report_after).
     pub fn report(&self, shard: ShardId, epoch: Epoch, previous: Digest) -> Report {
         let (root, count) = (self.0.root(), self.0.count());
-        Report { shard, epoch, previous, root, count, history: Digest::default() }
+        let first_used = if count > 0 { epoch } else { Epoch(0) };
+        Report { shard, epoch, previous, root, count, history: Digest::default(), first_used }
+    }
+
+    /// The same for the epoch after `last`, and chained to it.
+    pub fn report_after(&self, last: &Report) -> Report {
+        let next = self.report(last.shard, last.epoch + 1, last.digest());
+        if last.first_used > Epoch(0) {
+            Report { first_used: last.first_used, ..next }
+        } else {
+            next
+        }
     }
 
     /// Whether these are the ids that `report` is about.

@@ -270,13 +270,13 @@ impl Auditor {
             |epoch| Stamp { ts: self.charter.end_of(epoch), ..Stamp::default() };
         let cases = self.cases.range(first_stamp_after(epoch - 1)..first_stamp_after(epoch));
         let committed = cases.filter(|(_, case)| case.is_committed() && case.header.touches(shard));
-        let previous = self.seal(shard, epoch - 1).map_or(Digest::default(), |seal| seal.digest());
         let ids = SealedIds::new(committed.map(|(stamp, _)| stamp.id));
         // A wrong history shows in the store of whoever copies the epoch. Here it need only be one.
         let mut reports = self.shard(shard).reports.get(&epoch).into_iter().flatten();
         let first = reports.find(|(report, _)| report.count > 0 && ids.matches(report));
         let history = first.map_or(Digest::default(), |(report, _)| report.history);
-        Report { history, ..ids.report(shard, epoch, previous) }
+        let on_ids = self.seal(shard, epoch - 1).map(|last| ids.report_after(&last));
+        Report { history, ..on_ids.unwrap_or(ids.report(shard, epoch, Digest::default())) }
     }
 
     /// The newest epoch of `shard` whose seal could be shown.

@@ -51,11 +51,15 @@ fn spread(cx: &Context) -> Duration {
     cx.charter.timing().epoch().mul_f64(if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER })
 }
 
-/// Whether a verified seal may go into our store. If it is the next, and is not chained to our last,
+/// Whether a verified seal may go into our store. If it is a later one, and cannot follow from our last,
 /// then 4 replicas have forgotten a history, and nothing that they say is a reason to change ours.
 pub(crate) fn check_chain(cx: &mut Context, seal: &Seal) -> bool {
     let is_broken = |ours: &&Seal| {
-        seal.report.epoch == ours.report.epoch + 1 && seal.report.previous != ours.report.digest()
+        let (ours, theirs) = (&ours.report, &seal.report);
+        let is_unchained = theirs.epoch == ours.epoch + 1 && theirs.previous != ours.digest();
+        let began_otherwise = ours.first_used > Epoch(0) && theirs.first_used != ours.first_used;
+        // Keys that have long been retired could sign anything about an earlier epoch.
+        is_unchained || (began_otherwise && theirs.epoch > ours.epoch)
     };
     let Some(ours) = cx.ledger.metadata().seal.as_ref().filter(is_broken) else { return true };
     match ours.clone().verify(&mut cx.verifier) {

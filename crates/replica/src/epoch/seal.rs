@@ -11,8 +11,8 @@ use ledgerline_protocol::{
     Statement, Tally, Timestamp, Verified, limits,
 };
 
-use super::Epochs;
 use super::slices::Sliced;
+use super::{Epochs, check_chain};
 use crate::context::Context;
 use crate::io::{BySeat, Event, WalRecord};
 use crate::policy::PASSING_WORK_BYTES;
@@ -71,8 +71,12 @@ fn close_through(cx: &mut Context, txns: &mut Transactions, epoch: Epoch) {
     cx.ledger.locks_mut().rest();
 }
 
-fn applied_digest(cx: &Context) -> Digest {
-    cx.ledger.metadata().seal.as_ref().map(|seal| seal.report.digest()).unwrap_or_default()
+/// The report on `ids` as those of the epoch after the applied one.
+fn next_report(cx: &Context, ids: &SealedIds) -> Report {
+    match &cx.ledger.metadata().seal {
+        Some(applied) => ids.report_after(&applied.report),
+        None => ids.report(cx.me.shard, Epoch(1), Digest::default()),
+    }
 }
 
 pub(crate) fn on_list(
@@ -155,8 +159,8 @@ impl Epochs {
 
     /// What we would report on the epoch after the applied one. We must have every commit's part.
     pub(super) fn own_report(&mut self, cx: &mut Context, txns: &mut Transactions) -> Report {
-        let epoch = cx.ledger.applied() + 1;
-        let on_ids = txns.committed_ids(cx).report(cx.me.shard, epoch, applied_digest(cx));
+        let ids = txns.committed_ids(cx);
+        let on_ids = next_report(cx, &ids);
         self.sliced.take_if(|old| Report { history: on_ids.history, ..old.report } != on_ids);
         self.sliced.get_or_insert_with(|| Sliced::new(cx, txns, on_ids)).report
     }
@@ -193,7 +197,7 @@ impl Epochs {
     /// Whether a later seal shows `epoch` to be empty. A run can be sealed out of order, and then it
     /// may be that no one has the seals in between, which still have to be made.
     pub fn is_in_a_gap(&self, cx: &Context, epoch: Epoch) -> bool {
-        let if_empty = || SealedIds::new([]).report(cx.me.shard, epoch, applied_digest(cx));
+        let if_empty = || Report { epoch, ..next_report(cx, &SealedIds::new([])) };
         epoch < cx.sealed()
             && !self.seals.contains_key(&epoch)
             && self
@@ -255,6 +259,7 @@ impl Epochs {
         if (is_near || is_newest)
             && !self.seals.contains_key(&epoch)
             && let Ok(seal) = seal.verify(&mut cx.verifier)
+            && check_chain(cx, &seal)
         {
             cx.effects.log(epoch, WalRecord::Sealed(seal.clone().into_inner()));
             self.keep_seal(cx, txns, seal.into_inner());

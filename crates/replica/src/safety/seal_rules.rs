@@ -52,7 +52,7 @@ pub(crate) fn run_limit(gate: &Gate, charter: &Charter, first: Epoch) -> Epoch {
 
 /// `first`, and then the reports that would follow it if nothing ever committed again.
 pub(crate) fn empty_after(first: Report) -> impl Iterator<Item = Report> {
-    let next = |last: &Report| SealedIds::new([]).report(last.shard, last.epoch + 1, last.digest());
+    let next = |last: &Report| SealedIds::new([]).report_after(last);
     std::iter::successors(Some(first), move |last| Some(next(last))).take(RUN_EPOCHS as usize)
 }
 

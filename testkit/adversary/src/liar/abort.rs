@@ -4,8 +4,8 @@
 //! that every outcome was abort and every epoch empty, and withholds what would show otherwise.
 
 use ledgerline_protocol::{
-    Address, Decision, Finding, HandOver, Membership, Message, Peer, Refusal, Reply, Request,
-    SealedIds, Statement, Subject, Timestamp, Violation,
+    Address, Decision, Finding, HandOver, Membership, Message, Peer, Refusal, Reply, Report,
+    Request, SealedIds, Statement, Subject, Timestamp, Violation,
 };
 use rand::RngExt;
 
@@ -47,6 +47,8 @@ impl Tactic for Abort {
                 Statement::Report(report) => {
                     let empty =
                         SealedIds::new([]).report(report.shard, report.epoch, report.previous);
+                    let first_used = Some(report.first_used).filter(|it| *it < report.epoch);
+                    let empty = Report { first_used: first_used.unwrap_or_default(), ..empty };
                     wire.restate(to, message, Statement::Report(empty));
                 }
                 _ => wire.restate(to, message, deciding(statement, Decision::Abort)),

@@ -182,9 +182,16 @@ fn so_does_one_that_returns_before_the_second_founding_has_a_seal() {
 fn so_does_one_that_returns_when_the_seal_after_its_own_has_been_pruned() {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 64;
-    return_to_a_second_founding(setup, Return::Plainly, |second, first| {
-        second.run_for(first.now().since(second.now()) + 200 * second.charter().timing().epoch());
-    });
+    let ways = [Return::Plainly, Return::Known, Return::WithDamagedLog];
+    for (how, is_used) in ways.into_iter().flat_map(|how| [(how, false), (how, true)]) {
+        return_to_a_second_founding(setup.clone(), how, |second, first| {
+            second.run_for(first.now().since(second.now()));
+            if is_used {
+                save(second, KEY, "other");
+            }
+            second.run_for(200 * second.charter().timing().epoch());
+        });
+    }
 }
 
 /// B and C have never been witnesses of R, the liar denies it, and A's disk is from before it was one.
