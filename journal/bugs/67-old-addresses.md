@@ -21,16 +21,24 @@ failure. A call whose first attempt leaves no time to send it ends as `Outage::L
 **Test.** `a_function_that_uses_up_its_time_does_not_blame_the_replicas`, and the slow
 `a_debit_that_seems_to_overdraw_keeps_to_its_timeout` and `an_outcome_that_has_expired_is_called_so_within_the_timeout`.
 
-## A rolling restart expires snapshots early
+## A rolling restart expired snapshots early
 
 **How it showed.** Six replicas were restarted in turn, each when the last served. A snapshot expired after 17 s of its
 minute.
 
 **Cause.** A snapshot is one of RocksDB's, and ends with its process. It needs two replicas that still hold it.
 
-**Open.** The runbook now leaves 30 s between restarts, which keeps every snapshot, and the error names restarts as a cause.
-Quicker restarts still end it. Keeping it would take the old value of every row that an epoch overwrites, which costs a read
-for each blind write, or a checkpoint each second. Calling it unavailable would have callers retry what can never succeed,
-where `Expired` has `export` and the mirror take a new one.
+**Fix.** The rows that an epoch replaces or deletes are [kept beside the data](../../docs/protocol/sealed-data.md#snapshots-across-a-restart)
+for a minute or two, so the next process can read its first snapshot as any of that time. That holds for a power cut of all six
+too. The runbook's 30 s between restarts are gone.
 
-**Test.** `a_snapshot_outlives_a_quick_rolling_restart` is expected to fail.
+**What failed.** A checkpoint of RocksDB is only of the present, and starting from one that is a minute old would replay a minute
+of the log. Holding back readiness would have slowed every restart, and done nothing for a crash.
+
+**Test.** `a_snapshot_outlives_a_quick_rolling_restart` and `every_snapshot_of_the_last_minute_reads_the_same_after_a_power_cut`
+in the simulator, and `a_snapshot_outlives_the_processes_that_took_it` on real ones.
+
+**Cost.** Applying a write now reads the row, unless its transaction found it absent, and writes it again if it was there. At
+1,000 transactions a second the threads that read rows took 5% of a replica's processor time, and the tick waits for them. It
+has not been measured on a store that is larger than memory. A replica still loses a snapshot if it has since both copied an
+epoch from its peers, or applied one that replaced over 32 MB, and then restarted.

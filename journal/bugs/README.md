@@ -80,7 +80,7 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [64. At a real round trip, calls that only read a much-read record fail](64-much-read-record.md) (**open**)
 - [65. Stallers on skewed keys fail up to a tenth of honest calls](65-stallers-on-skewed-keys.md) (**open**)
 - [66. Calls were refused, or ended as unknown, beside five working replicas](66-shed-after-outage.md)
-- [67. Clients went on dialling a replaced seat's old addresses](67-old-addresses.md) (**open**)
+- [67. Clients went on dialling a replaced seat's old addresses](67-old-addresses.md)
 
 ## The gateway, and the operator's tools
 

@@ -78,9 +78,7 @@ pub enum Expiry {
     /// This does not say that it was aborted. What it wrote, if it was saved, is still there.
     #[error("the transaction is past the retention period, so its outcome is no longer kept")]
     Transaction,
-    #[error(
-        "the snapshot is no longer kept: each lasts for about a minute, unless replicas restart"
-    )]
+    #[error("the snapshot is no longer kept: each lasts for about a minute")]
     Snapshot,
 }
 

@@ -4,6 +4,7 @@ use ledgerline_client::{Entry, Expiry, KeyRange, Outcome, Snapshot, Timestamp};
 use ledgerline_protocol::{ShardProof, Timing};
 
 use super::*;
+use crate::common::patiently;
 
 async fn snapshot_after(client: &Client, ts: Timestamp) -> Snapshot {
     let covers = |snapshot: &Snapshot| snapshot.as_of() > ts;
@@ -44,6 +45,31 @@ async fn a_snapshot_holds_whole_transactions_and_does_not_change() {
     let late = snapshot_after(&client, stamps[stamps.len() - 1]).await;
     assert_eq!(rounds_in(&late).await, stamps.len());
     assert_eq!(rounds_in(&early).await, expected);
+}
+
+#[tokio::test]
+async fn a_snapshot_outlives_the_processes_that_took_it() {
+    let mut cluster = start(1);
+    let client = cluster.client(0).await;
+    put(&client, "rec/r0/g/x", "old").await.expect_commit();
+    let ts = put(&client, "rec/r0/g/y", "old").await.expect_commit().proof.header.ts();
+    let snapshot = snapshot_after(&client, ts).await;
+    let writes = |transaction: &Transaction| {
+        transaction.delete("rec/r0/g/x");
+        transaction.put("rec/r0/g/y", "new");
+        transaction.put("rec/r0/g/z", "new");
+    };
+    write(&client, patient(), writes).await.unwrap().expect_commit();
+    cluster.wait_until_sealed();
+    // Until the stores have been flushed, replaying the log would make the snapshot again.
+    tokio::time::sleep(Duration::from_secs(15)).await;
+    cluster.kill_all().unwrap();
+    cluster.replicas().into_iter().for_each(|replica| cluster.restart(replica).unwrap());
+    cluster.wait_until_sealed();
+
+    let rows = patiently(|| snapshot.scan(KeyRange::prefix("rec/r0/g/"), 10)).await.unwrap();
+    let rows = Vec::from_iter(rows.iter().map(|row| (row.key.as_str(), &row.value[..])));
+    assert_eq!(rows, [("rec/r0/g/x", &b"old"[..]), ("rec/r0/g/y", b"old")]);
 }
 
 #[tokio::test]

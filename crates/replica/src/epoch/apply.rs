@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ledgerline_protocol::{Seal, Stamp, Write};
+use ledgerline_protocol::{Epoch, Key, Part, Seal, Stamp, Version, Write};
 
 use super::Epochs;
 use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS};
@@ -80,7 +80,16 @@ fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &CutSlice, plac
         schema::push_data(&mut rows, writes[0].0, stored_after(cx, &slice.stamps, writes).as_ref());
     }
     rows.push((place, Some(&slice.history_row)));
-    cx.ledger.write(vec![Change::Rows(rows)]);
+    let firsts = slices::by_key(&writes).map(|writes| writes[0]);
+    let keys = firsts.filter(|(key, by, _)| !creates(parts[usize::from(*by)], key));
+    let replaced = cx.ledger.keep_replaced(keys.map(|(key, ..)| key));
+    cx.ledger.write(vec![Change::Rows(rows), Change::Rows(replaced)]);
+}
+
+/// Most writes do, and have no row to replace.
+fn creates(part: &Part, key: &Key) -> bool {
+    let place = part.items.binary_search_by(|item| item.key.cmp(key));
+    place.is_ok_and(|place| part.items[place].read == Some(Version::Absent))
 }
 
 /// What one key holds after its writes. Only an add depends on what it held before.

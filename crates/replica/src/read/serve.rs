@@ -328,7 +328,8 @@ impl Reads {
         if cx.phase() != Phase::Serving {
             return Err(Refusal::NotReady);
         }
-        if let Some(epoch) = at.filter(|epoch| !cx.ledger.has_snapshot(*epoch)) {
+        let inherited = at.and_then(|epoch| cx.ledger.inherited(epoch, cx.charter.end_of(epoch)));
+        if let Some(epoch) = at.filter(|it| !cx.ledger.has_snapshot(*it) && inherited.is_none()) {
             return Err(if epoch > cx.ledger.applied() {
                 Refusal::NotReady
             } else {
@@ -356,10 +357,17 @@ impl Reads {
                 Answer::Entry(cx.ledger.counter_at(key, *time))
             }
             Target::Key(key) | Target::Counter { key, .. } | Target::Turn { key, .. } => {
-                Answer::Entry(cx.ledger.entry(at, key))
+                Answer::Entry(match inherited {
+                    Some(snapshot) => cx.ledger.inherited_entry(snapshot, key),
+                    None => cx.ledger.entry(at, key),
+                })
             }
             Target::Range { range, limit } => {
-                let scanned = cx.ledger.scan(at, range, *limit as usize, cx.reach(1));
+                let (limit, reach) = (*limit as usize, cx.reach(1));
+                let scanned = match inherited {
+                    Some(snapshot) => cx.ledger.scan_inherited(snapshot, range, limit, reach),
+                    None => cx.ledger.scan(at, range, limit, reach),
+                };
                 let (rows, more) = scanned.map_err(|CutShort| refuse_scan(cx, read.from))?;
                 Answer::Rows { rows, more }
             }

@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -19,6 +19,7 @@ use super::ranges::{CutShort, Reach};
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::subtotals::Subtotals;
+use super::undo::{Inherited, Undo};
 use crate::io::{Change, RowChange, Store, StoreError};
 
 /// The disk keeps room for the spill this many times over. It is written again when the seals resume, and
@@ -27,7 +28,7 @@ const SPILL_RESERVE: u64 = 4;
 
 /// For how long, and for at most how many epochs, a seal's snapshot can be read. After an outage
 /// thousands pass in a second, and a peer that is catching up must still find the one it heard of.
-const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
+pub(super) const SNAPSHOT_LIFE: Duration = Duration::from_secs(60);
 const SNAPSHOTS: usize = 16_384;
 
 /// What it costs to look at one key, and at one lock or unsealed write, in bytes of reading.
@@ -63,6 +64,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// How often the data has been changed other than by applying our own transactions.
     copies: u64,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
+    /// The epochs before the first snapshot of this process that can be read from it.
+    inherited: Option<Range<Epoch>>,
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
@@ -92,6 +95,7 @@ impl<S: Store> Ledger<S> {
             subtotals: RefCell::default(),
             copies: 0,
             snapshots: VecDeque::new(),
+            inherited: None,
             damage: OnceCell::new(),
             work_bytes: Cell::new(0),
             loaded_bytes: Cell::new(0),
@@ -132,6 +136,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         &mut self.debits
     }
 
+    pub(super) fn undo_mut(&mut self) -> &mut Undo {
+        &mut self.metadata.undo
+    }
+
     pub fn applied(&self) -> Epoch {
         self.metadata.applied()
     }
@@ -162,8 +170,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
         (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);
-        self.applying = None;
-        self.write(Vec::new());
+        if self.applying.take() != Some(epoch) {
+            metadata.undo.lose_through(epoch);
+        }
+        let clearing = metadata.undo.end_epoch(epoch, ended);
+        self.write(Vec::from_iter(clearing));
         self.pin();
     }
 
@@ -176,6 +187,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Stores rows that were copied from the snapshot `at` an epoch.
     pub fn write_copied(&mut self, at: Epoch, rows: Vec<Change>) {
         self.metadata.frontier = at;
+        self.metadata.undo.lose_through(at);
         self.note_copy();
         self.write(rows);
     }
@@ -317,6 +329,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Keeps the present state as the snapshot of the applied epoch.
     fn pin(&mut self) {
         self.store.pin(self.applied());
+        self.inherited.get_or_insert(self.metadata.undo.oldest..self.metadata.applied());
         self.snapshots.push_back((self.applied(), None));
         if self.snapshots.len() > SNAPSHOTS {
             self.unpin_oldest();
@@ -325,6 +338,12 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub fn has_snapshot(&self, epoch: Epoch) -> bool {
         self.snapshots.binary_search_by_key(&epoch, |(pinned, _)| *pinned).is_ok()
+    }
+
+    /// The snapshot of an `epoch`, which `ended` then, from before this process began.
+    pub fn inherited(&self, epoch: Epoch, ended: Timestamp) -> Option<Inherited> {
+        let base = self.inherited.as_ref().filter(|epochs| epochs.contains(&epoch))?.end;
+        self.has_snapshot(base).then_some(Inherited { epoch, ended, base })
     }
 
     /// The oldest epoch whose history a snapshot holds, whatever has been pruned since.
@@ -358,7 +377,10 @@ impl<S: Store + ?Sized> Ledger<S> {
         let copying = Some(Selection::Data { after: None });
         self.note_copy();
         self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
-        self.write(vec![schema::clear(schema::DATA), schema::clear(schema::HISTORY)]);
+        self.metadata.undo.lose_through(at);
+        self.inherited = Some(Range::default());
+        let spaces = [schema::DATA, schema::HISTORY].into_iter().chain(schema::REPLACED);
+        self.write(spaces.map(schema::clear).collect());
         // What was durable is being destroyed, and the store must stop claiming it.
         self.store.pin(Epoch(0));
         self.store.unpin(Epoch(0));

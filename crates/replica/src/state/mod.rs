@@ -11,6 +11,7 @@ mod ranges;
 mod row_cache;
 pub(crate) mod schema;
 mod subtotals;
+mod undo;
 mod unsealed;
 
 pub(crate) use conflicts::Locks;

@@ -14,6 +14,7 @@ use ledgerline_protocol::{
 
 use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, first_after};
 use super::schema;
+use super::undo::Inherited;
 use crate::io::{ROW_WORK_BYTES, Store, Visit};
 
 /// What a scan may cost, in bytes of reading. It is over twice what the largest page does.
@@ -131,7 +132,8 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
         spaces: &[u8],
     ) -> impl Iterator<Item = Result<Key, CutShort>> + use<'a, 'b, S> {
         let is_used = |space: &&u8| {
-            **space == schema::DATA || self.at.is_none() && self.ledger.spilled_through().is_some()
+            **space != schema::SPILLED_WRITES
+                || self.at.is_none() && self.ledger.spilled_through().is_some()
         };
         let mut cursors =
             Vec::from_iter(spaces.iter().filter(is_used).map(|space| Cursor::new(*space, range)));
@@ -193,6 +195,24 @@ impl<'a, S: Store + ?Sized> Walk<'a, S> {
     }
 }
 
+fn first_records(
+    keys: impl Iterator<Item = Result<Key, CutShort>>,
+    limit: usize,
+    entry: impl Fn(&Key) -> Entry,
+) -> Result<(Vec<Row>, bool), CutShort> {
+    let (limit, mut found, mut bytes) = (limit.clamp(1, limits::SCAN_ROWS), Vec::new(), 0);
+    for key in keys {
+        let key = key?;
+        let Entry::Record { stamp, value } = entry(&key) else { continue };
+        if found.len() == limit || bytes > limits::SCAN_BYTES {
+            return Ok((found, true));
+        }
+        bytes += value.len();
+        found.push(Row { key, stamp, value });
+    }
+    Ok((found, false))
+}
+
 impl<S: Store + ?Sized> Ledger<S> {
     fn walk(&self, at: Option<Epoch>, reach: Reach) -> Walk<'_, S> {
         let until_bytes = reach.range_bytes.saturating_add(self.work_bytes());
@@ -207,18 +227,22 @@ impl<S: Store + ?Sized> Ledger<S> {
         limit: usize,
         reach: Reach,
     ) -> Result<(Vec<Row>, bool), CutShort> {
-        let (walk, limit) = (self.walk(at, reach), limit.clamp(1, limits::SCAN_ROWS));
-        let (mut found, mut bytes) = (Vec::new(), 0);
-        for key in walk.keys(range, &[schema::DATA, schema::SPILLED_WRITES]) {
-            let key = key?;
-            let Entry::Record { stamp, value } = self.entry(at, &key) else { continue };
-            if found.len() == limit || bytes > limits::SCAN_BYTES {
-                return Ok((found, true));
-            }
-            bytes += value.len();
-            found.push(Row { key, stamp, value });
-        }
-        Ok((found, false))
+        let walk = self.walk(at, reach);
+        let keys = walk.keys(range, &[schema::DATA, schema::SPILLED_WRITES]);
+        first_records(keys, limit, |key| self.entry(at, key))
+    }
+
+    /// The same, in a snapshot from before this process began.
+    pub fn scan_inherited(
+        &self,
+        snapshot: Inherited,
+        range: &KeyRange,
+        limit: usize,
+        reach: Reach,
+    ) -> Result<(Vec<Row>, bool), CutShort> {
+        let (walk, [one, other]) = (self.walk(Some(snapshot.base), reach), schema::REPLACED);
+        let keys = walk.keys(range, &[schema::DATA, one, other]);
+        first_records(keys, limit, |key| self.inherited_entry(snapshot, key))
     }
 
     /// Whether a range holds just what a transaction found there.

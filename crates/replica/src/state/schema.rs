@@ -13,6 +13,7 @@ use ledgerline_protocol::{
     Version, Write, encode, limits,
 };
 
+use super::undo::Undo;
 use crate::io::{Change, Rows};
 
 /// A key's record or counter: [`Stored`].
@@ -25,6 +26,8 @@ pub(crate) const METADATA: u8 = b'm';
 pub(crate) const CONTRADICTIONS: u8 = b'c';
 /// A record that a catch-up has yet to copy, by its key.
 pub(crate) const WANTED: u8 = b'n';
+/// A row of [`DATA`] that was lately replaced or deleted, by its key and then by the epoch that did so.
+pub(crate) const REPLACED: [u8; 2] = [b'u', b'v'];
 /// A spilled transaction, by whether it has committed and then by its stamp.
 pub(crate) const SPILLED: u8 = b't';
 /// A spilled transaction's add, by its key and then oldest first.
@@ -79,6 +82,10 @@ pub(crate) fn after_keyed(space: u8, key: &str) -> Vec<u8> {
 pub(crate) fn key_of(row: &[u8]) -> Option<Key> {
     let key = row.get(1..)?.split(|byte| *byte == 0).next()?;
     str::from_utf8(key).ok().map(Key::from)
+}
+
+pub(crate) fn replaced(space: u8, key: &Key, by: Epoch) -> Vec<u8> {
+    [&[space], key.as_str().as_bytes(), &[0], &by.0.to_be_bytes()].concat()
 }
 
 pub(crate) fn history(epoch: Epoch, row: u32) -> Vec<u8> {
@@ -422,6 +429,7 @@ pub(crate) struct Metadata {
     pub scrubbing: Option<Selection>,
     /// When the epoch of `seal` ended, so that a backup can tell its age without a charter.
     pub applied_until: Timestamp,
+    pub undo: Undo,
 }
 
 impl Metadata {

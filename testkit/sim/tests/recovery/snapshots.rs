@@ -1,8 +1,14 @@
 //! How long a snapshot lasts while its replicas restart.
 
 use ledgerline_commit::{Breadth, Done};
-use ledgerline_protocol::{MemberId, Phase, Query, ShardId, Target};
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_protocol::{
+    Digest, Draft, Epoch, Key, KeyRange, MemberId, Phase, Query, Refusal, ReplicaId, Reply,
+    Request, ShardId, Target, Write,
+};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Setup, World, ms, raw};
+
+use crate::script::*;
 
 /// Reads a snapshot after so many replicas have restarted in turn, all within its minute.
 fn read_after_restarts(count: usize, pause_ms: u64) -> Done {
@@ -28,8 +34,106 @@ fn a_snapshot_outlives_the_restarts_that_the_runbook_allows_in_its_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bug 67:")]
 fn a_snapshot_outlives_a_quick_rolling_restart() {
     let done = read_after_restarts(6, 2_000);
     assert!(matches!(done, Done::Read(Ok(_))), "bug 67: it went with the processes: {done:?}");
+}
+
+const RECORDS: [&str; 3] = ["rec/r0/g/x", "rec/r0/g/y", "rec/r0/g/z"];
+const COUNTERS: [&str; 2] = ["acct/m6/from", "acct/m6/to"];
+
+/// Creates, replaces, deletes or leaves each record, by the digits of `turn`, and seals that.
+fn churn(world: &mut World, turn: u32) -> Epoch {
+    for turn in [turn * 7, turn] {
+        let mut draft = Draft::default();
+        draft.writes.extend(COUNTERS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)));
+        for (key, digit) in RECORDS.into_iter().zip([turn % 4, turn / 2 % 4, turn / 3 % 4]) {
+            if digit == 1 {
+                draft.reads.insert(key.into(), world.get(AUTHOR, key).version());
+            }
+            let put = Write::Put(turn.to_string().as_str().into());
+            let write = [Some(put.clone()), Some(put), Some(Write::Delete), None];
+            draft.writes.extend(write[digit as usize].clone().map(|it| (key.into(), it)));
+        }
+        let submission = world.build(AUTHOR, &draft);
+        assert_saved(&world.commit(&submission));
+    }
+    let now = world.now();
+    world.run_until_sealed(now);
+    world.charter().epoch_of(now)
+}
+
+/// The digests of what one replica says of each key at a seal, and of their range.
+fn answers(world: &mut World, replica: ReplicaId, at: Epoch) -> Result<Vec<Digest>, Refusal> {
+    let range = Target::Range { range: KeyRange::prefix("rec/r0/g/").into(), limit: 10 };
+    let keys = RECORDS.into_iter().chain(COUNTERS).map(|key| Target::Key(key.into()));
+    let ask = |target| {
+        let read = Request::Read { tag: 1, query: Query { target, at: Some(at) }, full: false };
+        match world.ask(raw(OTHER), replica, read).pop() {
+            Some(Reply::Answer { digest, .. }) => Ok(digest),
+            Some(Reply::Refused { refusal, .. }) => Err(refusal),
+            other => panic!("{other:?}"),
+        }
+    };
+    keys.chain([range]).map(ask).collect()
+}
+
+/// It runs for long enough to turn from each space of replaced rows to the other.
+#[test]
+fn every_snapshot_of_the_last_minute_reads_the_same_after_a_power_cut() {
+    let (mut world, mut snapshots) = (World::new(Setup::default()), Vec::new());
+    let [_, r, ..] = cast();
+    for turn in 1..=48 {
+        let epoch = churn(&mut world, turn);
+        snapshots.push((world.now(), epoch, answers(&mut world, r, epoch).unwrap()));
+        if turn % 5 == 0 {
+            cast().into_iter().for_each(|replica| world.crash_untidily(replica));
+            cast().into_iter().for_each(|replica| world.start(replica));
+            assert_all_serve_within_a_minute(&mut world, &cast());
+            snapshots.retain(|(taken, ..)| world.now() < *taken + ms(60_000));
+            for (_, epoch, before) in &snapshots {
+                assert_eq!(answers(&mut world, r, *epoch).as_ref(), Ok(before), "epoch {epoch}");
+            }
+        }
+    }
+    let (_, epoch, _) = snapshots[0];
+    world.run_for(ms(65_000));
+    assert_eq!(answers(&mut world, r, epoch), Err(Refusal::NotKept));
+}
+
+/// It has not seen what the epochs that it copied have replaced.
+#[test]
+fn a_replica_that_has_caught_up_and_restarted_does_not_guess_at_earlier_snapshots() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let epoch = churn(&mut world, 4);
+    world.crash(r);
+    let later = churn(&mut world, 8);
+    start_and_await(&mut world, r);
+    world.run_for(ms(20_000));
+    assert!(world.health(r).applied > later);
+    world.crash(r);
+    start_and_await(&mut world, r);
+    assert_eq!(answers(&mut world, r, epoch), Err(Refusal::NotKept));
+}
+
+#[test]
+fn a_snapshot_outlives_an_epoch_that_writes_a_key_in_several_slices() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    let epoch = churn(&mut world, 4);
+    let before = answers(&mut world, r, epoch).unwrap();
+    world.run_for(world.charter().end_of(world.charter().epoch_of(world.now())).since(world.now()));
+    for turn in 0..4 {
+        let others = (0..600).map(|it| format!("rec/r0/others/{turn}-{it}").into());
+        let keys = others.chain(RECORDS.map(Key::from));
+        let writes = keys.map(|key| (key, Write::Put("later".into()))).collect();
+        let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        assert_saved(&world.commit(&submission));
+    }
+    world.run_for(ms(20_000));
+    assert!(world.count(r, Event::FurtherSlice) > 0);
+    world.crash(r);
+    start_and_await(&mut world, r);
+    assert_eq!(answers(&mut world, r, epoch), Ok(before));
 }

@@ -1,0 +1,124 @@
+//! Snapshots from before a restart.
+//!
+//! The store's own end with its process. So the rows that an epoch replaces or deletes are kept beside
+//! the data for a minute or two, and the first snapshot of the next process can be read as any of that
+//! time. Every row has its writer's stamp, so one that is only created leaves nothing to keep.
+
+use std::ops::ControlFlow;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp};
+
+use super::ledger::{KEY_WORK_BYTES, Ledger, SEEK_WORK_BYTES, SNAPSHOT_LIFE};
+use super::schema::{self, REPLACED, Stored};
+use crate::io::{Change, Rows, Store};
+
+/// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
+const REPLACED_BYTES: usize = 32 << 20;
+
+/// What the two spaces of replaced rows hold. They are filled in turn, so that each is cleared whole.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Undo {
+    /// They have all that was replaced after this epoch.
+    pub(super) oldest: Epoch,
+    /// Which is being filled, since the end of which epoch, and when that was.
+    filling: u8,
+    turned: (Epoch, Timestamp),
+    is_used: [bool; 2],
+    /// What has been loaded for the epoch that is being applied.
+    #[borsh(skip)]
+    loaded_bytes: usize,
+}
+
+impl Undo {
+    /// Something up to `epoch` has been replaced and not kept.
+    pub(super) fn lose_through(&mut self, epoch: Epoch) {
+        self.oldest = self.oldest.max(epoch);
+    }
+
+    /// Turns to the other space if this one now holds a snapshot's life, and says how to clear that.
+    pub(super) fn end_epoch(&mut self, epoch: Epoch, ended: Timestamp) -> Option<Change> {
+        self.loaded_bytes = 0;
+        if ended < self.turned.1 + SNAPSHOT_LIFE {
+            return None;
+        }
+        self.lose_through(self.turned.0);
+        (self.filling, self.turned) = (self.filling ^ 1, (epoch, ended));
+        let place = self.place();
+        std::mem::take(&mut self.is_used[place]).then(|| schema::clear(REPLACED[place]))
+    }
+
+    fn place(&self) -> usize {
+        usize::from(self.filling % 2)
+    }
+
+    /// The space for a row that is to be kept.
+    pub(super) fn fill(&mut self) -> u8 {
+        self.is_used[self.place()] = true;
+        REPLACED[self.place()]
+    }
+}
+
+/// A snapshot that an earlier process had, as it is read from the one of a later epoch.
+#[derive(Clone, Copy)]
+pub(crate) struct Inherited {
+    pub(super) epoch: Epoch,
+    pub(super) ended: Timestamp,
+    pub(super) base: Epoch,
+}
+
+impl<S: Store + ?Sized> Ledger<S> {
+    /// The rows to keep of `keys`, which the epoch that is being applied is about to write. They must be
+    /// stored in the same batch. What it has written itself, before a crash or in another slice, is no loss.
+    pub fn keep_replaced<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) -> Rows {
+        let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
+        let mut kept = Rows::default();
+        if self.metadata().undo.oldest >= epoch {
+            return kept;
+        }
+        let keys = Vec::from_iter(keys);
+        let wanted = keys.iter().map(|key| schema::keyed(schema::DATA, key.as_str())).collect();
+        let room_bytes = REPLACED_BYTES.saturating_sub(self.metadata().undo.loaded_bytes);
+        let fetched = self.store().fetch(wanted, room_bytes)();
+        if fetched.len() < keys.len() {
+            self.undo_mut().lose_through(epoch);
+            return kept;
+        }
+        for (place, row) in fetched {
+            self.undo_mut().loaded_bytes += row.as_ref().map_or(0, Vec::len);
+            if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
+                let space = self.undo_mut().fill();
+                kept.push((&schema::replaced(space, keys[place], epoch), Some(&row)));
+            }
+        }
+        kept
+    }
+
+    /// A row was there at a seal if it was written before, and not replaced until after.
+    pub fn inherited_entry(&self, snapshot: Inherited, key: &Key) -> Entry {
+        let Inherited { epoch, ended, base } = snapshot;
+        let was_written = |row: &Vec<u8>| {
+            self.note_work(KEY_WORK_BYTES + row.len());
+            stamp_of(row).is_none_or(|stamp| stamp.ts < ended)
+        };
+        let next_replaced = |space| {
+            let (from, mut found) = (schema::replaced(space, key, epoch + 1), None);
+            let before = schema::after_keyed(space, key.as_str());
+            self.note_work(SEEK_WORK_BYTES);
+            self.store().scan(Some(base), &from, &before, &mut |_, row| {
+                found = Some(row.to_vec());
+                ControlFlow::Break(())
+            });
+            found
+        };
+        let newest = self.store().get(Some(base), &schema::keyed(schema::DATA, key.as_str()));
+        let mut rows = newest.into_iter().chain(REPLACED.into_iter().filter_map(next_replaced));
+        let stored = rows.find(was_written).and_then(|row| self.parse::<Stored>(&row));
+        stored.map_or(Entry::Absent, Entry::from)
+    }
+}
+
+/// Of an encoded [`Stored`], without decoding its document.
+fn stamp_of(row: &[u8]) -> Option<Stamp> {
+    Stamp::deserialize(&mut row.get(1..)?).ok()
+}
