@@ -68,7 +68,7 @@ async fn a_snapshot_outlives_the_processes_that_took_it() {
     cluster.wait_until_sealed();
 
     let rows = patiently(|| snapshot.scan(KeyRange::prefix("rec/r0/g/"), 10)).await.unwrap();
-    let rows = Vec::from_iter(rows.iter().map(|row| (row.key.as_str(), &row.value[..])));
+    let rows = Vec::from_iter(rows.iter().map(|(key, value)| (key.as_str(), &value[..])));
     assert_eq!(rows, [("rec/r0/g/x", &b"old"[..]), ("rec/r0/g/y", b"old")]);
 }
 
