@@ -6,6 +6,7 @@ mod attacker;
 mod charters;
 mod crowds;
 mod faults;
+mod forgetting;
 mod mutate;
 mod operations;
 mod outage;
@@ -38,6 +39,8 @@ const HOSTILE_MEMBERS: [MemberId; 2] = [MemberId(4), MemberId(5)];
 const HOGGED_ONE_IN: u64 = 31;
 
 const CROWDED_ONE_IN: u64 = 1_000;
+
+const PAID_AHEAD_ONE_IN: u64 = 32;
 
 const FEED_READS: usize = 12;
 
@@ -239,6 +242,9 @@ impl Run {
         self.world.settle();
         self.resolve_unknowns();
         self.commit_afresh();
+        if self.plan.setup.seed % PAID_AHEAD_ONE_IN == 5 {
+            self.pay_ahead_of_a_pause();
+        }
         if self.plan.setup.seed % CROWDED_ONE_IN == 7 {
             self.crowd_the_locks();
         }
@@ -246,6 +252,7 @@ impl Run {
             self.race_a_successor();
         }
         self.restart_awkwardly();
+        self.have_a_commit_forgotten();
         if self.dice.chance(0.05) {
             self.world.wait_for_pruning();
         }

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{Address, Charter, Message, Phase, ReplicaId, Timestamp};
+use ledgerline_protocol::{
+    Address, Charter, Message, Phase, ReplicaId, Reply, Timestamp, decode, encode,
+};
 use ledgerline_replica::StoreError;
 
 use crate::auditor::{Auditor, check_locality};
@@ -269,7 +271,11 @@ impl World {
         }
     }
 
-    fn transmit(&mut self, packet: Packet, honest: bool) {
+    fn transmit(&mut self, mut packet: Packet, honest: bool) {
+        // An altered document has the digest that was stored beside it. No wire would carry that.
+        if self.bits_flipped > 0 && matches!(packet.reply(), Some(Reply::Answer { .. })) {
+            packet.message = decode(&encode(&packet.message)).expect("an answer decodes");
+        }
         if honest {
             check_locality(&packet, &self.charter);
             let Packet { from, to, message } = &packet;

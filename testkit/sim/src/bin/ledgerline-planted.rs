@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use anyhow::{Result, bail, ensure};
 use clap::Parser;
 use ledgerline_sim::planted::{self, Bug, repository};
+use ledgerline_sim::random;
 
 /// All that a build needs.
 const SOURCES: [&str; 5] = ["Cargo.toml", "Cargo.lock", "crates", "python", "testkit"];
@@ -120,6 +121,9 @@ impl Scratch {
         else {
             bail!("no violation in {seeds} seeds");
         };
+        let number = seed.trim_start_matches("seed ").parse()?;
+        let control = random::sweep(number..number + 1, 1, 1, |_| {});
+        ensure!(control.failures.is_empty(), "{seed} fails without it too: {}", brief(violation));
         Ok((seed.to_owned(), brief(violation)))
     }
 

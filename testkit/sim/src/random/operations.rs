@@ -456,6 +456,21 @@ impl Run {
         }
     }
 
+    /// Reads a counter at a pause, after an add that is stamped beyond it may already have been saved.
+    pub(super) fn pay_ahead_of_a_pause(&mut self) {
+        let [own, counter] = [NEWCOMER, HONEST_MEMBERS[0]].map(|it| self.any_account(it));
+        let check = Check { at: self.world.clock_of(NEWCOMER), ..Check::default() };
+        let check = check.reading(vec![counter.clone()], &self.plan.setup.timing);
+        let writes = [(own, Write::Add(-5)), (counter, Write::Add(5))].into();
+        let ts = check.at + ms(1) + self.dice.up_to(ms(20));
+        let payment = self.world.build_at(NEWCOMER, &Draft { writes, ..Draft::default() }, ts);
+        let paying = self.world.start_commit(&payment);
+        self.world.run_for(self.dice.up_to(3 * self.round_trip()));
+        let reading = self.world.start_check(NEWCOMER, check);
+        [paying, reading].into_iter().for_each(|ticket| drop(self.world.wait(ticket)));
+        self.world.settle();
+    }
+
     fn commit_as_veteran(&mut self, veteran: MemberId) {
         let mut result = self.update_every_shard(veteran);
         // To replicas, a member on a bad network looks just like one that stalls.

@@ -37,6 +37,7 @@ paths! {
     Cheat "attack: transaction that breaks the rules",
     Scheme "attack: attacker's move",
     SecretCommit "attack: commit kept secret",
+    ForgottenCommit "attack: a secret commit's voter is wiped, and shown a rival",
     LoneWitness "attack: decision that only one replica is told of",
     SuccessorsFirstMoment "attack: a successor's vote on its first moment is needed",
     Mutation "attack: run with mutated messages",

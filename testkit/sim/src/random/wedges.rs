@@ -38,7 +38,7 @@ impl Run {
     }
 
     /// No one else hears their acks, and only the first of them is told the outcome.
-    fn decide_among(
+    pub(super) fn decide_among(
         &mut self,
         header: &Header,
         decision: Decision,
@@ -115,7 +115,7 @@ impl Run {
     }
 
     /// In any order.
-    fn other_four(&mut self, traitor: ReplicaId, other: ReplicaId) -> [ReplicaId; 4] {
+    pub(super) fn other_four(&mut self, traitor: ReplicaId, other: ReplicaId) -> [ReplicaId; 4] {
         let mut four = Vec::from_iter(traitor.peers().filter(|it| *it != other));
         four.rotate_left(self.dice.index(4));
         four.try_into().expect("they are two of six")

@@ -1,7 +1,7 @@
 //! A row that is silently altered on one disk, beside a liar that has altered it alike.
 
-use ledgerline_protocol::{Peer, ReplicaId};
-use ledgerline_sim::{Fate, World, ms};
+use ledgerline_protocol::{Entry, Peer, ReplicaId};
+use ledgerline_sim::{Fate, Setup, World, ms};
 
 use crate::script::*;
 
@@ -39,6 +39,28 @@ fn a_value_that_the_liar_altered_in_its_backup_does_not_spread_to_healthy_replic
     let saved = alter_at_l_and_r(&mut world);
     let differs = |world: &World| healthy.iter().any(|it| world.stored_row(*it, KEY) != saved);
     assert!(!world.run_within(ms(60_000), differs), "a healthy replica has emptied its store");
+}
+
+/// A document is stored with its digest, so its replica vouches for the true one and sends the other.
+#[test]
+fn a_client_takes_no_altered_document_under_its_true_digest() {
+    let document = "saved".repeat(1_000);
+    for victim in cast() {
+        let mut world = World::new(Setup::default());
+        let header = save(&mut world, KEY, &document);
+        world.run_until_sealed(header.ts() + ms(5_000));
+        stop_asking_for_pages(&mut world, victim);
+        assert!(world.corrupt_store(victim));
+        world.crash(victim);
+        start_and_await(&mut world, victim);
+        assert_ne!(value_at(&mut world, victim, KEY).as_ref(), Some(&document));
+        world.rule(move |packet| match packet.reply() {
+            Some(_) if !packet.is_from(victim) => Fate::Delay(ms(5)),
+            _ => Fate::Pass,
+        });
+        let Entry::Record { value, .. } = world.get(OTHER, KEY) else { panic!("it is gone") };
+        assert_eq!(*value, *document.as_bytes());
+    }
 }
 
 #[test]
