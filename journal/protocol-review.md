@@ -279,6 +279,7 @@ We had hoped that this would replace the rule of 3 peers in a gap. It does not: 
 a seal with just two holders, and then no one could copy it.
 
 **Left open**, from reading alone: with two honest replicas away, a liar that signs reports and claims to have applied nothing keeps history from being pruned until one is back.
+Since [bug 84](bugs/84-misled-copier.md) one away is enough, and that is as it must be: the liar cannot be told from an honest replica that needs the history. Alone it can neither stop pruning nor leave a replica behind (`recovery/hindering.rs`).
 
 ## A ninth reading: early timestamps, parking, dialling and memory
 

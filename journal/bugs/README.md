@@ -116,3 +116,4 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [91. `backup check` passed a backup that its replica would throw away](91-backup-that-checks.md)
 - [92. A reader can have adds wait for longer than was promised](92-open-pauses.md) (**open**)
 - [93. A seed of the simulator failed by its own fault, and hid two planted bugs that nothing caught](93-digest-in-the-simulator.md)
+- [94. A liar could make a copy take several times as long](94-liar-slows-a-copy.md)

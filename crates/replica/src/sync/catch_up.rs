@@ -18,6 +18,7 @@ use ledgerline_protocol::{
 use super::Syncer;
 use super::history_cursor::HistoryCursor;
 use super::key_ranges::CopyRanges;
+use super::sources::Delays;
 use super::wanted::Wanted;
 use crate::context::{Context, PAGES_AT_ONCE};
 use crate::epoch::{Epochs, SEALS_AHEAD, check_chain};
@@ -52,9 +53,6 @@ const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// No page is asked for until this long after our own store was last behind.
 const BEHIND_PAUSE: Duration = Duration::from_millis(2);
 
-/// The delay that counts against a peer for a page that it did not supply.
-const PENALTY: Duration = Duration::from_secs(2);
-
 /// An empty store copies the data outright, unless there are only this many epochs to replay.
 const WORTH_REPLAYING_EPOCHS: u64 = 4;
 
@@ -65,8 +63,7 @@ pub(super) struct CatchUp {
     stuck: Option<(Epoch, Timestamp)>,
     /// We go on serving while we copy what was sealed through this epoch.
     accepted: Epoch,
-    /// How long each peer took over its last page.
-    delays: BySeat<Duration>,
+    delays: Delays,
 }
 
 struct Replay {
@@ -97,6 +94,7 @@ struct PageRequest {
     tag: Tag,
     query: PageQuery,
     sent_at: Timestamp,
+    asked_first: BySeat<bool>,
     /// Who has been asked for the page itself.
     asked_in_full: BySeat<bool>,
     widened: bool,
@@ -121,6 +119,16 @@ impl PageRequest {
     fn is_seconded(&self, seat: Seat) -> bool {
         let Some(digest @ Some(_)) = self.answers.get(seat) else { return false };
         self.answers.count(|other| other == digest) >= sources_of(&self.query.selection)
+    }
+
+    /// Whether `seat` was among the first to be asked, and has not given what it was asked for.
+    fn is_owed_by(&self, seat: Seat) -> bool {
+        let lacks_page = self.asked_in_full[seat] && self.pages[seat].is_none();
+        self.asked_first[seat] && (lacks_page || !matches!(self.answers.get(seat), Some(Some(_))))
+    }
+
+    fn is_open_to(&self, seat: Seat) -> bool {
+        (self.asked_first[seat] || self.widened) && self.pages[seat].is_none()
     }
 
     /// Whether every peer has been asked, and has had its chance.
@@ -399,27 +407,29 @@ impl Syncer {
         while replay.requests.len() < PAGES_AT_ONCE
             && let Some(selection) = next_selection(cx, replay, at)
         {
-            replay.requests.push(self.request_page(cx, PageQuery { at, selection }));
+            let request = self.request_page(cx, replay, PageQuery { at, selection });
+            replay.requests.push(request);
         }
     }
 
-    /// Being asked counts against a peer until it answers, which spreads the pages over them all.
-    fn request_page(&mut self, cx: &mut Context, query: PageQuery) -> PageRequest {
-        let at = query.at;
+    /// Asks the peers that are likely to answer soonest, which spreads the pages over all that are quick.
+    fn request_page(&mut self, cx: &mut Context, replay: &Replay, query: PageQuery) -> PageRequest {
         let tag = self.fresh_tag();
-        let mut asked_in_full = BySeat::<bool>::default();
-        let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(at);
+        let (mut asked_first, mut asked_in_full) = <(BySeat<bool>, BySeat<bool>)>::default();
+        let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(query.at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
-        peers.sort_by_key(|peer| self.catch_up.delays[peer.seat]);
+        let owed_by = |seat| replay.requests.iter().filter(|it| it.is_owed_by(seat)).count();
+        peers.sort_by_key(|peer| self.catch_up.delays.expected(peer.seat, owed_by(peer.seat)));
+        self.catch_up.delays.fade();
         for (number, peer) in peers.into_iter().take(sources_of(&query.selection)).enumerate() {
-            asked_in_full[peer.seat] = number == 0;
-            self.catch_up.delays[peer.seat] += PENALTY;
+            (asked_first[peer.seat], asked_in_full[peer.seat]) = (true, number == 0);
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
         }
         PageRequest {
             tag,
             query,
             sent_at: cx.now,
+            asked_first,
             asked_in_full,
             widened: false,
             is_timed: false,
@@ -439,7 +449,7 @@ impl Syncer {
         page: Option<Page>,
     ) {
         let Some(Replay { requests, usual, .. }) = &mut self.catch_up.replay else { return };
-        let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.pages[peer.seat].is_none();
+        let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.is_open_to(peer.seat);
         let Some(request) = requests.iter_mut().find(is_awaited) else { return };
         if digest.is_some() && !std::mem::replace(&mut request.is_timed, true) {
             *usual = (*usual * 3 + cx.now.since(request.sent_at)) / 4;
@@ -449,9 +459,8 @@ impl Syncer {
                 && Some(page_format::digest(page)) == digest
                 && page_format::documents_hold(page)
         });
-        // A peer that was asked for the page and sent only its digest has not really answered.
-        if digest.is_some() && (page.is_some() || !request.asked_in_full[peer.seat]) {
-            self.catch_up.delays[peer.seat] = cx.now.since(request.sent_at);
+        if !request.widened {
+            self.catch_up.delays.note(peer.seat, cx.now.since(request.sent_at));
         }
         if page.is_some() {
             request.page_took.get_or_insert(cx.now.since(request.sent_at));
@@ -481,6 +490,8 @@ impl Syncer {
                     replay.note_transfer(cx.now.since(request.sent_at));
                 }
             } else if !request.widened && (have_answered || is_late) {
+                let debtors = Seat::all().filter(|seat| request.is_owed_by(*seat));
+                debtors.for_each(|seat| self.catch_up.delays.penalize(seat));
                 widen(cx, &mut request);
             }
             replay.requests.push(request);
@@ -502,7 +513,7 @@ impl Syncer {
             let holds = is_as_sealed(cx, replay, &request.query, &page) && seals_hold(cx, &page);
             if !holds {
                 cx.events.note(Event::PageDisputed);
-                self.catch_up.delays[seat] += PENALTY;
+                self.catch_up.delays.penalize(seat);
                 request.asked_in_full[seat] = false;
             }
             holds.then_some((seat, page))
@@ -511,7 +522,7 @@ impl Syncer {
         let has_answered = |seat: &Seat| matches!(request.answers.get(*seat), Some(Some(_)));
         for seat in Seat::all().filter(|seat| has_answered(seat) && !agrees(seat)) {
             cx.events.note(Event::PageDisputed);
-            self.catch_up.delays[seat] += PENALTY;
+            self.catch_up.delays.penalize(seat);
         }
         Some(page)
     }

@@ -9,6 +9,7 @@ mod key_ranges;
 mod page_server;
 mod salvage;
 mod scrub;
+mod sources;
 mod wanted;
 
 use std::collections::BTreeMap;

@@ -11,6 +11,7 @@ mod evidence;
 mod fallback;
 mod hearsay;
 mod held_up;
+mod hindering;
 mod lone_witness;
 mod lookups;
 mod lost_disks;

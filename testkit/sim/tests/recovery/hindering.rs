@@ -1,0 +1,120 @@
+//! A liar that tells no lie about the data, and only tries to hinder copying and pruning.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{Draft, Epoch, Message, Peer, Phase, Write};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
+
+use crate::script::*;
+
+/// What the liar does with a page, and with a digest.
+type Hindrance = (Fate, Fate);
+
+/// Just too little for others to be asked.
+const DAWDLE: Fate = Fate::Delay(ms(280));
+
+fn with_200_pages() -> World {
+    let hardware = Hardware { background_read: ms(20), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let value = Write::Put(vec![1; 530_000].into());
+    for batch in 0..40 {
+        let key = |number| format!("rec/r0/g/{:03}", batch * 10 + number).into();
+        let writes = (0..10).map(|number| (key(number), value.clone())).collect();
+        let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        assert_saved(&world.commit(&submission));
+        world.run_for(ms(500));
+    }
+    world.run_for(ms(5_000));
+    world
+}
+
+fn time_of_a_full_copy(world: &mut World, (of_page, of_digest): Hindrance) -> Duration {
+    let [l, r, ..] = cast();
+    let hindrance = world.rule(move |packet| match packet.peer().filter(|_| packet.is_from(l)) {
+        Some(Peer::Page { page: Some(_), .. }) => of_page,
+        Some(Peer::Page { .. }) => of_digest,
+        _ => Fate::Pass,
+    });
+    world.damage_store(r);
+    let (begun, ended) = (world.count(r, Event::FullCopy), world.count(r, Event::CaughtUp));
+    world.start(r);
+    world.run_until(|world| world.count(r, Event::FullCopy) > begun);
+    let began = world.now();
+    world.run_until(|world| world.count(r, Event::CaughtUp) > ended);
+    world.lift(hindrance);
+    world.now().since(began)
+}
+
+/// It is prompt with one kind of answer, so as to be asked for the other.
+#[test]
+fn a_liar_cannot_make_a_copy_take_twice_as_long() {
+    let mut world = with_200_pages();
+    world.corrupt(cast()[0]);
+    let usual = time_of_a_full_copy(&mut world, (Fate::Pass, Fate::Pass));
+    for hindrance in [(Fate::Drop, Fate::Pass), (DAWDLE, Fate::Pass), (Fate::Pass, DAWDLE)] {
+        let took = time_of_a_full_copy(&mut world, hindrance);
+        assert!(took < 2 * usual, "{hindrance:?}: {took:?} against {usual:?}");
+    }
+}
+
+fn with_a_short_retention() -> World {
+    let mut setup = Setup::default();
+    setup.timing.retention_epochs = 6;
+    let mut world = World::new(setup);
+    world.corrupt(cast()[0]);
+    save(&mut world, KEY, "saved");
+    world
+}
+
+fn claim_to_have_applied(world: &mut World, applied: Epoch) {
+    rewrite_peer_from(world, cast()[0], move |peer| {
+        if let Peer::Beacon(beacon) = peer {
+            (beacon.applied, beacon.oldest) = (applied, applied);
+        }
+    });
+}
+
+fn prunes(world: &mut World) -> bool {
+    let [_, _, a, ..] = cast();
+    world.run_for(ms(15_000));
+    let before = world.count(a, Event::HistoryPruned);
+    world.run_within(ms(10_000), |world| world.count(a, Event::HistoryPruned) > before)
+}
+
+/// Beside an outage, the others cannot tell it from an honest replica that needs that history.
+#[test]
+fn a_liar_that_claims_to_lack_everything_stops_pruning_only_during_an_outage() {
+    let (mut world, [_, r, ..]) = (with_a_short_retention(), cast());
+    claim_to_have_applied(&mut world, Epoch(0));
+    assert!(prunes(&mut world));
+    world.crash(r);
+    assert!(!prunes(&mut world));
+    start_and_await(&mut world, r);
+    assert!(prunes(&mut world));
+    world.settle();
+}
+
+#[test]
+fn one_that_claims_to_have_everything_leaves_no_replica_behind() {
+    let (mut world, [l, r, a, ..]) = (with_a_short_retention(), cast());
+    claim_to_have_applied(&mut world, Epoch(1 << 40));
+    world.rule(move |packet| {
+        if let (true, Message::Peer(peer)) = (packet.is_from(l), &mut packet.message)
+            && let Peer::Page { tag, .. } = **peer
+        {
+            **peer = Peer::NoPage { tag };
+        }
+        Fate::Pass
+    });
+    world.crash(r);
+    save(&mut world, KEY, "missed");
+    assert!(prunes(&mut world));
+    // It must copy all data from the three honest peers that are left.
+    world.crash(a);
+    world.start(r);
+    assert!(world.run_within(ms(20_000), |world| world.phase(r) == Some(Phase::Serving)));
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("missed"));
+    assert_eq!(world.count(r, Event::FullCopy), 1);
+    world.settle();
+}
