@@ -15,5 +15,9 @@ does, so that too stops only one insurer's claims. The gateway's batches do the 
 **Cost.** In a real outage a file may wait one timeout for each insurer in it, where it waited one in all.
 
 **Found by an independent check.** One FHIR Claim that could not be mapped, or one line of NDJSON that was cut short, still stopped its whole
-file or batch. Each is now refused by itself. And the shell saved part of a `transaction` Bundle, which it now saves whole or not at all.
+file. Each is now refused by itself. And the shell saved part of a `transaction` Bundle, which it now saves whole or not at all.
 One of some hundreds of Claims is then too large, as it is at a gateway, and must be sent as a `batch`.
+
+That change also saved the rest of a `batch` in which one Claim could not be mapped, against promise D64, and the promise was reworded
+to suit. A second check put both back: `fhir_a_claim_that_cannot_be_mapped_stops_its_bundle_and_no_other_in_its_file`. Such a flaw is
+the sender's own, so no insurer can use it to stop a Bundle.

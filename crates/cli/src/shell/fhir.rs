@@ -24,7 +24,7 @@ pub struct Arguments {
 enum Command {
     /// As a hospital: bill each Claim in a file, exactly once. Run it again to resume.
     Submit {
-        /// Claims or Bundles, as JSON or NDJSON. A Claim that is refused stops no other, but for those of its `transaction`.
+        /// Claims or Bundles, as JSON or NDJSON. Nothing of a Bundle is submitted unless all of it can be mapped.
         file: PathBuf,
         /// What your references and codes mean on the exchange. See docs/fhir.md.
         #[arg(long, value_name = "FILE")]

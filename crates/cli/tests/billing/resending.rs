@@ -353,22 +353,23 @@ fn bundle_of(kind: &str, claims: &[Value]) -> Value {
 }
 
 #[test]
-fn fhir_a_claim_that_cannot_be_mapped_stops_no_other_in_its_file_or_its_batch() {
+fn fhir_a_claim_that_cannot_be_mapped_stops_its_bundle_and_no_other_in_its_file() {
     let desk = Desk::open();
     let [a, b, c, d, e, f, g, h] = [1, 2, 3, 4, 5, 6, 7, 8].map(|it| resource(&it.to_string(), it));
-    let (cut, batch) = (&b.to_string()[..40], bundle_of("batch", &[for_a_stranger(d), e]));
+    let (cut, batch) = (&b.to_string()[..40], bundle_of("batch", &[for_a_stranger(d), e.clone()]));
     let text = format!("{}\n{cut}\n{c}\n{batch}\n{f}\n", for_a_stranger(a));
     fs::write(desk.folder.path().join("in"), text).unwrap();
     let output = desk.run("fhir submit in --directory directory --as m7");
     let [said, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
-    assert_eq!((said.matches("submitted").count(), output.status.code()), (3, Some(1)), "{errors}");
+    assert_eq!((said.matches("submitted").count(), output.status.code()), (2, Some(1)), "{errors}");
     for place in ["line 1: its patient", "line 2: not a FHIR", "line 4: entry 1 of"] {
         assert!(errors.contains(place), "{errors}");
     }
 
-    let answer = desk.gateway("m7").post("/fhir", &bundle_of("batch", &[for_a_stranger(g), h]));
-    let statuses = [0, 1].map(|place| &answer["entry"][place]["response"]["status"]);
-    assert_eq!(statuses, ["400", "201 Created"], "{answer}");
+    let answer =
+        desk.gateway("m7").post("/fhir", &bundle_of("batch", &[h.clone(), for_a_stranger(g)]));
+    assert_eq!(answer["resourceType"], "OperationOutcome", "{answer}");
+    assert_eq!(words(&desk.submit("fhir", format!("{e}{h}"))), ["submitted"; 2]);
 }
 
 #[test]

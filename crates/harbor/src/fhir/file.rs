@@ -58,13 +58,12 @@ impl<'a> File<'a> {
         &self.delivery
     }
 
-    /// Maps each Claim by itself, so that one that is wrong stops no other. Only those of a
-    /// `transaction` Bundle go together.
+    /// Maps each resource by itself, so that one that is wrong stops no other. A Bundle maps whole or
+    /// not at all, and the Claims of a `transaction` are also saved together.
     pub fn each(&self, directory: &Directory) -> Vec<Result<Bills, Rejected>> {
-        let of_piece = |piece: &Piece| {
-            let (all, line) = (self.map(piece, directory), piece.line);
-            let all = all.unwrap_or_else(|flaw| vec![Err(flaw)]).into_iter();
-            all.map(move |bills| bills.map_err(|flaw| Rejected { line, flaw }))
+        let of_piece = |piece: &Piece| match self.map(piece, directory) {
+            Ok(all) => Vec::from_iter(all.into_iter().map(Ok)),
+            Err(flaw) => vec![Err(Rejected { line: piece.line, flaw })],
         };
         self.resources.iter().flat_map(of_piece).collect()
     }
@@ -75,7 +74,7 @@ impl<'a> File<'a> {
         Ok(all.into_iter().flat_map(|bills| bills.0).collect())
     }
 
-    fn map(&self, piece: &Piece, directory: &Directory) -> Result<Vec<Result<Bills, Flaw>>, Flaw> {
+    fn map(&self, piece: &Piece, directory: &Directory) -> Result<Vec<Bills>, Flaw> {
         let value: Value = serde_json::from_str(piece.text)?;
         let (beside, claims) = claims_in(&value);
         let is_bundle = value["resourceType"] == "Bundle";
@@ -94,9 +93,10 @@ impl<'a> File<'a> {
             let bill = map(claim, (!is_bundle).then_some(piece.text), beside, entry, directory);
             bill.map_err(|flaw| if is_bundle { Flaw::Entry(place + 1, flaw.into()) } else { flaw })
         });
+        let bills = Result::<Vec<_>, _>::from_iter(bills)?;
         Ok(match is_bundle && value["type"] == "transaction" {
-            true => vec![bills.collect::<Result<_, _>>().map(Bills)],
-            false => bills.map(|bill| Ok(Bills(vec![bill?]))).collect(),
+            true => vec![Bills(bills)],
+            false => bills.into_iter().map(|bill| Bills(vec![bill])).collect(),
         })
     }
 }

@@ -5,7 +5,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use ledgerline_client::{Client, Options, Transaction};
 use ledgerline_gateway::{Body, Problem, ProblemType, expect_caller, note_transaction};
-use ledgerline_harbor::fhir::{self, Flaw, resource_id};
+use ledgerline_harbor::fhir::{self, resource_id};
 use ledgerline_harbor::{Billed, Bills, Effect, Error, Obstacles, Operation, Version};
 use serde_json::{Value, json};
 
@@ -17,8 +17,8 @@ fn malformed(detail: impl ToString) -> Problem {
     Problem::new(ProblemType::Malformed, detail.to_string())
 }
 
-/// Notes that it has arrived, and maps it.
-async fn receive(server: &Server, resource: &Value) -> Result<Vec<Result<Bills, Flaw>>, Problem> {
+/// Notes that it has arrived, and maps it. Nothing is saved unless every Claim in it can be mapped.
+async fn receive(server: &Server, resource: &Value) -> Result<Vec<Bills>, Problem> {
     let text = resource.to_string();
     let file = fhir::File::new(&text);
     let noted = file.delivery().note_in_steps(&server.client, Options::default(), |commit| {
@@ -26,7 +26,7 @@ async fn receive(server: &Server, resource: &Value) -> Result<Vec<Result<Bills, 
         Ok(expect_caller()?)
     });
     noted.await.map_err(problem)?;
-    Ok(file.each(&server.directory).into_iter().map(|it| it.map_err(|it| it.flaw)).collect())
+    file.each(&server.directory).into_iter().map(|it| it.map_err(|it| malformed(it.flaw))).collect()
 }
 
 struct Done {
@@ -56,7 +56,7 @@ async fn save_one(server: &Server, claim: &Value) -> Result<Done, Problem> {
     if claim["resourceType"] != "Claim" {
         return Err(malformed("the body must be a Claim"));
     }
-    let bills = receive(server, claim).await?.remove(0).map_err(malformed)?;
+    let bills = receive(server, claim).await?.remove(0);
     Ok(save(&server.client, &bills).await.map_err(problem)?.remove(0))
 }
 
@@ -97,21 +97,13 @@ async fn save_bundle(
     server: &Server,
     bundle: &Value,
 ) -> Result<Vec<Result<Done, Problem>>, Problem> {
-    let mut all = receive(server, bundle).await?;
+    let all = receive(server, bundle).await?;
     if bundle["type"] == "transaction" {
-        let done = save(&server.client, &all.remove(0).map_err(malformed)?).await;
+        let done = save(&server.client, &all[0]).await;
         return Ok(done.map_err(problem)?.into_iter().map(Ok).collect());
     }
     let (mut results, mut obstacles) = (Vec::new(), Obstacles::default());
     for bills in all {
-        let bills = match bills {
-            Ok(bills) => bills,
-            Err(flaw @ Flaw::Entry(..)) => {
-                results.push(Err(malformed(flaw)));
-                continue;
-            }
-            Err(of_the_bundle) => return Err(malformed(of_the_bundle)),
-        };
         let id = bills.0[0].id();
         let saved = match obstacles.check(id) {
             Ok(()) => save(&server.client, &bills).await,
