@@ -7,7 +7,7 @@ use ledgerline_protocol::{Party, Peer, Timestamp};
 
 use super::limits::{
     BATCHED, BURST_IN_LONG_TICK, FORGERIES, FREE_CHECKING_BYTES, HEARSAY, LONG_TICK_BYTES,
-    MEMBER_UNKNOWNS, PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
+    MEMBER_UNKNOWNS, PARKING, PEER_SIGNATURES, READING, REPLICA_UNKNOWNS, Rate,
 };
 
 /// Each party has a bucket for each of these.
@@ -26,6 +26,8 @@ pub(crate) enum Work {
     Unknown,
     /// Acks for what is decided already, and questions to all our peers, on one party's word.
     Hearsay,
+    /// Reads that wait for a write, when the room that all share is full.
+    Parking,
     /// A peer's signatures, by what they are about, so that one that is busy with transactions is
     /// still heard on what keeps its lease and the seals going.
     PositionSignature,
@@ -57,6 +59,7 @@ impl Work {
             (Work::Forgery, _) => FORGERIES,
             (Work::Batching, _) => BATCHED,
             (Work::Hearsay, _) => HEARSAY,
+            (Work::Parking, _) => PARKING,
             (Work::Unknown, Party::Member(_)) => MEMBER_UNKNOWNS,
             (Work::Unknown, Party::Replica(_)) => REPLICA_UNKNOWNS,
             (Work::PositionSignature | Work::SealSignature | Work::TransactionSignature, _) => {

@@ -147,6 +147,9 @@ pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 /// An honest peer needs these only for the few transactions that no second replica can vouch for.
 pub(super) const HEARSAY: Rate = rate(100, 2_000);
 
+/// No read waits for over a second, so a member has at most twice as many waiting.
+pub(super) const PARKING: Rate = rate(100, 1_000);
+
 /// Replicas get more, because they finish transactions for everyone: at once, more than all the
 /// windows at one replica hold.
 pub(super) const MEMBER_UNKNOWNS: Rate = rate(200, 5_000);

@@ -326,7 +326,7 @@ impl Policy {
         now + (stamp.ts + self.stall()).since(clock)
     }
 
-    /// For how long an ack of a narrow abort is put off, if our own finisher gets nowhere.
+    /// For how long an ack of a narrow abort, or an old appeal, is put off while we ask our peers.
     pub fn look(&self) -> Duration {
         self.paced(self.grace)
     }

@@ -13,14 +13,17 @@ use super::feed::feed_page;
 use super::line::{Calls, Line};
 use crate::context::Context;
 use crate::io::{Event, Timer};
+use crate::policy::Work;
 use crate::safety::vote_rules::Lock;
 use crate::state::CutShort;
 use crate::txn::Transactions;
 
+/// The reads that may wait, whosever they are. Beyond them each member has [`Work::Parking`].
 const PARKED_READS: usize = 16_384;
 
-/// The most keys that have a line. Every tick looks at each.
+/// The lines that anyone may open, and the further ones that each member may. Every tick looks at each.
 const LINES: usize = 256;
+const OWN_LINES: usize = 8;
 
 /// What it costs to answer at all, in bytes of reading.
 pub(super) const ANSWER_WORK_BYTES: usize = 256;
@@ -77,6 +80,8 @@ pub(crate) struct Reads {
     count: usize,
     /// Reads of keys that someone has a turn at, or a reservation on.
     lines: BTreeMap<Key, Line>,
+    /// Who opened each of those that are beyond [`LINES`].
+    own_lines: BTreeMap<MemberId, Vec<Key>>,
     calls: Calls,
     /// How many reads are in them, at most.
     in_line: usize,
@@ -200,9 +205,11 @@ impl Reads {
         };
         let may_wait = read.query.at.is_none()
             && !awaited.and_then(|writer| txns.get(writer)).is_some_and(|it| it.is_stuck())
-            && self.count + self.in_line < PARKED_READS
-            && cx.phase() == Phase::Serving;
-        if !may_wait || awaited.is_none() && !self.is_spoken_for(cx, key, member) {
+            && cx.phase() == Phase::Serving
+            && (awaited.is_some() || self.is_spoken_for(cx, key, member))
+            && (self.count + self.in_line < PARKED_READS
+                || cx.policy.spend_one(from.party(), Work::Parking, cx.now));
+        if !may_wait {
             return self.answer(cx, &read);
         }
         let (key, until, follows) = (key.clone(), cx.now + PARKED_FOR, last_write(cx, key));
@@ -228,13 +235,24 @@ impl Reads {
     fn line_up(&mut self, cx: &mut Context, parked: Parked) -> Option<Parked> {
         let (key, since) = (&parked.key, wants_turn(cx, &parked));
         let belongs = since.is_some() || self.is_spoken_for(cx, key, parked.member);
-        let has_room = self.lines.len() < LINES || self.lines.contains_key(key);
-        if !(belongs && has_room && cx.now < parked.until) {
+        if !(belongs && cx.now < parked.until && self.make_room(key, parked.member)) {
             return Some(parked);
         }
         self.in_line += 1;
         self.lines.entry(key.clone()).or_default().join(parked, since, &mut self.calls);
         None
+    }
+
+    /// Whether `key` has a line, or `member` may open one.
+    fn make_room(&mut self, key: &Key, member: MemberId) -> bool {
+        if self.lines.len() < LINES || self.lines.contains_key(key) {
+            return true;
+        }
+        let own = self.own_lines.entry(member).or_default();
+        own.retain(|key| self.lines.contains_key(key));
+        let has_room = own.len() < OWN_LINES;
+        own.extend(has_room.then(|| key.clone()));
+        has_room
     }
 
     /// A client has sent a part, which may be what it was in line for.

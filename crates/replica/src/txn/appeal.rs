@@ -42,6 +42,8 @@ pub(super) struct Appeals {
 struct Case {
     voters: Appealed,
     askers: Askers,
+    /// When we act on it, which is settled once we have its part.
+    heeded_at: Option<Timestamp>,
     /// Its entry in `keys`, once we have its part.
     entry: Option<(Arc<Part>, Handle)>,
     /// The peers that we have asked for the writers of what it read, and from where on.
@@ -92,6 +94,17 @@ impl Appeals {
     }
 }
 
+/// An old appeal may be one of a stock, of readers that have long been aborted. Each would keep a write out
+/// until we had asked our peers. So where a key is reserved against it, we ask first.
+fn time_to_heed(cx: &mut Context, header: &Header, part: &Part) -> Timestamp {
+    let is_old = cx.clock >= cx.policy.waits_until(header);
+    if is_old && cx.policy.reservations(cx.now).bar(part) {
+        cx.now + cx.policy.look()
+    } else {
+        cx.now
+    }
+}
+
 impl Transactions {
     pub fn on_appeal(
         &mut self,
@@ -119,8 +132,18 @@ impl Transactions {
         let case = self.appeals.open.entry(stamp).or_insert_with(|| {
             cx.events.note(Event::Appealed);
             let (askers, entry, asked_before, ask_at, scan_at, is_hopeless) = Default::default();
-            let (voters, reach) = (voters.clone(), Reach::USUAL);
-            Case { voters, askers, entry, asked_before, ask_at, reach, scan_at, is_hopeless }
+            let (voters, reach, heeded_at) = (voters.clone(), Reach::USUAL, None);
+            Case {
+                voters,
+                askers,
+                heeded_at,
+                entry,
+                asked_before,
+                ask_at,
+                reach,
+                scan_at,
+                is_hopeless,
+            }
         });
         case.voters.join(&voters);
         add_asker(&mut case.askers, from);
@@ -186,6 +209,11 @@ impl Transactions {
                 self.fetch(cx, stamp)
             };
         };
+        let heeded_at = *case.heeded_at.get_or_insert_with(|| time_to_heed(cx, header, &part));
+        if cx.now < heeded_at {
+            cx.timers.set(stamp, Timer::Vote, heeded_at);
+            return self.ask_if_decided(cx, stamp);
+        }
         let may_vote = owes_vote && !case.is_hopeless;
         let is_new = case.entry.is_none();
         if is_new {

@@ -174,7 +174,6 @@ fn attack_42_a_stream_of_backdated_readers_passes_a_waiting_write() {
         if tick >= 100 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
-            println!("DBG saved {} {:?}", victim.saved, victim.attempt);
             assert!(victim.slowest < ms(250), "{} writes were saved", victim.saved);
         }
     }
@@ -211,7 +210,6 @@ fn attack_42_readers_hold_a_key_while_they_wait_for_each_other_in_a_long_chain()
         if number >= 400 && number % 40 == 0 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
-            println!("DBG saved {} {:?}", victim.saved, victim.attempt);
             assert!(victim.slowest < ms(1_500), "{} writes were saved", victim.saved);
         }
     }
@@ -258,6 +256,70 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
     let [appealed, displaced] =
         [Event::Appealed, Event::Displaced].map(|it| world.count(all[0], it));
     assert!(displaced > 0, "none of {appealed} appeals has reached the victim");
+    world.settle();
+}
+
+/// Readers of [`X`] that have aborted, as only their two holders and the liar know. Each can still be appealed
+/// to the other three, until its epoch is sealed.
+fn stock_of_aborted_readers(world: &mut World) -> Vec<Header> {
+    let all = seats(0);
+    let (holders, others) = (&all[..2], &all[2..5]);
+    let next_epoch = world.charter().end_of(world.charter().epoch_of(world.now() + ms(100)));
+    world.run_for(next_epoch.since(world.now() + ms(40)));
+    let owned = Vec::from_iter((0..8 * CROWD.len()).map(|it| format!("rec/r0/own/{it}")));
+    let mut read = |(member, own): (u16, &String)| {
+        let reads = draft([(X, Absent)], [(own.as_str(), Write::Delete)]);
+        world.build_at(MemberId(member), &reads, next_epoch + ms(1))
+    };
+    let readers = Vec::from_iter(CROWD.cycle().zip(&owned).map(&mut read));
+    let writes = owned.iter().map(|own| (own.as_str().into(), Write::Delete)).collect();
+    let later = world.build_at(ATTACKER, &Draft { writes, ..Draft::default() }, next_epoch + ms(2));
+    let show =
+        |world: &mut World, to: &[ReplicaId], request: &dyn Fn(&World, &Submission) -> Request| {
+            for (reader, to) in readers.iter().flat_map(|it| to.iter().map(move |to| (it, *to))) {
+                world.send(raw(reader.header.author()), to, request(world, reader));
+            }
+        };
+
+    others.iter().for_each(|to| world.send(raw(ATTACKER), *to, prepare(&later)));
+    show(world, holders, &|_, reader| prepare(reader));
+    world.run_for(ms(45));
+    show(world, others, &|_, reader| prepare(reader));
+    world.run_for(ms(40));
+    show(world, &all[..5], &|world, Submission { header, .. }| {
+        let justification = world.justification(header, ShardId(0), Decision::Abort);
+        Request::Log { header: header.clone(), justification }
+    });
+    world.run_for(ms(70));
+    show(world, holders, &|world, Submission { header, .. }| {
+        let evidence = world.confirmations(header, 0, Decision::Abort);
+        Request::Decide { header: header.clone(), evidence }
+    });
+    world.run_for(ms(30));
+    readers.into_iter().map(|reader| reader.header).collect()
+}
+
+#[test]
+fn attack_42_a_stock_of_aborted_readers_is_appealed_one_after_another() {
+    let (mut world, all) = (with_a_crowd(1), seats(0));
+    world.take_over(all[5]);
+    world.set_weather(Weather { latency: ms(20), ..Weather::default() });
+    world.run_for(ms(2_000));
+    let stock = stock_of_aborted_readers(&mut world);
+    assert!(stock.iter().all(|header| world.outcome(header) == Some(Decision::Abort)));
+
+    let mut victim = None;
+    for (turn, header) in stock.iter().enumerate() {
+        let appeal = world.appeal(header, ShardId(0));
+        all[2..5].iter().for_each(|to| world.send(raw(header.author()), *to, appeal.clone()));
+        world.run_for(ms(15));
+        if turn > 1 {
+            victim.get_or_insert_with(|| Victim::of(X, &world)).step(&mut world);
+        }
+    }
+    let Victim { saved, slowest, .. } = victim.unwrap();
+    assert!(world.count(all[2], Event::Appealed) > 100);
+    assert!(slowest < ms(2_000), "{saved} writes were saved, and one took {slowest:?}");
     world.settle();
 }
 

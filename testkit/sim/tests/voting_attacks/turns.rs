@@ -5,7 +5,7 @@ use std::time::Duration;
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Answer, Entry, Kind, MemberId, Query, Request, Submission, TableTerms, Target, Timestamp,
+    Answer, Draft, Entry, Kind, MemberId, Query, Request, Submission, TableTerms, Target, Timestamp,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, Ticket, Weather, World, ms, raw};
@@ -56,6 +56,10 @@ impl Updater {
 fn crowd(liar: Option<LiarKind>, query: impl Fn(Timestamp) -> Query) -> Vec<u32> {
     let mut world = World::new(Setup { members: UPDATERS, ..Setup::default() });
     liar.inspect(|kind| world.lie(seats(0)[5], *kind));
+    crowd_in(world, query)
+}
+
+fn crowd_in(mut world: World, query: impl Fn(Timestamp) -> Query) -> Vec<u32> {
     world.set_weather(Weather { jitter: ms(1), ..Weather::default() });
     let (began, mut members) = (world.now(), (0..UPDATERS).map(MemberId));
     let (mut running, mut saved) = (Vec::new(), Vec::new());
@@ -71,7 +75,7 @@ fn crowd(liar: Option<LiarKind>, query: impl Fn(Timestamp) -> Query) -> Vec<u32>
         assert!(world.now() < began + ms(5_000), "{} were saved", saved.len());
         world.run_for(Duration::from_micros(250));
     }
-    println!("{liar:?}: {:?}, {} attempts", world.now().since(began), saved.iter().sum::<u32>());
+    println!("{:?}, {} attempts", world.now().since(began), saved.iter().sum::<u32>());
     world.settle();
     saved
 }
@@ -83,6 +87,25 @@ fn updaters_that_take_turns_seldom_run_twice_whatever_a_liar_does() {
     for liar in [None].into_iter().chain(LiarKind::ALL.map(Some)) {
         let attempts = crowd(liar, |now| turn_at(X, now));
         assert!(attempts.iter().sum::<u32>() < 2 * u32::from(UPDATERS), "{liar:?}: {attempts:?}");
+    }
+}
+
+#[test]
+fn a_member_that_takes_all_the_lines_or_all_the_places_leaves_others_their_turns() {
+    for (lines, places) in [(300, 1), (1, 17_000)] {
+        let mut world = World::new(Setup { members: UPDATERS + 1, ..Setup::default() });
+        let (hog, keys) = (MemberId(UPDATERS), (0..lines).map(|it| format!("rec/r0/own/{it}")));
+        hold_finishers(&mut world);
+        let writes = keys.clone().map(|key| (key.into(), put(""))).collect();
+        let deserted = world.build(hog, &Draft { writes, ..Draft::default() });
+        world.prepare(&deserted, seats(0));
+        for (key, tag) in keys.flat_map(|key| (0..places).map(move |tag| (key.clone(), tag))) {
+            let request = Request::Read { tag, query: turn_at(&key, Timestamp(0)), full: false };
+            seats(0).into_iter().for_each(|to| world.send(raw(hog), to, request.clone()));
+        }
+        world.run_for(ms(20));
+        let attempts = crowd_in(world, |now| turn_at(X, now));
+        assert!(attempts.iter().sum::<u32>() < 2 * u32::from(UPDATERS), "{lines}: {attempts:?}");
     }
 }
 
