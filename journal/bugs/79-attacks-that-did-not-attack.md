@@ -54,3 +54,21 @@ where they had timed it, or follow a fix that refuses the attack sooner. Those t
 The tests of bugs 1 to 3, 36 and 39 to 42 had not all been seen to fail. With the fixes taken out, they do. On real processes a client
 saved the forged 999, a shard of empty folders denied a saved record, the last true copy went on beside a second founding, and neither the shard with
 two restored disks nor the one with three unmounted volumes came back. The scripts of large hand-overs, slow pages and readiness fail too.
+
+## A second search
+
+Another independent check read every test that was changed after b11d3c8, and the expected failures of bugs 64 and 65.
+
+| test | what was wrong | now |
+|---|---|---|
+| `a_key_that_is_retired_before_it_has_started_still_settles_its_own_time` | Four others could decide its transaction, so it passed with its fix taken out | It takes that key's vote, and has a planted bug |
+| `where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers` | It had come to ask only for an 835 with a directory | It asks for both |
+| The test of a FHIR Claim that cannot be mapped | It asserted the opposite of promise D64 | [Restored](31-one-insurer-stops-a-file.md) |
+
+These were changed, and are as strict as they were. A planted bug still fails each of the first two.
+
+- `a_copy_ends_though_its_only_two_sources_have_pruned_unequally` has five sources of data, since a full copy now takes three. Its history still has two.
+- `a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place` has its abort sent by the author, since no one else's is taken at once.
+- Two tests of a successor that was let in after five minutes went with that rule ([bug 85](85-lost-disks-in-a-rotation.md)). Their successors hold seals up for longer.
+- The tests of backups list an altered backup again, as its owner could. That makes the attacker stronger.
+- The fixture of an overloaded client reaches the same limit of 1 by an abort, and another test has the slow round trips.

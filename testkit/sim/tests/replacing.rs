@@ -232,11 +232,17 @@ fn a_key_that_is_retired_before_it_has_started_still_settles_its_own_time() {
     let seals = stop_seals(&mut world);
     world.run_for(ms(500));
     let second = replace_beside_liars(&mut world);
-    let stalled = world.put(COLLUDER, KEY, "stalled");
-    world.prepare(&stalled, cast(0));
+    world.run_for(ms(500));
+    // Two vote commit, one abort, and one is never asked. So it takes the vote of the seat.
+    let ([_, _, two @ .., _, unasked], stalled) = (cast(0), world.put(COLLUDER, KEY, "stalled"));
+    let unheard = world.drop_if(move |packet| packet.is_to(unasked) && packet.request().is_some());
+    world.prepare(&stalled, two);
     run_to(&mut world, second + ms(100));
     world.start(replaced);
     world.lift(seals);
+    world.run_until_sealed(stalled.header.ts());
+    assert_eq!(world.vote(replaced, &stalled.header), Some(Abort));
+    world.lift(unheard);
     assert_goes_on(&mut world, &stalled.header);
 }
 

@@ -47,11 +47,15 @@ fn where_an_837_has_other_codes_and_ids_the_835_gives_the_ledgers() {
     desk.said(&format!("claim submit {CLAIM} {bill} --as m7"));
     desk.settle(CLAIM);
 
+    let bare = desk.remitted("").concat();
     desk.said("x12 remit out --directory directory");
     let all = std::fs::read_to_string(desk.folder.path().join("out")).unwrap();
-    assert!(all.contains(number) && !all.contains("W2002"), "{all}");
-    assert!(all.contains("SVC*HC:73721*1000*1000**1*HC:G0463~"), "{all}");
-    assert_eq!(["REF*PQ*m7~", "REF*1W*W1001~"].map(|it| all.matches(it).count()), [2, 2], "{all}");
+    for all in [&bare, &all] {
+        assert!(all.contains(number) && !all.contains("W2002"), "{all}");
+        assert!(all.contains("SVC*HC:73721*1000*1000**1*HC:G0463~"), "{all}");
+        assert_eq!(all.matches("REF*1W*W1001~").count(), 2, "{all}");
+    }
+    assert_eq!(all.matches("REF*PQ*m7~").count(), 2, "{all}");
     assert_eq!(checked_total(&desk), 100_900);
 }
 

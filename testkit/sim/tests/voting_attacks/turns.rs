@@ -102,8 +102,12 @@ fn a_member_that_takes_all_the_lines_or_all_the_places_leaves_others_their_turns
         for (key, tag) in keys.flat_map(|key| (0..places).map(move |tag| (key.clone(), tag))) {
             let request = Request::Read { tag, query: turn_at(&key, Timestamp(0)), full: false };
             seats(0).into_iter().for_each(|to| world.send(raw(hog), to, request.clone()));
+            if tag % 1_000 == 999 {
+                world.run_for(ms(5));
+            }
         }
         world.run_for(ms(20));
+        assert!(world.count(seats(0)[0], Event::ReadParked) >= (lines * places).min(16_384));
         let attempts = crowd_in(world, |now| turn_at(X, now));
         assert!(attempts.iter().sum::<u32>() < 2 * u32::from(UPDATERS), "{lines}: {attempts:?}");
     }
