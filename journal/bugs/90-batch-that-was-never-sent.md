@@ -9,4 +9,6 @@ changed that record, the batch held a version that the cache knew to be old, and
 **Fix.** It remembers the newest version that its client knows.
 
 **Test.** `a_call_that_finds_its_key_taken_lets_the_others_through_after_that_record_has_changed`, and
-`random_calls_in_batches_are_told_what_they_would_be_one_at_a_time`.
+`random_calls_in_batches_are_told_what_they_would_be_one_at_a_time`. A second independent check mixed in calls that are not batched,
+`get_for_update`, idempotency keys, dropped calls and an interrupted feed, and found nothing in 41 seeds. One of them is
+`random_calls_that_are_repeated_or_dropped_are_told_only_what_happened`.

@@ -14,6 +14,7 @@ mod operations;
 mod overload;
 mod paying;
 mod random_batches;
+mod random_calls;
 mod reading;
 mod sealed;
 

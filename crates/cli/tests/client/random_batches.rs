@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-const TABLES: &str = r#"
+pub const TABLES: &str = r#"
 [[tables]]
 pattern = "stay/{ward}/{patient}"
 kind = "record"
@@ -28,7 +28,7 @@ write = ["anyone"]
 "#;
 
 /// Each call that is saved adds 1 to it, so what a call finds there is its place in the serial order.
-const TURN: &str = "rec/r0/g/turn";
+pub const TURN: &str = "rec/r0/g/turn";
 
 #[derive(Clone, Copy, Debug)]
 enum Action {
@@ -44,14 +44,14 @@ enum Action {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Step {
+pub struct Step {
     action: Action,
     ward: u8,
     patient: u8,
 }
 
 impl Step {
-    fn draw(random: &mut StdRng) -> Step {
+    pub fn draw(random: &mut StdRng) -> Step {
         use Action::*;
         let scan = Scan { limit: random.random_range(1..4) };
         let actions =
@@ -75,15 +75,15 @@ impl Step {
 
 /// What a call was shown, and why it failed. The model has every reason, of which a call is told one.
 #[derive(Default)]
-struct Told {
-    shown: Vec<Vec<String>>,
-    errors: Vec<Error>,
+pub struct Told {
+    pub shown: Vec<Vec<String>>,
+    pub errors: Vec<Error>,
 }
 
 /// Stands for an error of the application's own.
 const FAILURE: Error = Error::BadCursor;
 
-async fn take(step: Step, transaction: &Transaction, mark: &str) -> Result<Vec<String>, Error> {
+pub async fn take(step: Step, transaction: &Transaction, mark: &str) -> Result<Vec<String>, Error> {
     let shown = |value| text(Some(value)).unwrap();
     match step.action {
         Action::Put => transaction.put(step.stay(), mark.to_owned()),
@@ -129,13 +129,13 @@ async fn call(client: &Client, steps: &[Step], mark: &str) -> (i64, Told) {
 }
 
 #[derive(Clone, Default)]
-struct Model {
+pub struct Model {
     stays: BTreeMap<String, String>,
     visits: BTreeMap<String, i64>,
 }
 
 impl Model {
-    fn after(&self, steps: &[Step], mark: &str) -> (Model, Told) {
+    pub fn after(&self, steps: &[Step], mark: &str) -> (Model, Told) {
         let (mut next, mut told) = (self.clone(), Told::default());
         for step in steps {
             let (stay, mut shown) = (step.stay(), Vec::new());
