@@ -13,7 +13,13 @@ That left an author whose round trip is itself longer than the grace. So an abor
 [acked only on the word of the author or of an honest finisher](../../docs/protocol.md#the-log-shard). A replica that anyone else shows it to
 finishes the transaction itself, finds the four commit votes, and has the commit logged. How far off the author is no longer matters.
 
-**Test.** The last four in `testkit/sim/tests/voting_attacks/missing_parts.rs`.
+**Found by an independent check.** A member could make up a header, get two abort votes for it, and so have six honest replicas finish it in
+every shard that it named, with no window to hold it back. That used up the budgets that their finishers need for real deserters: beside 40 members,
+one held its keys for 550 ms and not 250. So a replica that does not hold the transaction now leaves it to those that do, unless a replica pays. To leave it
+to them always was too slow for what only one holds, and starved a write. The fix could also be delayed by [bug 99](99-crowded-askers.md).
+
+**Test.** In `testkit/sim/tests/voting_attacks/missing_parts.rs`, from `an_author_stops_waiting_for_a_vote_that_has_cost_it_two_commits` to
+`a_narrow_abort_of_a_made_up_header_sets_no_finisher_to_work`.
 
 **Cost.** A deserted transaction that has two abort votes, and could still get four commit votes, is aborted up to 80 ms later. That takes a replica that
 does not answer, or a wait for a key. If only one finisher has it, the log shard's own take as long again, and a round trip. None of this applies once its epoch has closed.

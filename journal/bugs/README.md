@@ -119,3 +119,5 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [94. A liar could make a copy take several times as long](94-liar-slows-a-copy.md)
 - [96. A stock of old appeals kept a key from being written](96-stock-of-appeals.md)
 - [97. One member could take every line, and other members' updates then failed](97-all-the-lines.md)
+- [99. One member could crowd finishers and authors out of those that a replica answers](99-crowded-askers.md)
+- [100. `watch --from 10m` skipped changes on a machine whose clock was ahead](100-watch-from-an-age.md)

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use ledgerline_client::{
-    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Violation,
-    read_charter, read_key,
+    Charter, Client, Epoch, Error, FileError, Options, Outage, Refusal, ShardId, Timestamp,
+    Violation, read_charter, read_key,
 };
 
 use super::failure::Failure;
@@ -99,14 +99,18 @@ impl Member {
         Ok(shards.into_iter().collect())
     }
 
-    /// Waits until `shards` have sealed all that was saved before now, and returns an epoch that
-    /// they have all sealed.
-    pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
-        let timing = self.charter().timing();
+    /// The time by the clocks of `shards`.
+    pub async fn now_in(&self, shards: &[ShardId]) -> Timestamp {
         for shard in shards {
             self.client.check_clock(*shard).await;
         }
-        let now = self.client.now();
+        self.client.now()
+    }
+
+    /// Waits until `shards` have sealed all that was saved before now, and returns an epoch that
+    /// they have all sealed.
+    pub async fn sealed(&self, shards: &[ShardId]) -> Result<Epoch, Error> {
+        let (timing, now) = (self.charter().timing(), self.now_in(shards).await);
         let wanted = self.charter().epoch_of(now + timing.skew());
         tokio::time::sleep((self.charter().end_of(wanted) + timing.close_after()).since(now)).await;
         let each = || shards.iter().map(|shard| self.client.expect_sealed(*shard, wanted));

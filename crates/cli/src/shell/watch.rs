@@ -4,10 +4,10 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ledgerline_client::{Change, Error, Feed, Outage, Start, Timestamp};
+use ledgerline_client::{Change, Error, Feed, Outage, Start};
 use ledgerline_gateway::json::{Changed, date};
 use tempfile::NamedTempFile;
 use tokio::signal::unix::{SignalKind, signal};
@@ -27,7 +27,7 @@ pub struct Arguments {
     /// Where to begin: now; oldest, which fails if any history has expired; kept, which leaves that
     /// out; a time such as 2027-01-15T08:00:00Z; or an age such as 10m.
     #[arg(long, value_name = "WHEN", default_value = "now", value_parser = parse_start)]
-    from: Start,
+    from: When,
 
     /// Keep the place in this file, and resume from it if it exists.
     #[arg(long, value_name = "FILE")]
@@ -38,21 +38,32 @@ pub struct Arguments {
     once: bool,
 }
 
-fn parse_start(text: &str) -> Result<Start, &'static str> {
-    let now = Timestamp::from(SystemTime::now());
+#[derive(Clone)]
+enum When {
+    At(Start),
+    /// By the replicas' clocks, since this machine's may be off.
+    Ago(Duration),
+}
+
+fn parse_start(text: &str) -> Result<When, &'static str> {
     match (text, humantime::parse_duration(text), humantime::parse_rfc3339_weak(text)) {
-        ("now", ..) => Ok(Start::Now),
-        ("oldest", ..) => Ok(Start::Oldest),
-        ("kept", ..) => Ok(Start::Kept),
-        (_, Ok(age), _) => Ok(Start::Since(now - age)),
-        (_, _, Ok(time)) => Ok(Start::Since(time.into())),
+        ("now", ..) => Ok(When::At(Start::Now)),
+        ("oldest", ..) => Ok(When::At(Start::Oldest)),
+        ("kept", ..) => Ok(When::At(Start::Kept)),
+        (_, Ok(age), _) => Ok(When::Ago(age)),
+        (_, _, Ok(time)) => Ok(When::At(Start::Since(time.into()))),
         _ => Err("it is not now, oldest, kept, a time or an age"),
     }
 }
 
 pub async fn run(member: &Member, arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { prefix, from, cursor, once } = arguments;
-    let start = cursor.as_deref().map(resumption).transpose()?.flatten().unwrap_or(from);
+    let start = match (cursor.as_deref().map(resumption).transpose()?.flatten(), from) {
+        (Some(start), _) | (None, When::At(start)) => start,
+        (None, When::Ago(age)) => Start::Since(
+            member.now_in(&member.shards_under(std::slice::from_ref(&prefix))?).await - age,
+        ),
+    };
     let feed = member.client.feed(&prefix, start).await;
     let feed = feed.map_err(|error| member.explain(error, [prefix.as_str()]))?;
     let mut watcher = Watcher { member, feed, cursor };

@@ -114,3 +114,13 @@ fn a_member_whose_clock_is_off_is_served_and_told() {
     }
     assert_eq!(desk.json("status")["clock_ahead_ms"], 0);
 }
+
+#[test]
+fn a_watch_from_some_time_ago_misses_nothing_on_a_machine_whose_clock_is_ahead() {
+    let desk = Desk::new(&Plan::default());
+    compile_skew(&desk);
+    desk.said("put rec/r0/g/1 x");
+    let mut watch = desk.command("watch rec/r0 --from 10m --once");
+    watch.env("LD_PRELOAD", desk.file("skew.so")).env("SKEW_MS", "3600000");
+    assert!(printed_by(&watch.output().unwrap()).contains("rec/r0/g/1"));
+}

@@ -146,7 +146,7 @@ impl Transactions {
             }
         });
         case.voters.join(&voters);
-        add_asker(&mut case.askers, from);
+        add_asker(&mut case.askers, from, header);
         self.due.insert(stamp);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Address, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party, Refusal,
+    Address, Decision, Evidence, Final, Garbled, Header, Justification, Part, Party, Peer, Refusal,
     Relayed, Reply, Statement,
 };
 
@@ -14,6 +14,7 @@ use crate::io::{Event, Timer};
 use crate::policy::{Ending, Work};
 use crate::safety::finality::Decided;
 use crate::safety::txn_state::Fact;
+use crate::safety::vote_rules::Lock;
 
 /// The two forms in which votes reach the log shard.
 pub(crate) enum Votes {
@@ -67,7 +68,8 @@ impl Transactions {
                 equivocation::compare(cx, header, first, second);
             }
             if outcome.is_none() {
-                add_asker(&mut self.load_or_add(cx, header).pending.confirmation_askers, from);
+                let pending = &mut self.load_or_add(cx, header).pending;
+                add_asker(&mut pending.confirmation_askers, from, header);
                 self.doubt(cx, stamp);
             }
             return Ok(());
@@ -95,15 +97,25 @@ impl Transactions {
                 }
             },
         };
-        let pending = &mut self.load_or_add(cx, header).pending;
+        let known = self.load_or_add(cx, header);
+        let (is_held, pending) = (known.lock == Lock::Prepared, &mut known.pending);
         if let Some((justified, justification)) = found {
             (pending.justified, pending.justification) = (Some(justified), justification);
             let may_be_framed = justified.is_narrow_abort()
                 && outcome.is_none()
                 && cx.epoch_of(stamp) > cx.closed();
             pending.looks_until = may_be_framed.then(|| cx.now + cx.policy.look());
+            // Those that hold it will finish it, even if we do not.
+            for peer in cx.me.peers().filter(|_| may_be_framed && !is_held) {
+                cx.effects.tell(peer, Peer::Fetch { stamp, with_part: false });
+            }
         }
-        add_asker(&mut pending.confirmation_askers, from);
+        // Members can make up headers without limit, and every replica would charge them to our finisher.
+        if pending.looks_until.is_some() && !is_held && !pending.is_looked_into {
+            pending.is_looked_into = matches!(from, Address::Replica(_))
+                && cx.policy.spend_one(from.party(), Work::Hearsay, cx.now);
+        }
+        add_asker(&mut pending.confirmation_askers, from, header);
         self.due.insert(stamp);
         Ok(())
     }
@@ -142,7 +154,7 @@ impl Transactions {
 
     /// The liar and one replica that lacks the part can justify an abort, before a distant author can show
     /// its commit votes. So we take that only from the author, or from an honest finisher, which would
-    /// have found them. Until then we finish it ourselves, and say so.
+    /// have found them. Until then we finish it ourselves if we may, and say so.
     fn look_before_abort(&mut self, cx: &mut Context, header: &Header) -> bool {
         let (stamp, pending) = (header.stamp(), &self.table[&header.stamp()].pending);
         let trusted = [Party::Member(header.author()), Party::Replica(cx.me)];

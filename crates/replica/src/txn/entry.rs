@@ -18,7 +18,8 @@ use crate::safety::txn_state::TxnState;
 use crate::safety::vote_rules::{Lock, Verdict};
 use crate::state::Handle;
 
-/// The most connections that wait for one answer. Anyone beyond them asks again.
+/// The most connections of its author's that wait for one answer, and the most of all other members'. Anyone
+/// beyond them asks again. Replicas are few, and no one can crowd them out.
 const ASKERS: usize = 8;
 
 /// Nearly always just the author.
@@ -56,6 +57,8 @@ pub(super) struct Pending {
     pub justification: Option<Box<Justification>>,
     /// If that is a narrow abort: until when we put off our ack, and look for commit votes.
     pub looks_until: Option<Timestamp>,
+    /// Whether a replica has paid for us to finish it meanwhile, although we do not hold it.
+    pub is_looked_into: bool,
     pub tab: Tab,
     /// Kept, since a part that has to wait is judged again and again.
     pub verdict: Option<Verdict>,
@@ -69,8 +72,13 @@ pub(super) struct Pending {
     pub votes_heard: BTreeSet<(ReplicaId, VoteKind)>,
 }
 
-pub(super) fn add_asker(askers: &mut Askers, asker: Address) {
-    if askers.len() < ASKERS && !askers.contains(&asker) {
+pub(super) fn add_asker(askers: &mut Askers, asker: Address, header: &Header) {
+    let rivals = |it: &Address| match it {
+        Address::Member { member, .. } => Some(*member == header.author()),
+        Address::Replica(_) => None,
+    };
+    let is_full = || askers.iter().filter(|it| rivals(it) == rivals(&asker)).count() >= ASKERS;
+    if !askers.contains(&asker) && (rivals(&asker).is_none() || !is_full()) {
         askers.push(asker);
     }
 }

@@ -63,6 +63,7 @@ impl Transactions {
         cx.timers.set(stamp, Timer::Fetch, cx.now + LONGEST_RETRY.min(RETRY_STEP * fetch.attempts));
     }
 
+    /// A peer that asks for the outcome of what we hold is waiting for it, so we see that it gets finished.
     pub fn on_fetch(&mut self, cx: &mut Context, peer: ReplicaId, stamp: Stamp, with_part: bool) {
         let may_send_part = with_part && cx.may_ask_for_work(Party::Replica(peer));
         let Some(known) = self.load(cx, stamp) else { return };
@@ -74,6 +75,9 @@ impl Transactions {
         }
         if let Some(outcome) = outcome {
             cx.effects.tell_signed([peer], outcome, |outcome| Peer::Outcome { header, outcome });
+        } else {
+            let stalls_at = cx.policy.stalls_at(stamp, cx.now, cx.clock);
+            self.hasten_from(cx, stamp, false, stalls_at);
         }
     }
 

@@ -70,7 +70,7 @@ impl Finishers {
 
 fn is_ours_to_finish(known: &&mut Transaction) -> bool {
     known.lock == Lock::Prepared
-        || known.pending.looks_until.is_some()
+        || known.pending.is_looked_into
         || (known.state.view().is_some() && known.state.outcome().is_none())
 }
 
@@ -150,7 +150,7 @@ impl Transactions {
         }
     }
 
-    /// A read or a transaction `is_waiting` for a prepared one, or else a seal is.
+    /// A read or a transaction `is_waiting` for a prepared one, or else a seal or a peer is.
     pub fn hasten(&mut self, cx: &mut Context, stamp: Stamp, is_waiting: bool) {
         self.hasten_from(cx, stamp, is_waiting, Timestamp::default());
     }

@@ -206,7 +206,7 @@ impl Transactions {
         let askers = transaction.pending.vote_askers.len();
         match vote {
             Some(vote) => cx.send_vote(to, header, vote),
-            None => add_asker(&mut transaction.pending.vote_askers, to),
+            None => add_asker(&mut transaction.pending.vote_askers, to, header),
         }
         // Who is asking may decide whether a part may go on waiting. How often does not.
         let is_waiting = transaction.pending.is_held_back || transaction.lock == Lock::Queued;

@@ -6,11 +6,11 @@ use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::{Abort, Commit};
 use ledgerline_protocol::Version::Absent;
 use ledgerline_protocol::{
-    Header, MemberId, Message, Peer, Refusal, ReplicaId, Reply, Request, ShardId, Statement,
-    Subject, Timestamp, Write,
+    Address, Header, MemberId, Message, Peer, Refusal, ReplicaId, Reply, Request, ShardId,
+    Statement, Subject, Timestamp, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Setup, Weather, World, client, ms, raw};
+use ledgerline_sim::{Fate, Packet, Setup, Weather, World, client, ms, raw};
 
 use crate::script::*;
 
@@ -321,13 +321,12 @@ fn a_liar_cannot_abort_the_writes_of_an_author_that_is_a_grace_away_and_misses_o
     assert!(aborted <= 2, "{aborted} were aborted");
 }
 
-/// The two that vote abort are close to each other, and the rest are 70 ms from them and from each other. Only
+/// The two that vote abort are close to each other, and the rest are `one_way` from them and from each other. Only
 /// the one that lacks the part is shown their votes, and the liar acks the abort to all.
-#[test]
-fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
+fn abort_by_way_of_the_one_replica(shown_by: Address, one_way: Duration) {
     let (mut world, [holders @ .., lacker, liar]) = one_shard();
     world.take_over(liar);
-    world.rule(move |it| if it.involves(liar) { Fate::Pass } else { Fate::Delay(ms(35)) });
+    world.rule(move |it| if it.involves(liar) { Fate::Pass } else { Fate::Delay(one_way) });
     world.run_for(ms(1_000));
     let write = world.put(HONEST, X, "genuine");
     world.prepare(&write, holders);
@@ -336,7 +335,7 @@ fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
     world.ask(liar, lacker, inquire(header));
 
     let justification = world.justification(header, ShardId(0), Abort);
-    world.send(liar, lacker, Request::Log { header: header.clone(), justification });
+    world.send(shown_by, lacker, Request::Log { header: header.clone(), justification });
     let signed = world.sign(liar, Statement::Ack { stamp, view: 0, decision: Abort });
     for to in holders {
         world.send(liar, to, Peer::Ack { header: header.clone(), signed: signed.clone() });
@@ -347,6 +346,17 @@ fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
     world.send(liar, lacker, Reply::Signed { signed, reason: None, macs });
     world.run_until(|world| world.outcome(header).is_some());
     assert_eq!(world.outcome(header), Some(Commit));
+}
+
+#[test]
+fn nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is() {
+    abort_by_way_of_the_one_replica(seats(0)[5].into(), ms(35));
+}
+
+/// The one replica then runs no finisher, and the holders' own would begin too late.
+#[test]
+fn nor_can_a_member_that_the_liar_helps() {
+    abort_by_way_of_the_one_replica(raw(ATTACKER), ms(2));
 }
 
 /// Its three commit votes justify nothing, and only a member that has since gone has had the liar's abort vote.
@@ -370,4 +380,51 @@ fn a_narrow_abort_is_acked_in_the_end_if_no_finisher_finds_more() {
     assert!(!has_confirmed(&world));
     world.run_for(ms(20));
     assert!(has_confirmed(&world));
+}
+
+/// Or members could have honest replicas use up the budgets that every other replica gives their finishers,
+/// with no window to hold them back.
+#[test]
+fn a_narrow_abort_of_a_made_up_header_sets_no_finisher_to_work() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let [honest @ .., liar] = seats(0);
+    world.take_over(liar);
+    world.run_for(ms(1_000));
+    let both = draft([], [(X, put("")), ("rec/r1/g/x", put(""))]);
+    let past_its_grace = world.now() - ms(300);
+    let mut drawn = std::iter::repeat_with(|| world.build_at(HONEST, &both, past_its_grace).header);
+    let header = drawn.find(|it| it.log_shard() == ShardId(0)).unwrap();
+    world.ask(raw(ATTACKER), honest[0], inquire(&header));
+    let justification = world.justification(&header, ShardId(0), Abort);
+    let log = Request::Log { header: header.clone(), justification };
+    honest.into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    world.run_for(ms(1_000));
+    assert_eq!(world.outcome(&header), Some(Abort));
+    assert_eq!(seats(1).map(|it| world.count(it, Event::Abandoned)), [0; 6]);
+}
+
+/// One member's connections get there first, and each asks for the same answer.
+#[test]
+fn a_crowd_keeps_no_finisher_and_no_author_from_its_confirmation() {
+    let (mut world, [asked, others @ .., finisher]) = one_shard();
+    world.take_over(finisher);
+    let write = world.put(HONEST, X, "genuine");
+    world.prepare(&write, seats(0));
+    let (header, stamp) = (&write.header, write.header.stamp());
+    let justification = world.justification(header, ShardId(0), Commit);
+    let log = Request::Log { header: header.clone(), justification };
+    let crowd = (0..64).map(|connection| Address::Member { member: ATTACKER, connection });
+    crowd.for_each(|from| world.send(from, asked, log.clone()));
+    world.run_for(ms(5));
+    let askers = [finisher.into(), raw(HONEST)];
+    askers.into_iter().for_each(|from| world.send(from, asked, log.clone()));
+    others.into_iter().for_each(|to| world.send(raw(ATTACKER), to, log.clone()));
+    world.run_for(ms(20));
+    let confirms = |it: &Packet| match &it.message {
+        Message::Reply(Reply::Signed { signed, .. }) => {
+            signed.statement == Statement::Confirm { stamp, view: 0, decision: Commit }
+        }
+        _ => false,
+    };
+    assert_eq!(askers.map(|it| world.inbox(it).iter().any(confirms)), [true; 2]);
 }
