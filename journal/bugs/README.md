@@ -121,3 +121,4 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 - [97. One member could take every line, and other members' updates then failed](97-all-the-lines.md)
 - [99. One member could crowd finishers and authors out of those that a replica answers](99-crowded-askers.md)
 - [100. `watch --from 10m` skipped changes on a machine whose clock was ahead](100-watch-from-an-age.md)
+- [102. A power cut took away an export that was said to be done](102-unsynced-export.md)

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use ledgerline_protocol::{ExchangeKey, PublicKey, SecretKey};
 use ledgerline_transport::write_key;
 
-use crate::shell::output::say;
+use crate::shell::output::{say, sync_file};
 
 /// Without it the two halves would look alike, and a secret could end up in a charter.
 const PUBLIC_PREFIX: &str = "ledgerline-public-key ";
@@ -24,7 +24,7 @@ pub fn run(Arguments { file }: Arguments) -> anyhow::Result<()> {
     ensure!(!public_file.exists(), "{} exists already", public_file.display());
     let key = SecretKey::generate(rand::fill);
     write_key(&file, &key)
-        .and_then(|()| fs::File::open(&file)?.sync_all())
+        .and_then(|()| sync_file(&file))
         .with_context(|| format!("cannot make {}", file.display()))?;
     let [signing, exchange] = [key.public().0, key.exchange_key().0].map(hex::encode);
     fs::write(&public_file, format!("{PUBLIC_PREFIX}{signing} {exchange}\n"))

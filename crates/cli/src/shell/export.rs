@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::Member;
-use super::output::{Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json};
+use super::output::{
+    Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json, sync_file,
+};
 use super::read::range_under;
 
 #[derive(clap::Args)]
@@ -61,6 +63,7 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
     let file = export.resume(&partial).with_context(cannot_write)?;
     export.write(&file).await?;
     file.sync_all().and_then(|()| fs::rename(&partial, &path)).with_context(cannot_write)?;
+    sync_file(&path).with_context(|| format!("cannot write {}", path.display()))?;
 
     let Export { records, is_one_moment, .. } = export;
     if member.json {

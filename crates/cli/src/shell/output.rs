@@ -1,5 +1,6 @@
 //! Printing. Other members choose keys and values, so none reaches a terminal unescaped.
 
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,6 +57,15 @@ pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()>
         anyhow::Ok(replace_file(folder, name, contents.as_ref())?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Puts a file that has just been written on disk, with its name. A pipe or a device needs neither.
+pub fn sync_file(path: &Path) -> io::Result<()> {
+    if fs::metadata(path)?.is_file() {
+        File::open(path)?.sync_all()?;
+        File::open(fs::canonicalize(path)?.with_file_name(""))?.sync_all()?;
+    }
+    Ok(())
 }
 
 pub fn say_json(value: &impl Serialize) -> io::Result<()> {

@@ -19,7 +19,7 @@ use serde_json::json;
 use super::Member;
 use super::claim::{advised, save};
 use super::failure::Failure;
-use super::output::{count, printable, progress_bar, say, say_json};
+use super::output::{count, printable, progress_bar, say, say_json, sync_file};
 use crate::money::dollars;
 use crate::sealed::snapshot_after;
 
@@ -87,7 +87,9 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
 }
 
 fn write(path: &Path, text: &str) -> anyhow::Result<()> {
-    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+    fs::write(path, text)
+        .and_then(|()| sync_file(path))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// A claim on its way, or the reason why it is rejected.

@@ -1,4 +1,4 @@
-//! The files that a member keeps: proofs, and a feed's cursor.
+//! The files that a member keeps: proofs, exports, keys and a feed's cursor.
 
 use std::fs;
 use std::process::Command;
@@ -32,9 +32,7 @@ fn a_receipt_is_not_replaced_by_a_weaker_proof() {
 #[test]
 fn a_kept_file_is_replaced_only_by_one_that_is_on_disk() {
     let desk = Desk::new(&Plan::default());
-    desk.write("unsynced.c", include_str!("unsynced.c"));
-    let flags = ["-shared", "-fPIC", "-o", "unsynced.so", "unsynced.c"];
-    succeed(Command::new("cc").args(flags).current_dir(&desk.folder));
+    compile_disk(&desk, include_str!("unsynced.c"));
     for (words, file) in [
         ("put rec/r0/g/1 x --keep it", "it.proof"),
         ("watch rec --from oldest --once --cursor place", "place"),
@@ -45,4 +43,27 @@ fn a_kept_file_is_replaced_only_by_one_that_is_on_disk() {
         assert_fails_with(&output.unwrap(), &format!("cannot write {file}"));
         assert!(fs::read(desk.file(file)).unwrap() == before, "{words}");
     }
+}
+
+#[test]
+fn no_file_is_said_to_be_written_until_its_name_is_on_disk() {
+    let desk = Desk::new(&Plan::default());
+    compile_disk(&desk, include_str!("unsynced_names.c"));
+    desk.said("put rec/r0/g/1 x");
+    for (words, failure) in [
+        ("export rec/r0/g --out copy", "cannot write copy"),
+        ("x12 remit paid.835", "cannot write paid.835"),
+        ("keygen new.key", "cannot make new.key"),
+    ] {
+        let output = desk.command(words).env("LD_PRELOAD", desk.file("unsynced.so")).output();
+        assert_fails_with(&output.unwrap(), failure);
+    }
+    desk.said("x12 remit /dev/null");
+    desk.said("x12 remit /dev/stdout");
+}
+
+fn compile_disk(desk: &Desk, source: &str) {
+    desk.write("unsynced.c", source);
+    let flags = ["-shared", "-fPIC", "-o", "unsynced.so", "unsynced.c"];
+    succeed(Command::new("cc").args(flags).current_dir(&desk.folder));
 }
