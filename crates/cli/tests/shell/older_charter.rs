@@ -69,8 +69,10 @@ async fn status_does_not_blame_a_seats_former_operator() {
     })
     .await;
     eventually("m5's replica stops", || cluster.pid(seat).is_none());
-    // Another member starts on a folder of its own.
-    fs::remove_dir_all(cluster.data_dir(seat)).unwrap();
+    // Another member takes over nothing but the chain.
+    for name in ["log", "store"] {
+        fs::remove_dir_all(cluster.data_dir(seat).join(name)).unwrap();
+    }
     cluster.reseat(seat, &key).unwrap();
     eventually("m7's serves", || said(&run(&cluster, &newest, "status")).contains("6 of 6"));
 
