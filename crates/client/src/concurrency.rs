@@ -18,6 +18,7 @@ use ledgerline_protocol::ShardId;
 use tokio::sync::oneshot;
 
 use crate::Outage;
+use crate::callers::{Caller, Line};
 
 /// How long a round trip may spend in queues. It is more than nearly all do at the peak rate, where
 /// holding back would only add to the tail.
@@ -114,7 +115,7 @@ struct Gate {
     limit: f64,
     in_use: usize,
     /// One for each rank.
-    lines: [VecDeque<Waiter>; 2],
+    lines: [Line<Waiter>; 2],
     shed_at: Option<Instant>,
     /// When new work last had a turn.
     served_at: Option<Instant>,
@@ -277,7 +278,8 @@ impl State {
         let mut scopes = ticket.map(|ticket| self.release(ticket, now)).unwrap_or_default();
         scopes.extend(wanted);
         let (admit, turn) = oneshot::channel();
-        self.gate(full).lines[rank as usize].push_back(Waiter { since: now, scopes, admit });
+        self.gate(full).lines[rank as usize]
+            .push(Caller::current(), Waiter { since: now, scopes, admit });
         self.move_lines(full, now);
         Err(turn)
     }
@@ -351,10 +353,7 @@ impl Gate {
 
     /// Sheds the new work that has waited too long, and takes the next attempt that there is room for.
     fn next_in_line(&mut self, now: Instant) -> Option<Waiter> {
-        while let Some(first) = self.lines[Rank::New as usize].front()
-            && now - first.since >= LONG_WAIT
-        {
-            self.lines[Rank::New as usize].pop_front();
+        if self.lines[Rank::New as usize].shed(|waiter| now - waiter.since >= LONG_WAIT) {
             self.shed_at = Some(now);
         }
         let has_room = |rank| (self.in_use as f64) < self.room(rank);
@@ -362,12 +361,11 @@ impl Gate {
         if !has_room(Rank::Begun) {
             None
         } else if !is_starved && !self.lines[Rank::Begun as usize].is_empty() {
-            self.lines[Rank::Begun as usize].pop_front()
+            self.lines[Rank::Begun as usize].next(VecDeque::pop_front)
         } else if is_starved || has_room(Rank::New) {
-            let line = &mut self.lines[Rank::New as usize];
-            let next =
-                if is_recent(self.shed_at, now) { line.pop_back() } else { line.pop_front() };
-            next.inspect(|_| self.served_at = Some(now))
+            let pop =
+                if is_recent(self.shed_at, now) { VecDeque::pop_back } else { VecDeque::pop_front };
+            self.lines[Rank::New as usize].next(pop).inspect(|_| self.served_at = Some(now))
         } else {
             None
         }
@@ -375,7 +373,7 @@ impl Gate {
 
     /// Whether new work is owed a turn. Attempts that keep losing races would otherwise take them all.
     fn is_starved(&self, now: Instant) -> bool {
-        let first = self.lines[Rank::New as usize].front();
+        let first = self.lines[Rank::New as usize].fronts().min_by_key(|it| it.since);
         first.is_some_and(|it| now - it.since.max(self.served_at.unwrap_or(it.since)) >= QUEUEING)
     }
 
@@ -451,6 +449,23 @@ mod tests {
         state.release(first, now);
         assert!(turns[0].try_recv().is_ok());
         assert_eq!(turns[1].try_recv(), Err(Empty));
+    }
+
+    #[tokio::test]
+    async fn a_caller_does_not_wait_behind_all_the_calls_of_another() {
+        let now = Instant::now();
+        let (mut state, first) = overloaded(now);
+        let mut flood = crate::on_behalf_of(&"flood", async { line(&mut state, 100, now) }).await;
+        let mut modest = crate::on_behalf_of(&"modest", async { line(&mut state, 1, now) }).await;
+        let mut holder = first;
+        for _ in 0..2 {
+            state.release(holder, now);
+            holder = modest.iter_mut().chain(&mut flood).find_map(|it| it.try_recv().ok()).unwrap();
+        }
+        assert_eq!(
+            flood.iter_mut().map(|it| it.try_recv()).filter(|it| *it == Err(Empty)).count(),
+            99
+        );
     }
 
     #[test]

@@ -28,6 +28,7 @@
 
 mod audit;
 mod batch;
+mod callers;
 mod chain;
 mod client;
 mod clock;
@@ -53,6 +54,7 @@ mod transact;
 mod transaction;
 
 pub use audit::{ShardAudit, Verdict};
+pub use callers::on_behalf_of;
 pub use client::{Client, Outcome};
 pub use cursor::Cursor;
 pub use error::{Error, Expiry, Outage};

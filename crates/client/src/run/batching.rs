@@ -12,6 +12,7 @@ use ledgerline_protocol::{Entry, Key, Reason, Timestamp};
 use super::Run;
 use super::retry::Deadlines;
 use crate::batch::Batch;
+use crate::callers::Caller;
 use crate::driver::now;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
@@ -149,12 +150,12 @@ impl Run<'_> {
 fn send_in_turn(client: &Client, key: &Key, batch: &Batch) {
     let (client, ticket) = (client.clone(), client.queues().join(key));
     let progress = batch.progress.clone();
-    tokio::spawn(async move {
+    tokio::spawn(Caller::current().has(async move {
         let ticket = ticket.reach_front().await;
         if ticket.gathering().is_some_and(|open| open.batch.progress.is(&progress)) {
             send(client, ticket).await;
         }
-    });
+    }));
 }
 
 /// Clears the way for a call that is to be one of at most `room`, if the open batch cannot take it.
@@ -172,7 +173,7 @@ pub(super) async fn make_room(
 
 /// Lends the turn to the open batch, and has it back when that is over.
 async fn send_ahead(client: &Client, ticket: Ticket, until: Timestamp) -> Result<Ticket, Error> {
-    let sending = tokio::spawn(send(client.clone(), ticket));
+    let sending = tokio::spawn(Caller::current().has(send(client.clone(), ticket)));
     let sent = tokio::time::timeout(until.since(now()), sending).await;
     sent.map_err(|_| Error::Conflict)?.map_err(|_| Outage::Stopped.into())
 }
