@@ -9,6 +9,9 @@ operator runs that name's server, and 600 addresses that never answer would have
 
 **Test.** `once_a_seat_has_a_new_name_the_old_names_addresses_are_not_dialled`.
 
+**Found by an independent check.** Each lookup gave the same first 8, so a ninth address was never dialled. The next lookup now goes on
+from there: `a_name_is_looked_up_again_after_a_few_addresses_and_all_of_them_have_their_turn`.
+
 ## The client kept other times badly too
 
 **How it showed.** A debit that seemed to overdraw read its balance in a transaction of its own, with 5 s whatever the call's
