@@ -10,3 +10,8 @@ does not restart. The sentence in `http.md` was wrong, and now names the limit o
 that lies.
 
 **Test.** The last two in `crates/server/tests/lean.rs`. They hold the unit's text against the guide and the program, and do not run systemd.
+
+**Found by an independent check.** On a new machine, `backup restore` as root made `/var/lib/ledgerline` with mode 700, and so would `--found` under a
+strict umask. systemd gives the service's user only the folder below, which it then could not reach. A restore now leaves the
+folders above its own alone, and the package makes that one: `a_restore_does_not_lock_others_out_of_the_folders_above_its_own`.
+`systemd-analyze verify` finds nothing in either unit. Neither has been started under systemd.

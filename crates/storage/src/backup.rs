@@ -157,7 +157,6 @@ impl Backup {
         let (owner, inventory) = (self.0.owner()?, self.0.inventory());
         let listed = fs::metadata(&inventory).map_err(at(&inventory))?;
         self.contents()?;
-        DirBuilder::new().recursive(true).mode(0o700).create(data).map_err(at(data))?;
         let folder = DataFolder::lock(data, owner)?;
         if folder.holds_data() {
             return Err(BackupError::Occupied(data.to_owned()));

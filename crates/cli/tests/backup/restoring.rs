@@ -1,6 +1,7 @@
 //! The runbooks that restore a backup, and starts on folders that are empty by mistake.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -43,6 +44,19 @@ async fn a_shard_comes_back_when_two_disks_are_restored_and_a_third_replica_rest
     backups.iter().for_each(|(victim, backup)| lose_and_restore(&mut cluster, *victim, backup));
     away.iter().for_each(|replica| cluster.restart(*replica).unwrap());
     cluster.wait_ready().unwrap();
+}
+
+/// Root restores it on a new machine. systemd then gives the service's user the data folder, and none above.
+#[test]
+fn a_restore_does_not_lock_others_out_of_the_folders_above_its_own() {
+    let cluster = TestCluster::start(&Plan::default());
+    cluster.wait_until_sealed();
+    let (backup, usual) = (take(&cluster, replica(0, 0)).path, cluster.dir().join("usual"));
+    let (above, data) = (cluster.dir().join("lib"), cluster.dir().join("lib/s0"));
+    printed_by(&ledgerline(["backup", "restore", text(&backup), "--data", text(&data)]));
+    fs::create_dir(&usual).unwrap();
+    let mode = |folder| fs::metadata(folder).unwrap().permissions().mode() & 0o777;
+    assert_eq!([mode(&above), mode(&data)], [mode(&usual), 0o700]);
 }
 
 /// The liar's whole misbehaviour on the network: it does not scrub its own store.
