@@ -11,4 +11,9 @@ never refused, since it has the only copy of the parts: its size is limited by t
 
 **Test.** `an_answer_has_a_limit_and_so_have_all_that_are_left_untaken` in `crates/cli/tests/http/hostile.rs`.
 
-**Cost.** A caller that may read can use up that room for 30 s at a time, and others' answers of 64 KiB or more are then `unavailable`.
+**Cost.** A caller that may read can use up that room for 30 s at a time, and its own answers of 64 KiB or more are then `unavailable`.
+[Other subjects have room left](70-dead-tokens.md).
+
+**Found by an independent check.** Requests had no such room. 150 bodies that a `read` token left one byte short took 2.9 GB, and it could
+have had 1,024. Bodies now take room as they come, until their handlers end, and the same 150 take 0.4 GB:
+`the_bodies_that_one_subject_has_under_way_have_a_limit`.

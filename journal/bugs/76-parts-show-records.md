@@ -15,3 +15,7 @@ the parts back in both ways.
 **Cost.** A member must keep a key that it has replaced, or decrypt its parts first. If that key is lost, so are they.
 
 **What failed.** Leaving out the quotes: the header commits to the whole part, which then no longer matches it.
+
+**Tried by an independent check.** A token with every scope but `read` was put through submitting, correcting, ruling, paying, refunding,
+voiding and raw commits, and no answer or error held a fee, a document or a deductible that it had not asked for. It can still learn
+whether a key exists, as any writer can by creating it.

@@ -4,29 +4,30 @@
 
 mod impatient;
 mod peer;
+mod strangers;
 
-use std::collections::VecDeque;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::pin::pin;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::header::CONNECTION;
 use axum::http::{HeaderValue, Request};
-use axum::serve::Listener;
 use futures::{FutureExt, TryFutureExt};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use self::impatient::Impatient;
 pub(crate) use self::peer::Peer;
+use self::strangers::Strangers;
 use crate::Tls;
 
 /// Room for a token that lists many groups.
@@ -35,19 +36,22 @@ const HEADER_BYTES: usize = 64 << 10;
 /// Long enough for a commit that is under way to learn its outcome. Feeds never end by themselves.
 const FAREWELL: Duration = Duration::from_secs(6);
 
-/// How many strangers may be waiting for a processor. The rest wait for one of these turns.
-const STRANGERS_TURNS: usize = 4;
+/// The time that a stranger is sure of, however many others come: enough for a distant caller's handshake.
+const HANDSHAKE: Duration = Duration::from_secs(1);
 
-/// The listener takes a turn too, after so many connections. Otherwise a flood of them would push
-/// a new caller out before its own turn had come.
+/// Without TLS, callers come from this machine or through a proxy, and so share a flood's address. But one
+/// turn lets them in. So none is refused, and after so many connections the listener waits for a turn too.
 const ACCEPTED_PER_TURN: usize = 32;
+
+/// How long the listener waits when it is out of descriptors, or of memory.
+const REST_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
     /// Any more wait in the kernel's queue.
     pub connections: usize,
-    /// A connection is closed unless it has been let in by the time that so many more have come.
-    /// So strangers never hold more than this, and cannot keep a caller out by sitting still.
+    /// The places in each room for connections that have had no request let in. In a full one the oldest
+    /// are closed, so they cannot keep a caller out by sitting still.
     pub strangers: usize,
     /// For the handshake, for a request's headers from then or from the last response, and for
     /// taking a response.
@@ -56,59 +60,58 @@ pub(crate) struct Limits {
 
 /// Serves until `stop`, and then for as long as requests under way need.
 pub(crate) async fn serve(
-    mut listener: TcpListener,
+    listener: TcpListener,
     tls: Option<Tls>,
     router: Router,
     limits: Limits,
     stop: impl Future<Output = ()> + Send + 'static,
 ) {
-    let (stop, mut open, mut newest) = (stop.shared(), JoinSet::new(), VecDeque::new());
+    let (stop, mut open) = (stop.shared(), JoinSet::new());
     let host = Host { tls, router, patience: limits.patience };
-    let turns = Arc::new(Semaphore::new(STRANGERS_TURNS));
-    let mut accepted = 0;
+    let respite = if host.tls.is_some() { HANDSHAKE } else { Duration::ZERO };
+    let (strangers, mut accepted) = (Strangers::new(limits.strangers, respite), 0_usize);
+    // So that a connection which is refused is never registered with the runtime.
+    #[expect(
+        deprecated,
+        reason = "its successor insists that the descriptor stays open, and this does"
+    )]
+    let listener = listener.into_std().and_then(AsyncFd::new).expect("it was registered just now");
     loop {
         let has_room = open.len() < limits.connections;
-        tokio::select! {
-            (stream, address) = Listener::accept(&mut listener), if has_room => {
-                let peer = Peer::new(address);
-                let visit = host.clone().greet(stream, peer.clone(), stop.clone());
-                let task = open.spawn(by_turns(visit, peer.clone(), turns.clone()));
-                newest.push_back((peer, task));
-                accepted += 1;
-            }
-            Some(_) = open.join_next() => {}
+        let (stream, address) = tokio::select! {
+            connection = accept(&listener), if has_room => connection,
+            Some(_) = open.join_next() => continue,
             () = stop.clone() => break,
+        };
+        let Some(place) = strangers.receive(address, Instant::now()) else { continue };
+        accepted += 1;
+        if host.tls.is_none() && accepted.is_multiple_of(ACCEPTED_PER_TURN) {
+            place.queue().await;
         }
-        if newest.len() > limits.strangers
-            && let Some((peer, task)) = newest.pop_front()
-            && peer.is_stranger()
+        if let Ok(stream) = stream.set_nonblocking(true).and_then(|()| TcpStream::from_std(stream))
         {
-            task.abort();
-        }
-        if accepted == ACCEPTED_PER_TURN {
-            drop(turns.acquire().await);
-            accepted = 0;
+            let peer = Peer::new(address);
+            place.spawn(&mut open, peer.clone(), host.clone().greet(stream, peer, stop.clone()));
         }
     }
     drop(listener);
     let all_ended = async { while open.join_next().await.is_some() {} };
     let _ = tokio::time::timeout(FAREWELL, all_ended).await;
+    open.shutdown().await;
 }
 
-/// Runs a connection. While its caller is a stranger, each step takes a turn, so however many
-/// strangers there are and whatever they ask, other work waits behind only a few of them.
-async fn by_turns(visit: impl Future<Output = ()>, peer: Peer, turns: Arc<Semaphore>) {
-    let mut visit = pin!(visit);
-    while peer.is_stranger() {
-        let turn = turns.acquire().await;
-        tokio::task::yield_now().await;
-        if futures::poll!(visit.as_mut()).is_ready() {
-            return;
+async fn accept(listener: &AsyncFd<std::net::TcpListener>) -> (std::net::TcpStream, SocketAddr) {
+    loop {
+        tokio::task::consume_budget().await;
+        match listener.async_io(Interest::READABLE, |listener| listener.accept()).await {
+            Ok(accepted) => return accepted,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::error!(%error, "cannot take a connection");
+                tokio::time::sleep(REST_AFTER_ERROR).await;
+            }
         }
-        drop(turn);
-        futures::pending!();
     }
-    visit.await
 }
 
 /// Our end of every connection.
@@ -178,9 +181,8 @@ impl Host {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::net::SocketAddr;
     use std::sync::atomic::{AtomicUsize, Ordering};
-    use std::time::{Instant, SystemTime};
+    use std::time::SystemTime;
 
     use axum::Extension;
     use axum::routing::get;
@@ -205,6 +207,12 @@ mod tests {
         let mut stream = TcpStream::connect(address).await.unwrap();
         stream.write_all(text.as_bytes()).await.unwrap();
         stream
+    }
+
+    async fn dial_from_elsewhere(address: SocketAddr) -> TcpStream {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        socket.connect(address).await.unwrap()
     }
 
     async fn last_words(mut stream: TcpStream) -> String {
@@ -252,6 +260,50 @@ mod tests {
         assert!(last_words(send(address, request).await).await.ends_with("served"));
         known.write_all(request.as_bytes()).await.unwrap();
         assert!(last_words(known).await.ends_with("served"));
+    }
+
+    /// As a distant one does, which has its handshake to get through.
+    #[tokio::test]
+    async fn a_caller_that_takes_its_time_is_not_pushed_out_by_a_flood_from_another_address() {
+        let limits = Limits { connections: 8, strangers: 4, patience: 1_000 * PATIENCE };
+        let address = start_with(Router::new().route("/", get(async || "served")), limits).await;
+        let mut caller = dial_from_elsewhere(address).await;
+        let mut flood = Vec::new();
+        for _ in 0..50 {
+            flood.push(send(address, "").await);
+        }
+        assert_eq!(last_words(flood.swap_remove(40)).await, "");
+        caller.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+        assert!(last_words(caller).await.ends_with("served"));
+    }
+
+    #[tokio::test]
+    async fn a_new_caller_waits_behind_only_a_few_steps_of_another_address() {
+        static STEPS: AtomicUsize = AtomicUsize::new(0);
+        let busy = || {
+            std::future::poll_fn(|cx| {
+                STEPS.fetch_add(1, Ordering::Relaxed);
+                cx.waker().wake_by_ref();
+                std::task::Poll::<()>::Pending
+            })
+        };
+        let steps = async || STEPS.load(Ordering::Relaxed).to_string();
+        let router = Router::new().route("/", get(busy)).route("/steps", get(steps));
+        let limits = Limits { connections: 500, strangers: 500, patience: 1_000 * PATIENCE };
+        let (address, mut flood) = (start_with(router, limits).await, Vec::new());
+        for _ in 0..400 {
+            flood.push(send(address, "GET / HTTP/1.1\r\n\r\n").await);
+        }
+        // The least, since the kernel may be slow to deliver any one.
+        let mut least = usize::MAX;
+        for _ in 0..10 {
+            let mut caller = dial_from_elsewhere(address).await;
+            let before = STEPS.load(Ordering::Relaxed);
+            caller.write_all(b"GET /steps HTTP/1.1\r\n\r\n").await.unwrap();
+            let answer = last_words(caller).await;
+            least = least.min(answer.lines().last().unwrap().parse::<usize>().unwrap() - before);
+        }
+        assert!(least < 100, "{least}");
     }
 
     #[tokio::test]
@@ -305,7 +357,7 @@ mod tests {
         for _ in 0..100 {
             let before = STEPS.load(Ordering::Relaxed);
             let waited = tokio::spawn(async move { STEPS.load(Ordering::Relaxed) - before });
-            assert!(waited.await.unwrap() <= STRANGERS_TURNS);
+            assert!(waited.await.unwrap() <= strangers::TURNS);
         }
     }
 }

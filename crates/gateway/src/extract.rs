@@ -1,15 +1,18 @@
 //! Reading a request, so that whatever is wrong with it is reported as a [`Problem`].
 
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use axum::body::Bytes;
 use axum::extract::{FromRequest, FromRequestParts, Query, Request};
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, StatusCode};
+use futures::TryStreamExt;
 use serde::de::DeserializeOwned;
 
 use crate::access::Rejection;
 use crate::connections::Peer;
+use crate::pool::Share;
+use crate::server::{BODY_BYTES, UNIT_BYTES};
 use crate::{Problem, ProblemType};
 
 const BODY_PATIENCE: Duration = Duration::from_secs(60);
@@ -24,13 +27,36 @@ pub(crate) fn malformed(detail: impl ToString) -> Problem {
     Problem::new(ProblemType::Malformed, detail.to_string())
 }
 
-async fn read_body(request: Request, patience: Duration) -> Result<Bytes, Problem> {
-    let read = tokio::time::timeout(patience, Bytes::from_request(request, &())).await;
-    let read = read.map_err(|_| malformed(format!("the body took over {patience:?} to come")))?;
-    read.map_err(|rejection| match rejection.status() {
-        StatusCode::PAYLOAD_TOO_LARGE => Problem::new(ProblemType::TooLarge, rejection.body_text()),
-        _ => malformed(rejection.body_text()),
-    })
+/// The room that a request's body takes as it comes. It is kept until the handler has ended.
+#[derive(Clone)]
+pub(crate) struct BodyRoom(Arc<Mutex<Share>>);
+
+impl BodyRoom {
+    pub fn new(share: Share) -> BodyRoom {
+        BodyRoom(Arc::new(share.into()))
+    }
+
+    fn fit(&self, bytes: usize) -> Result<(), Problem> {
+        if bytes > BODY_BYTES {
+            let detail = format!("a body may have at most {BODY_BYTES} bytes");
+            return Err(Problem::new(ProblemType::TooLarge, detail));
+        }
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).grow_to(bytes / UNIT_BYTES)
+    }
+}
+
+async fn read_body(request: Request, patience: Duration) -> Result<Vec<u8>, Problem> {
+    let room = request.extensions().get::<BodyRoom>().cloned().expect("it has been let in");
+    let read = async {
+        let (mut chunks, mut bytes) = (request.into_body().into_data_stream(), Vec::new());
+        while let Some(chunk) = chunks.try_next().await.map_err(malformed)? {
+            room.fit(bytes.len() + chunk.len())?;
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
+    };
+    let read = tokio::time::timeout(patience, read).await;
+    read.map_err(|_| malformed(format!("the body took over {patience:?} to come")))?
 }
 
 impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
@@ -84,6 +110,7 @@ mod tests {
     use futures::{StreamExt, stream};
 
     use super::*;
+    use crate::pool::Pool;
 
     #[tokio::test]
     async fn a_body_that_keeps_trickling_in_is_given_up() {
@@ -92,7 +119,8 @@ mod tests {
             tokio::time::sleep(pause).await;
             Ok::<_, axum::Error>(space)
         });
-        let request = Request::new(axum::body::Body::from_stream(trickle));
+        let mut request = Request::new(axum::body::Body::from_stream(trickle));
+        request.extensions_mut().insert(BodyRoom::new(Pool::allowing(1).take(&None, 0).unwrap()));
         let problem = read_body(request, 50 * pause).await.unwrap_err();
         assert!(format!("{problem:?}").contains("to come"));
     }

@@ -6,16 +6,16 @@ use axum::Extension;
 use axum::http::HeaderMap;
 use axum::response::sse::{Event, Sse};
 use futures::Stream;
-use ledgerline_client::{Change, Charter, Client, Error, Feed, Outage, Start};
+use ledgerline_client::{Change, Charter, Client, Feed, Start};
 use ledgerline_protocol::Version;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::access::Rejection;
+use crate::access::{Caller, Rejection};
 use crate::connections::Peer;
 use crate::extract::single;
 use crate::forms::{self, Contents};
+use crate::pool::Share;
 use crate::server::State;
 use crate::{Parameters, Problem};
 
@@ -93,11 +93,11 @@ pub struct Position {
 pub async fn feed(
     shared: State,
     Extension(peer): Extension<Peer>,
+    Extension(caller): Extension<Caller>,
     headers: HeaderMap,
     Parameters(subscription): Parameters<Subscription>,
 ) -> Result<Sse<impl Stream<Item = Result<Event, axum::Error>>>, Problem> {
-    let permit = shared.feeds.clone().try_acquire_owned();
-    let _permit = permit.map_err(|_| Error::from(Outage::Overloaded))?;
+    let _permit = shared.feeds.take(&caller.subject, 1)?;
     let start = match (single(&headers, "Last-Event-ID")?, subscription.start) {
         (Some(id), _) => Start::After(String::from_utf8_lossy(id).parse()?),
         (None, Beginning::Now) => Start::Now,
@@ -124,7 +124,7 @@ struct Subscriber {
     peer: Peer,
     once: bool,
     stage: Stage,
-    _permit: OwnedSemaphorePermit,
+    _permit: Share,
 }
 
 enum Stage {

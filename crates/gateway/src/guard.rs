@@ -10,15 +10,17 @@ use axum::http::HeaderValue;
 use axum::http::header::{AUTHORIZATION, CACHE_CONTROL, X_CONTENT_TYPE_OPTIONS};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use ledgerline_client::{Error, Outage, Submission};
+use futures::FutureExt;
+use ledgerline_client::{Error, Outage, Submission, on_behalf_of};
 use ledgerline_protocol::PartsKey;
-use tokio::sync::{OwnedSemaphorePermit, TryAcquireError};
 
 use crate::access::Caller;
 use crate::access_log::{self, Event, Visit};
 use crate::connections::Peer;
+use crate::extract::BodyRoom;
 use crate::forms::Base64;
-use crate::server::{ANSWER_UNIT, Shared, State};
+use crate::pool::{Share, Subject};
+use crate::server::{Shared, State, UNIT_BYTES};
 use crate::{Problem, ProblemType, Scope};
 
 tokio::task_local! {
@@ -34,7 +36,7 @@ pub async fn admit(
     axum::extract::State((shared, scope)): axum::extract::State<(Arc<Shared>, Scope)>,
     Extension(peer): Extension<Peer>,
     route: MatchedPath,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let mut visit = Visit {
@@ -47,14 +49,20 @@ pub async fn admit(
     };
     let credentials = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let caller = authorize(&shared, credentials, scope, &mut visit).await?;
+    peer.count_in(&shared.connections, &caller.subject)?;
     peer.admit(caller.expires);
-    let permit = shared.requests.clone().try_acquire_owned().map_err(overloaded)?;
-    let handler = next.run(request);
+    let permit = shared.requests.take(&caller.subject, 1)?;
+    let room = BodyRoom::new(shared.bodies.take(&caller.subject, 0)?);
+    request.extensions_mut().insert(caller.clone());
+    request.extensions_mut().insert(room.clone());
+    let handler = on_behalf_of(&caller.subject, next.run(request)).inspect(|_| drop(room));
     match scope {
         // It shows no data, and must go on when the log cannot.
         Scope::Monitor => Ok(holding(handler.await, permit).await),
         Scope::Read => {
-            let handler = async { within_room(&shared, handler.await).await.into_response() };
+            let handler = async {
+                within_room(&shared, &caller.subject, handler.await).await.into_response()
+            };
             Ok(holding(logged(&shared, &visit, scope, handler).await, permit).await)
         }
         Scope::Bill | Scope::Pay | Scope::Write => {
@@ -140,16 +148,19 @@ pub(crate) fn parts_for_caller(parts: &Submission) -> Base64 {
 
 /// Refuses a large answer while too many others are waiting to be taken. Only a read's can be
 /// refused: that of a write says what was saved, and has the only copy of its parts.
-async fn within_room(shared: &Shared, response: Response) -> Result<Response, Problem> {
+async fn within_room(
+    shared: &Shared,
+    subject: &Subject,
+    response: Response,
+) -> Result<Response, Problem> {
     let bytes = response.body().size_hint().exact().unwrap_or_default();
-    let units = u32::try_from(bytes / ANSWER_UNIT).unwrap_or(u32::MAX);
-    let room = shared.answers.clone().try_acquire_many_owned(units).map_err(overloaded)?;
+    let room = shared.answers.take(subject, bytes as usize / UNIT_BYTES)?;
     Ok(holding(response, room).await)
 }
 
 /// Has the response keep the permit until its last byte has been sent. A feed has one of its own.
-async fn holding(response: Response, permit: OwnedSemaphorePermit) -> Response {
-    struct Held(Bytes, #[expect(dead_code, reason = "it is only dropped")] OwnedSemaphorePermit);
+async fn holding(response: Response, permit: Share) -> Response {
+    struct Held(Bytes, #[expect(dead_code, reason = "it is only dropped")] Share);
 
     impl AsRef<[u8]> for Held {
         fn as_ref(&self) -> &[u8] {
@@ -163,10 +174,6 @@ async fn holding(response: Response, permit: OwnedSemaphorePermit) -> Response {
     let (head, body) = response.into_parts();
     let bytes = to_bytes(body, usize::MAX).await.expect("a body of known length is in memory");
     Response::from_parts(head, Bytes::from_owner(Held(bytes, permit)).into())
-}
-
-fn overloaded(_: TryAcquireError) -> Problem {
-    Error::from(Outage::Overloaded).into()
 }
 
 /// Returns false if there is an access log, and the event is not in it.
@@ -213,7 +220,6 @@ pub async fn observe(
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use tokio::sync::oneshot;
 
     use super::*;

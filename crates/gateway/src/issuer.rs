@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::Deserialize;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 
 use self::fetch::Fetcher;
 use self::keys::Keys;
 use crate::access::{Caller, Rejection};
+use crate::survey::Survey;
 
 const SCHEDULE: Schedule = Schedule {
     every: Duration::from_secs(5 * 60),
@@ -68,8 +69,7 @@ struct Inner {
     schedule: Schedule,
     fetcher: Fetcher,
     keys: watch::Sender<Fetched>,
-    /// Held during a fetch, so that there is one at a time.
-    last_tried: Mutex<Instant>,
+    fetches: Survey<()>,
 }
 
 #[derive(Clone)]
@@ -99,15 +99,16 @@ impl Issuer {
         if fetched.keys.is_empty() {
             return Err(IssuerError::NoKeys(settings.url));
         }
-        let (last_tried, keys) = (Mutex::new(fetched.at), watch::Sender::new(fetched));
-        Ok(Issuer(Arc::new(Inner { settings, schedule, fetcher, keys, last_tried })))
+        let (fetches, keys) = (Survey::new(schedule.rest), watch::Sender::new(fetched));
+        // That was the first.
+        fetches.latest(async {}).await;
+        Ok(Issuer(Arc::new(Inner { settings, schedule, fetcher, keys, fetches })))
     }
 
     pub(crate) async fn verify(&self, token: &str) -> Result<Caller, Rejection> {
         match self.verify_now(token) {
             Err(Rejection::UnknownKey | Rejection::KeysTooOld) => {
-                // In a task of its own, or a caller who hung up would cancel it for everyone.
-                let _ = tokio::spawn(self.clone().refresh()).await;
+                self.refresh().await;
                 self.verify_now(token)
             }
             verdict => verdict,
@@ -130,16 +131,16 @@ impl Issuer {
     pub(crate) async fn keep_fresh(self) {
         loop {
             tokio::time::sleep(self.0.schedule.every).await;
-            self.clone().refresh().await;
+            self.refresh().await;
         }
     }
 
-    async fn refresh(self) {
-        let Inner { settings, schedule, fetcher, keys, last_tried } = &*self.0;
-        let mut last_tried = last_tried.lock().await;
-        if last_tried.elapsed() < schedule.rest {
-            return;
-        }
+    async fn refresh(&self) {
+        self.0.fetches.latest(self.clone().fetch()).await;
+    }
+
+    async fn fetch(self) {
+        let Inner { settings, fetcher, keys, .. } = &*self.0;
         match fetch_keys(fetcher, &settings.url).await {
             Ok(fetched) => drop(keys.send_replace(fetched)),
             Err(error) => {
@@ -147,7 +148,6 @@ impl Issuer {
                 tracing::warn!(error, "going on with the issuer's last keys");
             }
         }
-        *last_tried = Instant::now();
     }
 }
 

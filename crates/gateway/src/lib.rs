@@ -17,6 +17,7 @@ mod issuer;
 mod meter;
 mod metrics;
 mod openapi;
+mod pool;
 mod problem;
 mod proofs;
 mod reads;

@@ -4,35 +4,48 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::DefaultBodyLimit;
 use axum::middleware::from_fn_with_state;
 use ledgerline_client::{Client, ClusterStatus, Error};
 use ledgerline_protocol::{PartsKey, SecretKey};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::connections::{self, Limits};
 use crate::metrics::Metrics;
+use crate::pool::Pool;
 use crate::survey::Survey;
 use crate::{Access, AccessLog, Meter, Panel, Problem, ProblemType, Routes, Scope, Tls};
 use crate::{commit, console, feed, guard, metrics, openapi, proofs, reads, status};
 
 /// Room for the largest part, in base64.
-const BODY_BYTES: usize = 16 << 20;
+pub(crate) const BODY_BYTES: usize = 16 << 20;
+
+/// For how long what was found of the cluster serves later callers too.
+const FINDINGS_LAST: Duration = Duration::from_millis(500);
+
+// What one subject may have. Each [`Pool`] is twice that.
+
 const REQUESTS_IN_FLIGHT: usize = 1_024;
 const OPEN_FEEDS: usize = 64;
 
-/// The room for the answers to reads that have yet to be taken: 256 MiB, counted in whole units,
-/// so that a small answer needs none.
-pub(crate) const ANSWER_UNIT: u64 = 64 << 10;
-const ANSWER_UNITS: usize = 4_096;
+/// More than its requests, so that a caller who has one too many can be told so.
+const CONNECTIONS: usize = 2_048;
 
-/// More connections than requests, so that a caller who is one too many can be told so.
-const LIMITS: Limits =
-    Limits { connections: 4_096, strangers: 2_048, patience: Duration::from_secs(30) };
+/// The room for the bodies of requests under way, and as much for the answers to reads that have yet
+/// to be taken: 256 MiB, counted in whole units, so that a small one needs none.
+pub(crate) const UNIT_BYTES: usize = 64 << 10;
+const UNITS: usize = 4_096;
+
+const STRANGERS: usize = 2_048;
+
+/// Strangers have two rooms, and those that have been closed keep their sockets for a moment.
+const LIMITS: Limits = Limits {
+    connections: 2 * CONNECTIONS + 3 * STRANGERS,
+    strangers: STRANGERS,
+    patience: Duration::from_secs(30),
+};
 
 pub struct Gateway {
     shared: Shared,
@@ -56,9 +69,11 @@ pub(crate) struct Shared {
     pub parts_key: Arc<PartsKey>,
     pub access: Access,
     pub access_log: Option<AccessLog>,
-    pub requests: Arc<Semaphore>,
-    pub answers: Arc<Semaphore>,
-    pub feeds: Arc<Semaphore>,
+    pub connections: Pool,
+    pub requests: Pool,
+    pub bodies: Pool,
+    pub answers: Pool,
+    pub feeds: Pool,
     pub status: Survey<Arc<ClusterStatus>>,
     pub readiness: Survey<Result<(), Error>>,
     pub meter: Meter,
@@ -76,11 +91,13 @@ impl Gateway {
             parts_key: Arc::new(key.parts_key()),
             access: access.into(),
             access_log: None,
-            requests: Arc::new(Semaphore::new(REQUESTS_IN_FLIGHT)),
-            answers: Arc::new(Semaphore::new(ANSWER_UNITS)),
-            feeds: Arc::new(Semaphore::new(OPEN_FEEDS)),
-            status: Survey::new(),
-            readiness: Survey::new(),
+            connections: Pool::allowing(CONNECTIONS),
+            requests: Pool::allowing(REQUESTS_IN_FLIGHT),
+            bodies: Pool::allowing(UNITS),
+            answers: Pool::allowing(UNITS),
+            feeds: Pool::allowing(OPEN_FEEDS),
+            status: Survey::new(FINDINGS_LAST),
+            readiness: Survey::new(FINDINGS_LAST),
             meter: Meter::default(),
             metrics: Metrics::new(),
         };
@@ -124,7 +141,7 @@ impl Gateway {
         let requests = self.shared.requests.clone();
         connections::serve(listener, self.tls.clone(), self.router(), LIMITS, stop).await;
         // A write outlives its connection, until its transaction is in the access log.
-        let _ = requests.acquire_many(REQUESTS_IN_FLIGHT as u32).await;
+        requests.unused().await;
     }
 
     fn router(self) -> Router {
@@ -157,7 +174,6 @@ impl Gateway {
             .method_not_allowed_fallback(async || {
                 Problem::new(ProblemType::MethodNotAllowed, "see the Allow header")
             })
-            .layer(DefaultBodyLimit::max(BODY_BYTES))
             .layer(from_fn_with_state(shared, guard::observe));
         wrap(router)
     }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ledgerline_cluster::Plan;
 use ledgerline_gateway::json::Base64;
 use ledgerline_protocol::MemberId;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::{Value, json};
 
 use crate::access::{access_log, put};
@@ -204,6 +204,55 @@ fn feeds_that_are_not_read_end_with_their_token() {
         let mut feeds = Vec::from_iter((0..64).map(|_| gateway.send(&honest)));
         feeds.iter_mut().all(|feed| status(feed) == 200)
     });
+}
+
+#[test]
+fn one_subject_cannot_take_all_the_requests_feeds_or_connections() {
+    let (_cluster, issuer, gateway) = start();
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files }).unwrap();
+    let token = issuer.token(INSURER, "read write", &[]);
+    let (feed, commit) = ("GET /v1/feed?prefix=rec", request("POST /v1/commit", &token, "{}"));
+    let is_served = |route, body: &str| {
+        eventually(route, || {
+            status(&mut gateway.send(&request(route, &gateway.token, body))) == 200
+        });
+    };
+
+    let mut feeds = Vec::from_iter((0..80).map(|_| gateway.send(&request(feed, &token, ""))));
+    assert!(feeds.iter_mut().map(status).any(|status| status == 503));
+    is_served(feed, "");
+    drop(feeds);
+
+    // Their bodies never come, so its other requests are refused, on connections that it then keeps.
+    let stalled = Vec::from_iter((0..1_100).map(|_| gateway.send(&commit[..commit.len() - 1])));
+    let snapshot = request("GET /v1/snapshot", &token, "");
+    eventually("it has all that it may", || status(&mut gateway.send(&snapshot)) == 503);
+    let keep = |_| {
+        let mut caller = gateway.send(&snapshot);
+        status(&mut caller);
+        caller
+    };
+    let (began, kept) = (Instant::now(), Vec::from_iter((0..4_200).map(keep)));
+    is_served("POST /v1/commit", &put("honest").to_string());
+    assert!(began.elapsed() < Duration::from_secs(30), "it got in only when the rest timed out");
+    drop((stalled, kept));
+}
+
+#[test]
+fn the_bodies_that_one_subject_has_under_way_have_a_limit() {
+    let (_cluster, issuer, gateway) = start();
+    let padded = format!("{}{{\"keys\": []}}", " ".repeat(15 << 20));
+    let ask = |token: &str| request("POST /v1/get-many", token, &padded);
+    let unfinished = ask(&issuer.token(INSURER, "read", &[]));
+    let send = |_| {
+        let mut caller = gateway.send("");
+        let _ = caller.write_all(&unfinished.as_bytes()[..unfinished.len() - 1]);
+        caller
+    };
+    let _callers = Vec::from_iter((0..24).map(send));
+    eventually("some are refused", || gateway.logged("ended").iter().any(|it| it["status"] == 503));
+    eventually("another is served", || status(&mut gateway.send(&ask(&gateway.token))) == 200);
 }
 
 #[test]

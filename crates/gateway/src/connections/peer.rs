@@ -1,11 +1,14 @@
 //! What a connection's caller has shown, which decides what the connection may hold.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use tokio::sync::watch;
+
+use crate::Problem;
+use crate::pool::{Pool, Share, Subject};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Standing {
@@ -23,16 +26,26 @@ pub(crate) struct Peer {
     standing: watch::Sender<Standing>,
     /// Of the request that is being served. HTTP/1 has one at a time.
     is_admitted: Arc<AtomicBool>,
+    /// Of the connections that callers with tokens may keep.
+    share: Arc<OnceLock<Share>>,
 }
 
 impl Peer {
     pub(super) fn new(address: SocketAddr) -> Peer {
         let standing = watch::Sender::new(Standing::Stranger);
-        Peer { address, standing, is_admitted: Arc::default() }
+        Peer { address, standing, is_admitted: Arc::default(), share: Arc::default() }
     }
 
     pub(super) fn begin_request(&self) {
         self.is_admitted.store(false, Ordering::Relaxed);
+    }
+
+    /// Counts the connection among those of `subject`, unless it is someone's already.
+    pub fn count_in(&self, connections: &Pool, subject: &Subject) -> Result<(), Problem> {
+        if self.share.get().is_none() {
+            let _ = self.share.set(connections.take(subject, 1)?);
+        }
+        Ok(())
     }
 
     /// The request has shown a valid token, with the scope that it needs.

@@ -217,6 +217,17 @@ async fn strangers_cannot_make_it_hammer_the_issuer() {
 }
 
 #[tokio::test]
+async fn strangers_that_hang_up_leave_nothing_waiting_for_the_issuer() {
+    let publisher = Publisher::start(&Signer::new("a")).await;
+    let issuer = publisher.discover(Schedule { rest: Duration::ZERO, ..SCHEDULE }).await.unwrap();
+    let token = Signer::new("b").sign(&claims(&publisher.url));
+    let tasks = || tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    let before = tasks();
+    (0..200).for_each(|_| _ = futures::FutureExt::now_or_never(issuer.verify(&token)));
+    assert_eq!(tasks() - before, 1);
+}
+
+#[tokio::test]
 async fn the_last_keys_outlast_an_outage_of_the_issuer_but_not_for_ever() {
     let signer = Signer::new("a");
     let publisher = Publisher::start(&signer).await;
@@ -225,7 +236,7 @@ async fn the_last_keys_outlast_an_outage_of_the_issuer_but_not_for_ever() {
     let token = signer.sign(&claims(&publisher.url));
 
     publisher.keys.send_replace(json!("under maintenance"));
-    patient.clone().refresh().await;
+    patient.refresh().await;
     assert!(patient.verify(&token).await.is_ok());
     assert_eq!(hasty.verify(&token).await, Err(Rejection::KeysTooOld));
 }

@@ -1,0 +1,268 @@
+//! Connections that have had no request let in. Only their addresses tell them apart, so it is addresses
+//! that share the room and the turns.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use tokio::sync::Semaphore;
+use tokio::task::{AbortHandle, JoinSet};
+
+use super::Peer;
+
+/// How many of a room's strangers may be waiting for a processor. The rest wait for one of these turns.
+pub(super) const TURNS: usize = 4;
+
+/// With more familiar sources than this, all are forgotten.
+const MOST_FAMILIAR: usize = 65_536;
+
+/// An IPv4 address, or the network of an IPv6 one, which has far too many to count them apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Source(IpAddr);
+
+impl Source {
+    fn of(address: SocketAddr) -> Source {
+        Source(match address.ip().to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+/// A source is *familiar* once a request from it has been let in. Those have a room to themselves, so a
+/// flood from however many others takes nothing from them.
+pub(super) struct Strangers {
+    familiar: Arc<Mutex<HashSet<Source>>>,
+    /// The second is theirs.
+    rooms: [Arc<Room>; 2],
+}
+
+struct Room {
+    places: usize,
+    /// For so long a connection gives way only to a source that has fewer.
+    respite: Duration,
+    turns: Semaphore,
+    roll: Mutex<Roll>,
+}
+
+#[derive(Default)]
+struct Roll {
+    groups: HashMap<Source, Group>,
+    /// The same, by [`Group::rank`].
+    ranks: BTreeMap<Rank, Source>,
+    count: usize,
+    arrivals: Arrival,
+}
+
+/// The strangers of one source.
+struct Group {
+    open: BTreeMap<Arrival, Stranger>,
+    /// One of these comes before one of the room's, so no source has more than a few in that line.
+    turns: Arc<Semaphore>,
+}
+
+struct Stranger {
+    since: Instant,
+    /// It has none while that is being spawned.
+    task: Option<(Peer, AbortHandle)>,
+}
+
+/// Connections are numbered as they come.
+type Arrival = u64;
+type Rank = (Reverse<usize>, Arrival);
+
+impl Group {
+    /// The largest comes first, and of equals the one with the oldest connection. An empty one has none.
+    fn rank(&self) -> Option<Rank> {
+        Some((Reverse(self.open.len()), *self.open.keys().next()?))
+    }
+}
+
+/// A stranger's entry in a roll, which it gives up by dropping this.
+pub(super) struct Place {
+    room: Arc<Room>,
+    familiar: Arc<Mutex<HashSet<Source>>>,
+    source: Source,
+    arrival: Arrival,
+    turns: Arc<Semaphore>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+impl Strangers {
+    pub fn new(places: usize, respite: Duration) -> Strangers {
+        let room = |()| {
+            Arc::new(Room { places, respite, turns: Semaphore::new(TURNS), roll: Mutex::default() })
+        };
+        Strangers { familiar: Arc::default(), rooms: [(); 2].map(room) }
+    }
+
+    /// In a full room, a newcomer takes the place of the oldest connection of the source that has the most.
+    /// If that one still has its respite, it is the newcomer that is to be closed. That takes far less than
+    /// it took to open, so a flood does not fill the kernel's queue, which is everyone's.
+    pub fn receive(&self, address: SocketAddr, now: Instant) -> Option<Place> {
+        let (source, familiar) = (Source::of(address), self.familiar.clone());
+        let room = self.rooms[usize::from(lock(&familiar).contains(&source))].clone();
+        let mut roll = lock(&room.roll);
+        let displaced = match roll.count < room.places {
+            true => None,
+            false => roll.make_way_for(source, room.respite, now)?.task,
+        };
+        let (arrival, turns) = roll.add(source, now);
+        drop(roll);
+        if let Some((_, task)) = displaced.filter(|(peer, _)| peer.is_stranger()) {
+            task.abort();
+        }
+        Some(Place { room, familiar, source, arrival, turns })
+    }
+}
+
+impl Roll {
+    fn add(&mut self, source: Source, since: Instant) -> (Arrival, Arc<Semaphore>) {
+        (self.count, self.arrivals) = (self.count + 1, self.arrivals + 1);
+        let new = || Group { open: BTreeMap::new(), turns: Arc::new(Semaphore::new(TURNS)) };
+        let group = self.groups.entry(source).or_insert_with(new);
+        group.rank().map(|rank| self.ranks.remove(&rank));
+        let arrival = self.arrivals;
+        group.open.insert(arrival, Stranger { since, task: None });
+        self.ranks.extend(group.rank().zip(Some(source)));
+        (arrival, group.turns.clone())
+    }
+
+    fn remove(&mut self, source: Source, arrival: Arrival) -> Option<Stranger> {
+        let group = self.groups.get_mut(&source)?;
+        let (rank, stranger) = (group.rank()?, group.open.remove(&arrival)?);
+        self.count -= 1;
+        self.ranks.remove(&rank);
+        self.ranks.extend(group.rank().zip(Some(source)));
+        if group.open.is_empty() {
+            self.groups.remove(&source);
+        }
+        Some(stranger)
+    }
+
+    fn make_way_for(
+        &mut self,
+        source: Source,
+        respite: Duration,
+        now: Instant,
+    ) -> Option<Stranger> {
+        let (&(Reverse(most), oldest), &largest) = self.ranks.first_key_value()?;
+        let would_have = 1 + self.groups.get(&source).map_or(0, |group| group.open.len());
+        let has_had_time = now - self.groups[&largest].open[&oldest].since >= respite;
+        (would_have < most || has_had_time).then(|| self.remove(largest, oldest))?
+    }
+}
+
+impl Place {
+    /// Waits until those that came before it from its source have had their first turns.
+    pub async fn queue(&self) {
+        drop(self.turns.acquire().await);
+    }
+
+    pub fn spawn(
+        self,
+        tasks: &mut JoinSet<()>,
+        peer: Peer,
+        visit: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let (room, source, arrival) = (self.room.clone(), self.source, self.arrival);
+        let task = tasks.spawn(self.run(Box::pin(visit), peer.clone()));
+        let mut roll = lock(&room.roll);
+        let group = roll.groups.get_mut(&source);
+        if let Some(stranger) = group.and_then(|group| group.open.get_mut(&arrival)) {
+            stranger.task = Some((peer, task));
+        }
+    }
+
+    /// Runs a connection. While its caller is a stranger, each step takes a turn, so however many
+    /// strangers there are and whatever they ask, other work waits behind only a few of them.
+    async fn run(self, mut visit: impl Future<Output = ()> + Unpin, peer: Peer) {
+        let mut has_ended = false;
+        while peer.is_stranger() && !has_ended {
+            let turn = (self.turns.acquire().await, self.room.turns.acquire().await);
+            tokio::task::yield_now().await;
+            has_ended = futures::poll!(&mut visit).is_ready();
+            drop(turn);
+            if peer.is_stranger() && !has_ended {
+                futures::pending!();
+            }
+        }
+        if !peer.is_stranger() {
+            self.note_familiar();
+        }
+        drop(self);
+        if !has_ended {
+            visit.await
+        }
+    }
+
+    fn note_familiar(&self) {
+        let mut familiar = lock(&self.familiar);
+        if familiar.len() == MOST_FAMILIAR {
+            familiar.clear();
+        }
+        familiar.insert(self.source);
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        lock(&self.room.roll).remove(self.source, self.arrival);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RESPITE: Duration = Duration::from_secs(1);
+
+    fn from(strangers: &Strangers, host: &str, now: Instant) -> Option<Place> {
+        strangers.receive(SocketAddr::new(host.parse().unwrap(), 1), now)
+    }
+
+    /// One connection from each of many networks.
+    fn flood(strangers: &Strangers, now: Instant) -> Vec<Place> {
+        (1..100).filter_map(|it| from(strangers, &format!("fd00:{it}::1"), now)).collect()
+    }
+
+    fn is_kept(place: &Place) -> bool {
+        let roll = lock(&place.room.roll);
+        roll.groups.get(&place.source).is_some_and(|it| it.open.contains_key(&place.arrival))
+    }
+
+    #[test]
+    fn a_network_that_fills_the_room_gives_way_to_others_and_not_to_itself() {
+        let (strangers, now) = (Strangers::new(8, RESPITE), Instant::now());
+        let own = (1..100).filter_map(|it| from(&strangers, &format!("fd00::{it}"), now));
+        let own = Vec::from_iter(own);
+        assert_eq!(own.len(), 8);
+        let callers = [(); 3].map(|()| from(&strangers, "10.0.0.1", now).unwrap());
+        let _later = [(); 9].map(|()| from(&strangers, "fd00::1", now + RESPITE));
+        assert!(callers.iter().all(is_kept) && !own.iter().any(is_kept));
+    }
+
+    #[test]
+    fn a_new_caller_has_its_respite_beside_a_flood_from_many_addresses() {
+        let (strangers, now) = (Strangers::new(8, RESPITE), Instant::now());
+        let _sitting = flood(&strangers, now);
+        let caller = from(&strangers, "10.0.0.1", now + RESPITE).unwrap();
+        let _flood = flood(&strangers, now + RESPITE * 3 / 2);
+        assert!(is_kept(&caller));
+    }
+
+    #[test]
+    fn a_flood_from_many_addresses_takes_nothing_from_a_familiar_one() {
+        let (strangers, now) = (Strangers::new(8, RESPITE), Instant::now());
+        from(&strangers, "10.0.0.1", now).unwrap().note_familiar();
+        let _sitting = flood(&strangers, now);
+        let callers = [(); 8].map(|()| from(&strangers, "10.0.0.1", now).unwrap());
+        let _flood = flood(&strangers, now + 9 * RESPITE);
+        assert!(callers.iter().all(is_kept));
+    }
+}
