@@ -18,3 +18,9 @@ in `voting_attacks::work`, and on real replicas `a_member_cannot_stop_a_shard_wi
 **Found by an independent check.** Under a full list of fees, an honest ruling on 9 lines takes 20,000 steps for its 17,000 bytes, and the longest correction 123,000 for 45,000. So a crowd
 that kept ticks long had them all aborted. A long tick now gives any part 262,144 steps, and charges for them:
 `a_part_whose_rules_take_a_few_more_steps_than_it_has_bytes_is_checked_in_a_long_tick`.
+
+**Found by a second check.** No quota refused a change to the charter. A crowd's 102 made-up ones, each with all their signatures and then
+forged ones, paused an honest member for 2.3 s, and padded to 300 KB for 1.2 s. Yet a genuine change was throttled in a long tick,
+by the charge for its own verdict. Signatures are now counted first and tried in an order drawn from the id, a pressed replica checks
+only changes of the usual size, and the charge comes after the vote:
+`a_pressed_replica_checks_a_change_to_the_charter_only_if_it_is_of_the_usual_size`, and the test in `protocol/amendment.rs`.

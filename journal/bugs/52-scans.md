@@ -24,3 +24,15 @@ Writes split them. Later scans jump them, in the newest state and in every later
 memory, at most 16,384 of them, so after a restart the first listing of a long queue waits for its survey.
 
 **What failed.** RocksDB's iterator does not say how far it had got when it gives up, so a scan cannot leave its progress to the next. To compact such ranges would rewrite the oldest run.
+
+**Found by an independent check.** Four ways past the reach, all in `recovery::dear_reads`:
+
+- An appeal had its late vote tried again each time it was shown, by anyone, and at the author's cost: 4,752 MiB of reading in 300 ms.
+  An attempt now waits until the last has been made up for.
+- Late votes were outside the quota for dear jobs. They now have one of their own, and wait for it.
+- Documents that were spilled did not count as loaded, so one vote could read 1,000 MiB of them. And a liar's `WantWriters` had them
+  all loaded for nothing, where the part itself names their writers.
+- While the seals were catching up, each read of a busy key passed all its spilled writes that had since been sealed and deleted,
+  at no charge. It now begins after the last seal.
+
+The cost is that a part which reads over 128 MiB of spilled records is refused until the seals resume.

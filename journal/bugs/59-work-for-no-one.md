@@ -23,6 +23,11 @@ and 0.2 s when only three of them were attacked. The cost is that requests of ov
 `once_dear_requests_have_had_half_of_the_time_only_small_ones_are_served`, two more in `policy::rota`, and on real replicas
 `a_crowd_that_takes_turns_with_dear_requests_pauses_no_one_for_a_second`.
 
+**Found by a second check.** A made-up outcome now costs its receiver no more than the bucket allows. But a liar that was asked who wrote
+what an appealed part had read could name 256 made-up writers, and each was fetched: 115,000 questions in a second, for four appeals.
+Only the latest that a peer names is now fetched on its word alone:
+`a_liar_that_is_asked_for_writers_cannot_have_all_those_that_it_makes_up_fetched`.
+
 ## In decoding
 
 **How it showed.** Eight members left frames of 260,000 empty keys one byte short on 28 connections each, and then sent the last bytes.

@@ -11,3 +11,7 @@
 **Cost.** An honest member whose writes have lately been kept out for seconds can wait 1.2 s longer for a key that hostile readers hold.
 
 **What failed.** A pause that counts from each key's first reservation is at a time that the writer chooses, at each replica. It could keep two of them reserved at any moment, which is enough to stop every check.
+
+**Tried by an independent check.** Six writers that took turns, and one that also left writes prepared at two or three replicas, kept
+readers out for no longer than one did alone. A writer that commits to the key every second wastes no reservation, and can keep
+readers out for as long as it does so, as it could by changing the key without pause. That leaves its signed writes as a trace.

@@ -1,5 +1,6 @@
 //! A new charter on its way into force: proposed, signed by members, and committed on every shard.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -140,6 +141,17 @@ impl Part {
     }
 }
 
+/// Sees that signatures which will not do are found out after a few verifications. No quota refuses a
+/// change, or a crowd could prevent its own expulsion. So each of the crowd could otherwise have all their
+/// good signatures verified, before a forged one or the end of the list.
+fn order_for_trial(signatures: &mut Vec<Endorsement>, enough: RangeInclusive<usize>, draw: Digest) {
+    if !enough.contains(&signatures.len()) {
+        signatures.clear();
+    }
+    let place = |key| Hasher::new("order of trial").with(&draw).with(&key).finish();
+    signatures.sort_by_cached_key(|endorsement| place(endorsement.key));
+}
+
 /// Voting rule 1 for a change to `charter`, which governs the header's `ts`.
 pub(crate) fn check_change(
     charter: &Charter,
@@ -149,10 +161,12 @@ pub(crate) fn check_change(
     if record.len() > limits::VALUE_BYTES {
         return Err(Violation::TooLarge);
     }
-    let (_, proposal) = Proposal::from_record(record).ok_or(Violation::Malformed)?;
+    let (_, mut proposal) = Proposal::from_record(record).ok_or(Violation::Malformed)?;
     if proposal.submission(header.author(), header.ts()).header != *header {
         return Err(Violation::Malformed);
     }
+    let enough = charter.terms().threshold.into()..=charter.terms().members.len();
+    order_for_trial(&mut proposal.signatures, enough, header.id().0);
     let checked =
         charter.require_notice(&proposal.terms, header.ts()).and_then(|()| proposal.check(charter));
     checked.map_err(|error| match error {
@@ -163,4 +177,21 @@ pub(crate) fn check_change(
         }
         _ => Violation::BadCharter,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowds_good_signatures_are_not_all_tried_before_its_forged_ones() {
+        let endorsement = |member| Endorsement { key: PublicKey([member; 32]), signature: [0; 64] };
+        for (count, draw) in
+            [102, 171].into_iter().flat_map(|count| (0..100).map(move |it| (count, it)))
+        {
+            let mut signatures = Vec::from_iter((0..count).map(endorsement));
+            order_for_trial(&mut signatures, 171..=340, Digest([draw; 32]));
+            assert!(signatures.iter().take_while(|it| it.key.0[0] < 102).count() < 20);
+        }
+    }
 }

@@ -153,6 +153,7 @@ struct Contents {
     background: BackgroundReads,
     /// The values that scans have loaded.
     scanned_bytes: Cell<usize>,
+    passed_deletions: Cell<usize>,
     /// What it says that its disk can still take, if there is a limit.
     free_bytes: Option<u64>,
 }
@@ -184,7 +185,11 @@ impl Snapshot for Past<'_> {
         let Past(contents, moment) = *self;
         if contents.error.is_none() {
             let rows = contents.rows.range::<[u8], _>(between(from, before));
-            let mut rows = rows.filter_map(|(key, row)| Some((key, value_at(row, moment)?)));
+            let mut rows = rows.filter_map(|(key, row)| {
+                let value = value_at(row, moment);
+                contents.passed_deletions.update(|count| count + usize::from(value.is_none()));
+                Some((key, value?))
+            });
             let _ = rows.try_for_each(|(key, value)| {
                 contents.scanned_bytes.update(|bytes| bytes + value.len());
                 visit(key, value)
@@ -339,6 +344,11 @@ impl MemoryStore {
     /// How much its scans have loaded, since the last loss of power.
     pub fn scanned_bytes(&self) -> usize {
         self.0.borrow().scanned_bytes.get()
+    }
+
+    /// The deleted rows that have been passed by scans which count no work.
+    pub fn passed_deletions(&self) -> usize {
+        self.0.borrow().passed_deletions.get()
     }
 
     /// How many snapshots it is keeping.

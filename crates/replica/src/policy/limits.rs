@@ -141,6 +141,9 @@ pub(super) const READING: Rate = rate(160 << 20, 200);
 pub(super) const FORGERIES: Rate = rate(50, 1_000);
 pub(super) const BATCHED: Rate = rate(2_000, 1_000);
 
+/// The attempts at one late vote are so far apart that they take this much of their author's quota.
+pub(super) const LATE_VOTE_BYTES_PER_S: u64 = READING.per_s / 4;
+
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
 
@@ -180,6 +183,9 @@ pub(crate) const STEP_WORK_BYTES: usize = 8;
 /// The steps that any part may take, however pressed the replica is.
 pub(crate) const FEW_STEPS: usize = DEAR_BYTES / STEP_WORK_BYTES;
 
-/// The same, to pass one transaction on the way to those that a peer has asked for. Anyone can make
-/// up aborted ones.
+/// What a change may add to the charter's terms, however pressed the replica is.
+pub(super) const NEW_TERMS_BYTES: usize = 16 << 10;
+
+/// What it costs, in bytes of reading, to pass one transaction on the way to those that a peer has asked
+/// for. Anyone can make up aborted ones.
 pub(crate) const PASSING_WORK_BYTES: usize = 256;

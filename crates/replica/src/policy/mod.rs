@@ -30,8 +30,8 @@ use std::time::Duration;
 use foldhash::HashMap;
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS};
 use ledgerline_protocol::{
-    Check, Decision, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId, Stamp,
-    Timestamp, Timing,
+    Check, Decision, Endorsement, Header, MemberId, Part, Party, Pause, Reason, ReplicaId, ShardId,
+    Stamp, Terms, Timestamp, Timing, Value, encode,
 };
 
 use crate::safety::lease::LEASE;
@@ -39,9 +39,10 @@ use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, DECIDING_GRACES, FEW_KEYS, FEW_LOCKS,
-    FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LOCKS_MET, LONGEST_WAIT_GRACES,
-    PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
-    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LATE_VOTE_BYTES_PER_S, LOCKS_MET,
+    LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
+    SHARED_ROOM_BYTES, UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
+    URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
     FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES,
@@ -138,6 +139,8 @@ pub(crate) struct Policy {
     room_before_commit: room::Room<{ SHARED_ROOM_BYTES / 3 }>,
     buckets: buckets::Buckets,
     dear: dear::DearJobs,
+    /// Those of them that are late votes. A seal may wait for one, so no other job can use up their share.
+    dear_late_votes: dear::DearJobs,
 }
 
 impl Policy {
@@ -155,6 +158,7 @@ impl Policy {
             room_before_commit: Default::default(),
             buckets,
             dear: dear::DearJobs::default(),
+            dear_late_votes: dear::DearJobs::default(),
         }
     }
 
@@ -171,6 +175,21 @@ impl Policy {
     /// Objects if the author's parts have lately been too dear to check, or this one may be.
     pub fn check(&self, author: Party, part: &Part, now: Timestamp) -> Result<(), Objection> {
         (self.may(author, Work::Checking, now) && (part.scans.is_empty() || self.may_scan(now)))
+            .then_some(())
+            .ok_or(Objection::Abort(Reason::Throttled))
+    }
+
+    /// A change of the usual size is checked however pressed we are, or a crowd could prevent its own
+    /// expulsion. That is the present `terms`, a signature of each member, and some new clauses.
+    pub fn check_change(
+        &self,
+        record: &Value,
+        terms: &Terms,
+        now: Timestamp,
+    ) -> Result<(), Objection> {
+        let signatures = terms.members.len() * size_of::<Endorsement>();
+        let is_usual = || record.len() <= encode(terms).len() + signatures + NEW_TERMS_BYTES;
+        (!self.is_pressed(now) || is_usual())
             .then_some(())
             .ok_or(Objection::Abort(Reason::Throttled))
     }
@@ -492,6 +511,7 @@ impl Policy {
     /// One job has ended at this `time` by the stopwatch, and the next begins.
     pub fn end_job(&mut self, time: Duration, now: Timestamp) {
         self.dear.end_job(time, now);
+        self.dear_late_votes.end_job(time, now);
     }
 
     /// The most that a member's request may read, if dear jobs have had their share of the time.
@@ -502,6 +522,26 @@ impl Policy {
     /// Whether that is so, or this tick is long.
     pub fn is_pressed(&self, now: Timestamp) -> bool {
         self.dear.have_had_their_share(now) || self.buckets.is_tick_long(now)
+    }
+
+    /// The most that a late vote may read, if dear ones have had their share of the time.
+    pub fn late_ration_bytes(&self, now: Timestamp) -> Option<usize> {
+        self.dear_late_votes.have_had_their_share(now).then_some(DEAR_BYTES)
+    }
+
+    /// Charges for an attempt at a late vote, and says how long the next is to wait.
+    pub fn spend_on_late_vote(
+        &mut self,
+        author: MemberId,
+        bytes: usize,
+        now: Timestamp,
+    ) -> Duration {
+        self.spend(Party::Member(author), Work::Checking, bytes, now);
+        // One that was cut short has read a little over its ration.
+        if self.late_ration_bytes(now).is_none() {
+            self.dear_late_votes.note(bytes);
+        }
+        Duration::from_millis(bytes as u64 * 1_000 / LATE_VOTE_BYTES_PER_S)
     }
 
     /// Spends one unit if the party may, and says whether it did.

@@ -69,7 +69,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
-    /// All the rows that the cache has lacked, and the spilled adds that were gone through.
+    /// All the rows that the cache has lacked, and the spilled writes and adds that were gone through.
     loaded_bytes: Cell<usize>,
     store: S,
 }
@@ -236,6 +236,11 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub(super) fn may_have_spilled(&self, key: &Key) -> bool {
         self.spilled_keys.may_hold(key)
+    }
+
+    /// Where to begin a look at the spill. What came before is in the data, and has left deleted rows.
+    pub(super) fn unsealed_from(&self) -> Stamp {
+        Stamp { ts: self.metadata.applied_until, ..Stamp::default() }
     }
 
     pub(super) fn subtotals(&self) -> &RefCell<Subtotals> {
@@ -582,12 +587,12 @@ impl<S: Store + ?Sized> Ledger<S> {
         };
         let _ = self.locks.writes(key).try_for_each(|(stamp, write)| take(stamp, write.clone()));
         if self.spilled_keys.may_hold(key) {
-            let from = schema::keyed(schema::SPILLED_WRITES, key.as_str());
-            let before = schema::after_keyed(schema::SPILLED_WRITES, key.as_str());
+            let rows =
+                schema::stamped_after(schema::SPILLED_WRITES, key.as_str(), self.unsealed_from());
             self.note_work(SEEK_WORK_BYTES);
-            self.store.scan(None, &from, &before, &mut |_, row| match self.parse(row) {
-                Some((stamp, write)) => take(stamp, write),
-                None => ControlFlow::Break(()),
+            self.store.scan(None, &rows.start, &rows.end, &mut |_, row| {
+                self.note_load(row.len());
+                self.parse(row).map_or(ControlFlow::Break(()), |(stamp, write)| take(stamp, write))
             });
         }
         writes.sort_unstable_by_key(|(stamp, _)| *stamp);
@@ -596,13 +601,25 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The unsealed transactions that gave what `part` reads its present versions.
     pub fn writers(&self, part: &Part) -> BTreeSet<Stamp> {
-        let read = part.items.iter().filter(|item| item.read.is_some());
-        let mut keys = Vec::from_iter(read.map(|item| item.key.clone()));
+        let (mut keys, mut named) = (Vec::new(), BTreeSet::new());
+        for item in &part.items {
+            match item.read {
+                // To look it up would load its document.
+                Some(Version::Written(writer)) if self.may_have_spilled(&item.key) => {
+                    named.extend((writer > self.unsealed_from()).then_some(writer));
+                }
+                Some(_) => keys.push(item.key.clone()),
+                None => {}
+            }
+        }
+        let loaded_before = self.loaded_bytes.get();
         part.scans.iter().for_each(|scan| keys.extend(self.unsealed_keys(&scan.range)));
         let writes = Vec::from_iter(keys.iter().flat_map(|key| self.unsealed_writes(key)));
-        self.note_work(keys.len() * KEY_WORK_BYTES + writes.len() * WRITE_WORK_BYTES);
+        self.note_work((keys.len() + named.len()) * KEY_WORK_BYTES);
+        self.note_work(writes.len() * WRITE_WORK_BYTES + self.loaded_bytes.get() - loaded_before);
         let adds = keys.iter().filter(|key| self.may_have_spilled(key));
-        writes.into_iter().map(|(stamp, _)| stamp).chain(self.spilled_adders(adds)).collect()
+        named.extend(writes.into_iter().map(|(stamp, _)| stamp).chain(self.spilled_adders(adds)));
+        named
     }
 
     /// Goes through a request's keys, unless the store has to load too much for them. The next attempt

@@ -260,8 +260,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// The transactions whose adds to these keys are spilled, as far as the usual reach.
     pub(super) fn spilled_adders<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Vec<Stamp> {
         let (walk, mut adders) = (self.walk(None, Reach::USUAL), Vec::new());
-        let mut rows =
-            keys.map(|key| schema::spilled_adds(key, None, first_after(Timestamp::NEVER)));
+        let mut rows = keys.map(|key| self.unsealed_adds(key));
         let _ = rows.try_for_each(|rows| {
             walk.visit(&rows, &mut |_, row| {
                 adders.extend(self.parse::<(Stamp, Write)>(row).map(|(stamp, _)| stamp));

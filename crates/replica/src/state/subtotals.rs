@@ -3,7 +3,7 @@
 //! While seals are held up, a busy counter gathers millions of unsealed adds, and its version is a hash
 //! over each in turn. So they are gone through once, a bounded number at a time, and a subtotal is kept.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use foldhash::HashMap;
 use ledgerline_protocol::{Key, Part, Stamp, Timestamp, Write};
@@ -57,9 +57,13 @@ impl Subtotals {
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
+    /// The rows of a key's spilled adds.
+    pub(super) fn unsealed_adds(&self, key: &Key) -> Range<Vec<u8>> {
+        schema::spilled_adds(key, Some(self.unsealed_from()), first_after(Timestamp::NEVER))
+    }
+
     pub(super) fn has_spilled_add(&self, key: &Key) -> bool {
-        let (rows, mut has_one) =
-            (schema::spilled_adds(key, None, first_after(Timestamp::NEVER)), false);
+        let (rows, mut has_one) = (self.unsealed_adds(key), false);
         self.store().scan(None, &rows.start, &rows.end, &mut |_, _| {
             has_one = true;
             ControlFlow::Break(())

@@ -3,11 +3,12 @@
 //! If the missing votes never come, the three are honest, so nothing that invalidates the transaction
 //! can commit. Whatever holds its keys at the other replicas gets their three abort votes, and goes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::lists::WRITERS;
+use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
     Access, Address, Appeal, Appealed, Header, Part, Party, Peer, Refusal, ReplicaId, Scan, Stamp,
     Timestamp,
@@ -19,7 +20,6 @@ use super::entry::{Askers, add_asker};
 use super::prepare::freshness;
 use crate::context::Context;
 use crate::io::{BySeat, Event, Timer};
-use crate::policy::Work;
 use crate::safety::txn_state::Fact;
 use crate::safety::vote_rules::{self, LateRuling, Lock, Obstacle};
 use crate::state::{Handle, Locks, Reach};
@@ -30,6 +30,9 @@ const WRITERS_ASKED_EVERY: Duration = Duration::from_millis(200);
 
 /// How soon a scan that was cut short is made again, with twice the reach.
 const SCANNED_EVERY: Duration = Duration::from_millis(200);
+
+/// How often a dear late vote looks whether such votes may have more of the time.
+const RATION_TRIED_EVERY: Duration = Duration::from_millis(50);
 
 /// The appeals of undecided transactions. None is durable, since whoever needs one repeats it.
 #[derive(Default)]
@@ -49,9 +52,13 @@ struct Case {
     /// The peers that we have asked for the writers of what it read, and from where on.
     asked_before: BySeat<Option<Stamp>>,
     ask_at: Timestamp,
+    /// Those in each peer's last answer that were news to us.
+    named_by: BySeat<BTreeSet<Stamp>>,
     /// How far our next scans for it may go, and when.
     reach: Reach,
     scan_at: Timestamp,
+    /// It has been found to read more than is left to a late vote while dear ones have had their share.
+    is_dear: bool,
     /// A commit has overtaken it, so it will never get our late vote.
     is_hopeless: bool,
 }
@@ -132,7 +139,8 @@ impl Transactions {
         let case = self.appeals.open.entry(stamp).or_insert_with(|| {
             cx.events.note(Event::Appealed);
             let (askers, entry, asked_before, ask_at, scan_at, is_hopeless) = Default::default();
-            let (voters, reach, heeded_at) = (voters.clone(), Reach::USUAL, None);
+            let (voters, reach) = (voters.clone(), Reach::USUAL);
+            let (heeded_at, named_by, is_dear) = Default::default();
             Case {
                 voters,
                 askers,
@@ -140,8 +148,10 @@ impl Transactions {
                 entry,
                 asked_before,
                 ask_at,
+                named_by,
                 reach,
                 scan_at,
+                is_dear,
                 is_hopeless,
             }
         });
@@ -164,7 +174,8 @@ impl Transactions {
         }
     }
 
-    /// The peer may have made them up, but fetching takes the word of two.
+    /// The peer may have made them up, and a fetch is dozens of messages. So it takes the word of two, except
+    /// for the latest, without which a lone witness might never be asked for more.
     pub fn on_writers(
         &mut self,
         cx: &mut Context,
@@ -177,13 +188,19 @@ impl Transactions {
             return;
         };
         let is_known = |writer: &Stamp| self.table.get(writer).is_some_and(|it| it.is_committed());
-        let (known, news): (Vec<Stamp>, Vec<Stamp>) = (writers.into_iter().take(WRITERS))
+        let (known, news): (BTreeSet<Stamp>, BTreeSet<Stamp>) = (writers.into_iter().take(WRITERS))
             .filter(|writer| *writer < before && cx.epoch_of(*writer) > cx.sealed())
             .partition(|writer| is_known(writer) || self.is_spilled_commit(cx, *writer));
-        if let Some(earliest) = known.iter().min().filter(|_| known.len() == WRITERS) {
+        if let Some(earliest) = known.first().filter(|_| known.len() == WRITERS) {
             self.ask_for_writers(cx, peer, stamp, *earliest);
         }
-        news.into_iter().for_each(|writer| self.fetch(cx, writer));
+        let named_by = &mut self.appeals.open.get_mut(&stamp).expect("just read").named_by;
+        named_by[peer.seat] = news;
+        let (news, peers) = (&named_by[peer.seat], Vec::from_iter(cx.me.peers()));
+        let is_vouched =
+            |it: &&Stamp| peers.iter().filter(|by| named_by[by.seat].contains(it)).count() >= VOUCH;
+        let wanted = Vec::from_iter(news.iter().filter(is_vouched).chain(news.last()).copied());
+        wanted.into_iter().for_each(|writer| self.fetch(cx, writer));
         cx.timers.set(stamp, Timer::Vote, cx.now + WRITERS_AWAITED_FOR);
     }
 
@@ -246,18 +263,25 @@ impl Transactions {
         if cx.now < case.scan_at {
             return cx.timers.set(stamp, Timer::Vote, case.scan_at);
         }
-        let ruling = match cx.ledger.locks().crowd(&part.scans, case.reach) {
+        let ration = cx.policy.late_ration_bytes(cx.now);
+        if ration.is_some() && case.is_dear {
+            return cx.timers.set(stamp, Timer::Vote, cx.now + RATION_TRIED_EVERY);
+        }
+        let reach = ration.map_or(case.reach, |bytes| Reach::within(bytes, part.scans.len()));
+        let ruling = match cx.ledger.locks().crowd(&part.scans, reach) {
             true => LateRuling::Unknown,
             false => vote_rules::rule_late(
                 admitted,
                 cx.ledger.locks().obstacle(stamp, part),
-                || freshness(cx, part, case.reach),
-                || cx.ledger.is_overtaken_by_spilled(stamp, part, case.reach).ok(),
+                || freshness(cx, part, reach),
+                || cx.ledger.is_overtaken_by_spilled(stamp, part, reach).ok(),
             ),
         };
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
-        cx.policy.spend(Party::Member(header.author()), Work::Checking, work_bytes, cx.now);
+        let rest = cx.policy.spend_on_late_vote(header.author(), work_bytes, cx.now);
         let case = self.appeals.open.get_mut(&stamp).expect("just read");
+        // Anyone can show the appeal again, and the author would pay each time.
+        case.scan_at = cx.now + rest.min(SCANNED_EVERY);
         match ruling {
             LateRuling::Cast(ballot) => {
                 cx.events.note(Event::VotedLate);
@@ -281,6 +305,10 @@ impl Transactions {
                 cx.me.peers().for_each(|peer| self.ask_for_writers(cx, peer, stamp, stamp));
             }
             // A seal may be waiting for this vote, so it cannot be given up.
+            LateRuling::Unknown if ration.is_some() => {
+                case.is_dear = true;
+                cx.timers.set(stamp, Timer::Vote, cx.now + RATION_TRIED_EVERY);
+            }
             LateRuling::Unknown => {
                 cx.events.note(Event::ScanCutShort);
                 (case.reach, case.scan_at) = (case.reach.doubled(), cx.now + SCANNED_EVERY);

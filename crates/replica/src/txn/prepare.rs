@@ -400,7 +400,12 @@ impl Transactions {
         let kept = &mut self.load_or_add(cx, header).pending.verdict;
         if kept.is_none() {
             cx.policy.check(Party::Member(header.author()), part, cx.now)?;
-            if cx.policy.is_pressed(cx.now) && part.charter_record().is_none() {
+            if let Some(record) = part.charter_record() {
+                cx.policy.check_change(record, cx.charter.terms(), cx.now)?;
+                let verdict = kept.insert(Verdict::of(&cx.charter, cx.me.shard, header, part));
+                // After its vote, or in a long tick the charge itself would have it throttled.
+                cx.ledger.note_work(verdict_work_bytes(verdict, part));
+            } else if cx.policy.is_pressed(cx.now) {
                 let most = part.bytes().max(FEW_STEPS);
                 let verdict = Verdict::within(most, &cx.charter, cx.me.shard, header, part);
                 let steps = verdict.map_or(most, |verdict| verdict.steps());

@@ -6,6 +6,7 @@
 mod absences;
 mod altered_rows;
 mod beacons;
+mod dear_reads;
 mod empty_epochs;
 mod evidence;
 mod fallback;

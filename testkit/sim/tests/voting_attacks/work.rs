@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use ledgerline_protocol::{
-    Answer, Check, Draft, Entry, Finding, Key, KeyRange, Listed, MemberId, Message, Peer, Query,
-    Reason, Refusal, Reply, Request, Scan, Stamp, TableTerms, Target, Value, Version, Violation,
-    Write, limits, scan_version,
+    Answer, Check, Draft, Entry, Finding, Key, KeyRange, Listed, MemberId, Message, Peer, Proposal,
+    Query, Reason, Refusal, Reply, Request, Scan, Stamp, TableTerms, Target, Value, Version,
+    Violation, Write, limits, scan_version,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw};
@@ -156,6 +156,23 @@ fn a_part_whose_rules_take_a_few_more_steps_than_it_has_bytes_is_checked_in_a_lo
         matches!(&replies[..], [.., last_slow, honest] if is_throttled(last_slow) && !is_throttled(honest)),
         "{replies:?}"
     );
+}
+
+#[test]
+fn a_pressed_replica_checks_a_change_to_the_charter_only_if_it_is_of_the_usual_size() {
+    let mut world = World::new(Setup { members: 110, ..Setup::default() });
+    world.run_for(ms(100));
+    let mut terms = world.next_terms(world.now() + ms(2_000));
+    terms.expelled.push("m109".into());
+    let (genuine, mut padded) = (world.propose(terms.clone()), Proposal::new(terms));
+    padded.terms.expelled = vec!["a".into(); 60_000];
+    let ts = world.now() - ms(50);
+    let crowd = (8..110).map(MemberId).map(|it| (it, prepare(&padded.submission(it, ts))));
+    let honest = (HONEST, prepare(&genuine.submission(HONEST, ts + ms(1))));
+    let replies = flood(&mut world, crowd.chain([honest]).collect());
+    let checked = replies.iter().filter(|reply| !is_throttled(reply)).count();
+    assert!((2..20).contains(&checked), "{checked} of {}", replies.len());
+    assert!(matches!(replies.last(), Some(Reply::Signed { reason: None, .. })));
 }
 
 #[test]
