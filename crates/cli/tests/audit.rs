@@ -131,7 +131,7 @@ fn cheat(
         backup.contents().unwrap().report().epoch >= applied
     });
     cluster.kill(cheat).unwrap();
-    tamper(&data_dir.join("store"), alter);
+    tamper(&data_dir.join("store"), cluster.replica_key(cheat), alter);
     run_here(cluster, cheat, |no_scrub| no_scrub)
 }
 

@@ -17,7 +17,9 @@ use common::{
     replica,
 };
 use ledgerline_cluster::Plan;
-use ledgerline_protocol::{Epoch, Health, Phase, ReplicaId, Seal, Timing, decode, encode};
+use ledgerline_protocol::{
+    Epoch, Health, Phase, ReplicaId, Seal, SecretKey, Timing, decode, encode,
+};
 use ledgerline_replica::Change;
 use ledgerline_storage::{Backup, DataFolder};
 
@@ -221,9 +223,9 @@ fn the_check_fails_a_backup_that_its_replica_would_not_start_from() {
 }
 
 /// Makes a store look as it does just before its newest epoch is marked as applied.
-fn leave_the_last_epoch_unfinished(store: &Path) {
+fn leave_the_last_epoch_unfinished(store: &Path, owner: &SecretKey) {
     let mut seals = Vec::new();
-    tamper(store, |key, mut row| {
+    tamper(store, owner, |key, mut row| {
         if key[0] == HISTORY && key.ends_with(&[0; 4]) {
             seals.push(decode::<Seal>(&row[1..]).unwrap());
         }
@@ -266,10 +268,10 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     assert!(printed_by(&check(&cluster, &ours.path, &against)).contains("The two agree"));
 
     let copy = cluster.dir().join("copy");
-    let altered = |alter: &dyn Fn(&Path)| {
+    let altered = |alter: &dyn Fn(&Path, &SecretKey)| {
         let _ = fs::remove_dir_all(&copy);
         printed_by(&restore(&ours.path, &copy));
-        alter(&copy.join("store"));
+        alter(&copy.join("store"), cluster.replica_key(replica(0, 0)));
         list_again(&cluster, replica(0, 0), &copy);
         check(&cluster, &copy, &[])
     };
@@ -288,7 +290,7 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
         (&|key, row| find_value(row).map(|_| copied(key, row)), "1 keys claim a writer"),
     ];
     for (alter, complaint) in cases {
-        assert_fails_with(&altered(&|store| tamper(store, alter)), complaint);
+        assert_fails_with(&altered(&|store, owner| tamper(store, owner, alter)), complaint);
     }
     let said = printed_by(&altered(&leave_the_last_epoch_unfinished));
     assert!(!said.contains("and 0 since"), "{said}");
@@ -296,7 +298,7 @@ async fn the_check_finds_what_seals_cover_and_a_second_members_backup_finds_the_
     printed_by(&check(&cluster, &copy, &against));
     printed_by(&check(&cluster, &copy, &["--against", text(&ours.path)]));
 
-    let rot = |store: &Path| {
+    let rot = |store: &Path, _: &SecretKey| {
         for file in files_in(store) {
             let mut bytes = fs::read(&file).unwrap();
             find_value(&bytes).into_iter().for_each(|place| bytes[place] ^= 1);

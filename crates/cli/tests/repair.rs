@@ -152,7 +152,7 @@ async fn the_scrub_finds_and_repairs_a_wrong_value_whose_checksum_is_right() {
     let (mut cluster, load, victim) = start().await;
     wait_until_the_value_is_flushed(&cluster, &load, victim);
     cluster.kill(victim).unwrap();
-    change_the_value(&cluster.data_dir(victim).join("store"));
+    change_the_value(&cluster.data_dir(victim).join("store"), cluster.replica_key(victim));
 
     cluster.restart(victim).unwrap();
     eventually("the scrub has found it", || cluster.log(victim).contains("four peers agree"));

@@ -138,6 +138,20 @@ fn a_peers_log_or_store_is_refused_under_any_name() {
 }
 
 #[test]
+fn a_store_that_has_lost_its_mark_serves_as_it_is() {
+    let (mut cluster, victim) = (TestCluster::start(&Plan::default()), replica(0, 0));
+    cluster.wait_until_sealed();
+    cluster.kill(victim).unwrap();
+    let files = contents_of(&cluster.data_dir(victim).join("store")).into_keys();
+    let mut marks = files.filter(|file| file.to_string_lossy().contains("/mark-"));
+    fs::remove_file(marks.next().unwrap()).unwrap();
+
+    cluster.restart(victim).unwrap();
+    cluster.wait_ready().unwrap();
+    assert!(!cluster.log(victim).contains("the store is damaged"));
+}
+
+#[test]
 fn a_full_disk_stops_a_replica_cleanly_and_it_comes_back_once_there_is_room() {
     let mut cluster = TestCluster::start(&Plan::default());
     cluster.kill(replica(0, 0)).unwrap();

@@ -1,8 +1,9 @@
-//! One question about committed data. Nothing is believed that fewer than 2 replicas said.
+//! One question about committed data. Nothing is believed that fewer than 2 replicas said, or 3 if
+//! it is about a seal.
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH};
+use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     Answer, Digest, Entry, Epoch, Query, Refusal, ReplicaId, Reply, Request, Seat, ShardId, Stamp,
     Tag, Target, Timestamp, Version,
@@ -25,7 +26,7 @@ pub const PARKED_FOR: Duration = Duration::from_secs(1);
 /// How many replicas a read is put to, and so what its answer shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Breadth {
-    /// Two, and more only if need be. The answer was committed, but may be old.
+    /// Just enough to vouch for it, and more only if need be. The answer was committed, but may be old.
     Narrow,
     /// All, for the newest answer that two vouch for. A liar and a laggard cannot keep it old.
     Wide,
@@ -198,7 +199,7 @@ impl Read {
 
     fn start(&mut self, context: &mut Context) {
         let (asked, full) = match (self.breadth, &self.query.target) {
-            (Breadth::Narrow, _) => (VOUCH, 1),
+            (Breadth::Narrow, _) => (self.vouchers(), 1),
             // Only the answers themselves show which of them is the newest.
             (Breadth::Wide, Target::Key(_) | Target::Turn { .. }) => (REPLICAS, REPLICAS),
             _ => (REPLICAS, 1),
@@ -216,6 +217,11 @@ impl Read {
 
     pub fn is_of_a_seal(&self) -> bool {
         self.query.at.is_some() || self.is_of_feed()
+    }
+
+    /// Two could be the liar and a store that has lost a row. A vote or a check follows any other read.
+    fn vouchers(&self) -> usize {
+        if self.is_of_a_seal() { VOUCH_SEALED } else { VOUCH }
     }
 
     /// A feed's page takes longer than other reads, costs more to ask for twice, and is in no hurry.
@@ -306,7 +312,8 @@ impl Read {
 
     /// The digest of the answer to accept, once enough has been heard.
     fn choose(&self) -> Option<Digest> {
-        let candidates = || vouched(self.exchanges.map(|exchange| exchange.digest));
+        let digests = || self.exchanges.iter().filter_map(|exchange| exchange.digest);
+        let candidates = || digests().filter(|digest| self.support(*digest) >= self.vouchers());
         let best = candidates().max_by_key(|digest| self.support(*digest))?;
         let heard_enough = self.replies() >= RESPONSIVE
             || (self.timeouts >= 1 && self.replies() >= OVERLAP)

@@ -11,6 +11,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher24;
 use zeroize::Zeroizing;
 
 use crate::{Digest, Hasher, Header, Submission, encode};
@@ -107,10 +108,17 @@ impl SecretKey {
     }
 
     pub fn backup_key(&self) -> BackupKey {
+        BackupKey(self.derive(b"backup key"))
+    }
+
+    pub fn row_key(&self) -> RowKey {
+        RowKey(Zeroizing::new(self.derive(b"row key").as_chunks().0[0]))
+    }
+
+    fn derive(&self, purpose: &[u8]) -> Zeroizing<[u8; 32]> {
         let secret = Salt::new(HKDF_SHA256, b"ledgerline").extract(self.0.as_flattened());
-        let mut key = BackupKey(Zeroizing::default());
-        let filled =
-            secret.expand(&[b"backup key"], HKDF_SHA256).and_then(|it| it.fill(&mut *key.0));
+        let mut key = Zeroizing::new([0; 32]);
+        let filled = secret.expand(&[purpose], HKDF_SHA256).and_then(|it| it.fill(&mut *key));
         filled.expect("it is as long as a digest");
         key
     }
@@ -161,6 +169,21 @@ impl BackupKey {
 
     pub fn verifies(&self, message: &[u8], mac: &[u8]) -> bool {
         hmac::verify(&hmac::Key::new(HMAC_SHA256, self.expose()), message, mac).is_ok()
+    }
+}
+
+/// Shows a replica that it has written a row of its store itself, by SipHash-2-4. It is good for nothing
+/// else. 64 bits are enough, since one wrong guess has the store thrown away.
+#[derive(Clone)]
+pub struct RowKey(Zeroizing<[u8; 16]>);
+
+impl RowKey {
+    pub fn mac(&self, key: &[u8], value: &[u8]) -> [u8; 8] {
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        for piece in [&(key.len() as u64).to_le_bytes(), key, value] {
+            std::hash::Hasher::write(&mut hasher, piece);
+        }
+        std::hash::Hasher::finish(&hasher).to_le_bytes()
     }
 }
 

@@ -60,7 +60,7 @@ pub use folder_mark::FolderMark;
 pub use hash::{Digest, Hasher};
 pub use identity::{Address, ConsortiumId, MemberId, Party, ReplicaId, Seat, ShardId};
 pub use key::{Key, KeyRange};
-pub use keypair::{BackupKey, ExchangeKey, PartsKey, PublicKey, SecretKey};
+pub use keypair::{BackupKey, ExchangeKey, PartsKey, PublicKey, RowKey, SecretKey};
 pub use message::{
     Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
 };

@@ -9,6 +9,10 @@ pub const REPLICAS: usize = 5 * FAULTS + 1;
 /// Any this many replicas include an honest one: the least that anyone believes.
 pub const VOUCH: usize = FAULTS + 1;
 
+/// Any this many include an honest one whose store is sound. It takes them to vouch for sealed data that
+/// nothing else will check.
+pub const VOUCH_SEALED: usize = 2 * FAULTS + 1;
+
 /// Two sets of this size share an honest replica. It is the quorum of the commit votes that justify
 /// a commit, of acks, confirmations and view changes, and of a seal.
 pub const OVERLAP: usize = 3 * FAULTS + 1;
@@ -47,6 +51,7 @@ pub const RELEASING: usize = 2 * FAULTS + 1;
 const _: () = {
     assert!(2 * OVERLAP - REPLICAS > FAULTS, "two quorums share an honest replica");
     assert!(OVERLAP + 2 * FAULTS <= REPLICAS, "a liar and an outage leave a quorum");
+    assert!(VOUCH_SEALED + 3 * FAULTS <= REPLICAS, "four that work can do without one");
     assert!(FAST_COMMIT + VOUCH - REPLICAS > FAULTS, "a fast commit leaves no abort justified");
     assert!(FAST_ABORT + APPEAL - REPLICAS > FAULTS, "a fast abort leaves no appeal");
     assert!(OVERLAP >= APPEAL + VOUCH - 1, "four votes justify an abort or make an appeal");

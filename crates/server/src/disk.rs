@@ -71,12 +71,7 @@ impl Disk {
     /// Refuses a log or a store that is not this replica's. A restored store is [vetted](Self::vet_restored).
     pub fn check_marks(&self, config: &Config, me: ReplicaId) -> Result<(), ServerError> {
         let operator = &config.own_terms(me).operator;
-        let is_ours = |mark: FolderMark| mark.is_by(operator, me, &config.charter);
-        DataFolder::check_marks(&self.0.log(), is_ours)?;
-        if !self.0.inventory().exists() {
-            DataFolder::check_marks(&self.0.store(), is_ours)?;
-        }
-        Ok(())
+        Ok(self.0.check_marks(|mark| mark.is_by(operator, me, &config.charter))?)
     }
 
     pub fn has_log(&self) -> bool {
@@ -98,7 +93,7 @@ impl Disk {
 
     /// Lets backups be taken in the replica's name, and drops a restored store that was not. That
     /// would be another member's word, which this replica would then repeat as its own.
-    pub fn vet_restored(&self, key: &SecretKey, mark: FolderMark) -> Result<(), ServerError> {
+    pub fn vet_restored(&self, key: &SecretKey) -> Result<(), ServerError> {
         let key = key.backup_key();
         self.0.keep_backup_key(&key)?;
         if self.0.holds_foreign_backup(&key)? {
@@ -106,19 +101,15 @@ impl Disk {
                 "it was restored from a backup that is not this key's, or has been altered",
             )?;
         }
-        DataFolder::mark(&self.0.store(), mark)?;
         Ok(self.0.forget_inventory()?)
     }
 
     /// Opens the store, or an empty one in its place if it is damaged.
-    pub fn open_store(
-        &self,
-        cache_bytes: usize,
-        mark: FolderMark,
-    ) -> Result<RocksStore, ServerError> {
+    pub fn open_store(&self, config: &Config, mark: FolderMark) -> Result<RocksStore, ServerError> {
         let open = || {
             DataFolder::mark(&self.0.store(), mark)?;
-            RocksStore::open_with_cache(self.0.store(), cache_bytes).map_err(ServerError::Store)
+            RocksStore::open_with_cache(self.0.store(), config.key.row_key(), config.cache_bytes)
+                .map_err(ServerError::Store)
         };
         match open() {
             Err(ServerError::Store(StoreError::Damaged(damage))) => {

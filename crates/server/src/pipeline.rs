@@ -198,7 +198,11 @@ mod tests {
     fn rig() -> Rig {
         let (me, folder) = (replica(0, 0), tempfile::tempdir().unwrap());
         let (log, _) = VoteLog::open(folder.path().join("log"), |_| ()).unwrap();
-        let store = RocksStore::open(folder.path().join("store")).unwrap();
+        let store = RocksStore::open(
+            folder.path().join("store"),
+            ledgerline_samples::key("s0-0").row_key(),
+        )
+        .unwrap();
         let mac_keys = Arc::new(mac_keys(me).following(verifier().charter().clone()));
         let voter = Recovery::new(mac_keys, verifier(), store, 1).start(TS);
         let (log, (network, member)) =

@@ -74,7 +74,7 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             "it has no vote log, and will rejoin as after a loss. A founder needs --found"
         );
     }
-    disk.vet_restored(&config.key, mark)?;
+    disk.vet_restored(&config.key)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
@@ -169,7 +169,7 @@ impl Server {
 
     fn recover(&self) -> Result<(Life, LogStage), ServerError> {
         let verifier = Verifier::new(self.config.charter.clone(), rand::random());
-        let store = self.disk.open_store(self.config.cache_bytes, self.mark)?;
+        let store = self.disk.open_store(&self.config, self.mark)?;
         let mut recovery = Recovery::new(self.mac_keys.clone(), verifier, store, rand::random());
         let started = Instant::now();
         recovery.time_with(Box::new(move || started.elapsed()));

@@ -6,7 +6,7 @@ use std::error::Error;
 use std::time::{Duration, Instant};
 use std::{env, fs, io, thread};
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, SecretKey};
 use ledgerline_replica::{Change, Log, Store};
 use ledgerline_storage::{RocksStore, VoteLog};
 use rustix::time::{ClockId, clock_gettime};
@@ -62,7 +62,7 @@ fn time_syncs(bytes: usize) -> io::Result<Vec<Duration>> {
 fn store(bytes: u64, megabytes: u64) -> Outcome {
     let key = |row: u64| format!("d{:040x}", row.wrapping_mul(0x9e37_79b9_7f4a_7c15)).into_bytes();
     let directory = TempDir::new()?;
-    let mut store = RocksStore::open(&directory)?;
+    let mut store = RocksStore::open(&directory, SecretKey::from_seed([0; 32]).row_key())?;
     let rows = (megabytes << 20) / bytes / 100 * 100;
     for first in (0..rows).step_by(100) {
         let put = |row| Change::Put { key: key(row), value: vec![1; bytes as usize] };

@@ -10,7 +10,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, SecretKey};
 use ledgerline_replica::{Change, Store};
 use ledgerline_storage::RocksStore;
 use rustix::time::{ClockId, clock_gettime};
@@ -84,7 +84,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (document_bytes, count): (usize, u64) = (document_bytes.parse()?, count.parse()?);
     let directory = TempDir::new()?;
-    let mut store = RocksStore::open(&directory)?;
+    let mut store = RocksStore::open(&directory, SecretKey::from_seed([0; 32]).row_key())?;
     let mut other_work = vec![0u8; 2 << 20];
     let (mut miss, mut hit, mut write, mut behind) = (0.0, 0.0, 0.0, Duration::ZERO);
     let began = Instant::now();

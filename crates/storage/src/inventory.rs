@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ledgerline_protocol::{BackupKey, Digest, Hasher, encode};
 
-use crate::{DataFolder, FolderError, directory, marks};
+use crate::{DataFolder, FolderError, directory};
 
 const KEY_FILE: &str = "backup-key";
 const INVENTORY_FILE: &str = "inventory";
@@ -48,10 +48,7 @@ fn list(store: &Path, known: impl Fn(&str) -> Option<Digest>) -> io::Result<File
         let digest = known(&name).map_or_else(|| digest_of(&entry.path()), Ok)?;
         Ok((name, digest))
     };
-    let mut files: Files = fs::read_dir(store)?.map(describe).collect::<io::Result<_>>()?;
-    // A start that was cut short may have marked a restored store.
-    files.retain(|name, _| marks::mark_named(name).is_none());
-    Ok(files)
+    fs::read_dir(store)?.map(describe).collect()
 }
 
 impl DataFolder {

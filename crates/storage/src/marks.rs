@@ -2,7 +2,8 @@
 //!
 //! With a peer's store it would repeat whatever that peer had forged, and with a peer's log it would
 //! forget its own votes. Anyone can rename a folder's owner. So the two each hold an empty file,
-//! `mark-<signature>`, which only the replica can make. A backup has an inventory instead.
+//! `mark-<signature>`, which only the replica can make. A store may lack it, since each of its rows has a
+//! MAC. There it only keeps another replica's from being taken for damaged, and emptied.
 
 use std::fs::{self, File};
 use std::io;
@@ -14,7 +15,7 @@ use crate::{DataFolder, FolderError, directory};
 
 const MARK_PREFIX: &str = "mark-";
 
-pub(crate) fn mark_named(name: &str) -> Option<FolderMark> {
+fn mark_named(name: &str) -> Option<FolderMark> {
     hex::FromHex::from_hex(name.strip_prefix(MARK_PREFIX)?).ok().map(FolderMark)
 }
 
@@ -38,19 +39,19 @@ impl DataFolder {
             .map_err(|error| FolderError::Unusable(path.to_owned(), error))
     }
 
-    /// Fails unless the log or the store at `path` is empty, or has our mark and no other.
-    pub fn check_marks(
-        path: &Path,
-        is_ours: impl Fn(FolderMark) -> bool,
-    ) -> Result<(), FolderError> {
-        let mut names = names_in(path).map_err(|it| FolderError::Unusable(path.to_owned(), it))?;
-        // It may be a volume of its own.
-        names.retain(|name| name != "lost+found");
-        let marks = Vec::from_iter(names.iter().filter_map(|name| mark_named(name)));
-        if marks.is_empty() == names.is_empty() && marks.into_iter().all(is_ours) {
-            Ok(())
-        } else {
-            Err(FolderError::Unmarked(path.to_owned()))
+    /// Fails if the log or the store has another's mark, or the log has files and no mark.
+    pub fn check_marks(&self, is_ours: impl Fn(FolderMark) -> bool) -> Result<(), FolderError> {
+        for (path, needs_one) in [(self.log(), true), (self.store(), false)] {
+            let mut names =
+                names_in(&path).map_err(|it| FolderError::Unusable(path.clone(), it))?;
+            // It may be a volume of its own.
+            names.retain(|name| name != "lost+found");
+            let marks = Vec::from_iter(names.iter().filter_map(|name| mark_named(name)));
+            let lacks_one = needs_one && marks.is_empty() && !names.is_empty();
+            if lacks_one || !marks.into_iter().all(&is_ours) {
+                return Err(FolderError::Unmarked(path));
+            }
         }
+        Ok(())
     }
 }

@@ -16,6 +16,7 @@ mod pause;
 mod readers;
 mod scanning;
 mod upkeep;
+mod vouching;
 mod warmth;
 
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io};
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, RowKey};
 use ledgerline_replica::{
     BackgroundRead, Change, Fetch, Scanned, Snapshot, Store, StoreError, Visit,
 };
@@ -62,6 +63,8 @@ const BACKGROUND_READERS: usize = 6;
 /// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
 struct Database {
     rocks: DB,
+    /// Whoever only examines a backup has none.
+    row_key: Option<RowKey>,
     backlog: Backlog,
     pause: Pause,
     failure: OnceLock<StoreError>,
@@ -91,7 +94,12 @@ impl Database {
         options: &ReadOptions,
         key: &[u8],
     ) -> Option<Vec<u8>> {
-        self.attempt(|rocks| waiting.map_or_else(|| rocks.get_opt(key, options), Ok))?
+        if let Some(value) = waiting {
+            return value.filter(|_| self.failure.get().is_none());
+        }
+        let mut stored = self.attempt(|rocks| rocks.get_opt(key, options))??;
+        stored.truncate(self.vouched(key, &stored)?.len());
+        Some(stored)
     }
 
     fn get_newest(&self, key: &[u8]) -> Option<Vec<u8>> {
@@ -112,7 +120,9 @@ impl Database {
                 options.set_iterate_upper_bound(range.end);
                 let mut rows = rocks.raw_iterator_opt(options);
                 rows.seek(range.start);
-                while rows.item().is_some_and(|(key, value)| visit(key, value).is_continue()) {
+                while let Some((key, stored)) = rows.item()
+                    && self.vouched(key, stored).is_some_and(|it| visit(key, it).is_continue())
+                {
                     rows.next();
                 }
                 rows.status().map(|()| !rows.valid())
@@ -190,29 +200,33 @@ pub struct RocksStore {
 }
 
 impl RocksStore {
-    /// Opens the store in `directory`, or creates an empty one.
-    pub fn open(directory: impl AsRef<Path>) -> Result<RocksStore, StoreError> {
-        RocksStore::open_with_cache(directory, DEFAULT_CACHE_BYTES)
+    /// Opens the store in `directory`, or creates an empty one. Rows that were not written under
+    /// `row_key` are damage.
+    pub fn open(directory: impl AsRef<Path>, row_key: RowKey) -> Result<RocksStore, StoreError> {
+        RocksStore::open_with_cache(directory, row_key, DEFAULT_CACHE_BYTES)
     }
 
     /// The same, with another bound on its cache, which grows with the number of keys.
     pub fn open_with_cache(
         directory: impl AsRef<Path>,
+        row_key: RowKey,
         most_bytes: usize,
     ) -> Result<RocksStore, StoreError> {
-        RocksStore::open_with(directory.as_ref(), REMOVAL, most_bytes)
+        RocksStore::open_with(directory.as_ref(), row_key, REMOVAL, most_bytes)
     }
 
     /// The same, with another bound than 28 days on how long a dead value stays on the disk.
     pub fn open_with_removal(
         directory: impl AsRef<Path>,
+        row_key: RowKey,
         removal: Duration,
     ) -> Result<RocksStore, StoreError> {
-        RocksStore::open_with(directory.as_ref(), removal, DEFAULT_CACHE_BYTES)
+        RocksStore::open_with(directory.as_ref(), row_key, removal, DEFAULT_CACHE_BYTES)
     }
 
     fn open_with(
         directory: &Path,
+        row_key: RowKey,
         removal: Duration,
         cache_bytes: usize,
     ) -> Result<RocksStore, StoreError> {
@@ -220,29 +234,33 @@ impl RocksStore {
         manifest::check(directory)?;
         let (options, cache) = options::options(removal);
         let rocks = DB::open(&options, directory).map_err(classify)?;
-        RocksStore::new(rocks, Upkeep::new(cache, cache_bytes, removal))
+        RocksStore::new(rocks, Some(row_key), Upkeep::new(cache, cache_bytes, removal))
     }
 
-    /// Opens a store that nothing is writing to, and leaves its files as they are.
+    /// Opens a store that nothing is writing to, and leaves its files as they are. It checks no MAC.
     pub(crate) fn open_read_only(directory: &Path) -> Result<RocksStore, StoreError> {
         manifest::check(directory)?;
         let (mut options, cache) = options::options(REMOVAL);
         options.create_if_missing(false);
         let rocks = DB::open_for_read_only(&options, directory, false).map_err(classify)?;
-        RocksStore::new(rocks, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL))
+        RocksStore::new(rocks, None, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL))
     }
 
-    fn new(rocks: DB, upkeep: Upkeep) -> Result<RocksStore, StoreError> {
-        let mut store = RocksStore::without_writer(rocks, upkeep)?;
+    fn new(rocks: DB, row_key: Option<RowKey>, upkeep: Upkeep) -> Result<RocksStore, StoreError> {
+        let mut store = RocksStore::without_writer(rocks, row_key, upkeep)?;
         store.start_writer()?;
         Ok(store)
     }
 
-    fn without_writer(rocks: DB, mut upkeep: Upkeep) -> Result<RocksStore, StoreError> {
+    fn without_writer(
+        rocks: DB,
+        row_key: Option<RowKey>,
+        mut upkeep: Upkeep,
+    ) -> Result<RocksStore, StoreError> {
         upkeep.size_cache(&rocks).map_err(classify)?;
         let (backlog, pause, failure, of_newest, warmth, gaps) = Default::default();
         let database =
-            Arc::new(Database { rocks, backlog, pause, failure, of_newest, warmth, gaps });
+            Arc::new(Database { rocks, row_key, backlog, pause, failure, of_newest, warmth, gaps });
         let shared = Arc::clone(&database);
         let flush = move |occasion| {
             shared.backlog.wait();
@@ -270,7 +288,8 @@ impl RocksStore {
         let work = move || {
             database.backlog.drain(|run| {
                 database.pause.sit_out();
-                database.attempt(|rocks| rocks.write_opt(batch::for_rocks(run), &options));
+                let row_key = database.row_key.as_ref().expect("a backup is only read");
+                database.attempt(|rocks| rocks.write_opt(batch::for_rocks(run, row_key), &options));
             });
         };
         let thread = thread::Builder::new().name("store-writer".into()).spawn(work);

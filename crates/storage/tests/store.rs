@@ -13,7 +13,7 @@ use common::{Image, eventually};
 use ledgerline_protocol::Epoch;
 use ledgerline_replica::{Change, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
-use model::{Model, key, write};
+use model::{Model, key, row_key, write};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -47,7 +47,7 @@ fn make_durable(store: &mut RocksStore, epoch: u64) {
 /// A closed store with 500 values of this size.
 fn sample(value_bytes: usize) -> Image {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write((0..500).map(|row| put(format!("d{row:03}"), vec![7; value_bytes])).collect());
     make_durable(&mut store, 1);
     drop(store);
@@ -70,14 +70,14 @@ fn assert_damaged(result: Result<(), StoreError>) {
 #[test]
 fn what_is_durable_survives_a_crash_and_later_batches_go_whole() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write(vec![put("a", "1"), put("z", "1")]);
     assert_eq!(store.durable(), None);
     make_durable(&mut store, 1);
     store.write(vec![put("a", "2"), put("z", "2")]);
 
     let crashed = Image::take(directory.path()).restore();
-    let reopened = RocksStore::open(&crashed).unwrap();
+    let reopened = RocksStore::open(&crashed, row_key()).unwrap();
     assert_eq!(everything(&reopened), [("a".into(), "1".into()), ("z".into(), "1".into())]);
     assert_eq!(reopened.durable(), None);
 }
@@ -85,7 +85,7 @@ fn what_is_durable_survives_a_crash_and_later_batches_go_whole() {
 #[test]
 fn a_crash_after_memory_overflowed_leaves_a_prefix_of_the_batches() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     for batch in 1..=80u8 {
         store.write(vec![
             put("a", [batch]),
@@ -100,7 +100,7 @@ fn a_crash_after_memory_overflowed_leaves_a_prefix_of_the_batches() {
             return false;
         }
         let crashed = image.restore();
-        let rows = everything(&RocksStore::open(&crashed).unwrap());
+        let rows = everything(&RocksStore::open(&crashed, row_key()).unwrap());
         let [(_, first), large @ .., (_, last)] = &rows[..] else { return false };
         assert_eq!((first, usize::from(first[0])), (last, large.len()));
         true
@@ -117,7 +117,7 @@ fn churn(store: &mut RocksStore, epoch: &mut u64) {
 #[test]
 fn compaction_leaves_documents_where_they_are() {
     let directory = TempDir::new().unwrap();
-    let (mut store, mut epoch) = (RocksStore::open(&directory).unwrap(), 0);
+    let (mut store, mut epoch) = (RocksStore::open(&directory, row_key()).unwrap(), 0);
     let names = |suffix| Image::take(directory.path()).names(suffix);
     (0..40).for_each(|_| churn(&mut store, &mut epoch));
     let (blobs, tables) = (names(".blob"), names(".sst"));
@@ -133,7 +133,8 @@ fn compaction_leaves_documents_where_they_are() {
 #[test]
 fn what_was_deleted_or_replaced_leaves_the_disk_and_its_neighbours_stay() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open_with_removal(&directory, Duration::from_secs(4)).unwrap();
+    let mut store =
+        RocksStore::open_with_removal(&directory, row_key(), Duration::from_secs(4)).unwrap();
     let secrets = [("d1", b"diagnosis".repeat(500)), ("d3", b"prognosis".into())];
     store.write(secrets.iter().map(|(key, value)| put(*key, value.clone())).collect());
     store.write(vec![put("d0", vec![0; 5_000]), put("d2", vec![2; 5_000])]);
@@ -160,7 +161,7 @@ fn what_was_deleted_or_replaced_leaves_the_disk_and_its_neighbours_stay() {
 #[test]
 fn a_pin_becomes_durable_unasked() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write(vec![put("a", "1")]);
     store.pin(Epoch(4));
     store.unpin(Epoch(4));
@@ -173,14 +174,14 @@ fn a_pin_becomes_durable_unasked() {
 fn rot_in_a_table_or_a_blob_is_damage_and_the_store_stays_failed() {
     for (value_bytes, suffix) in [(100, ".sst"), (10_000, ".blob")] {
         let directory = rotten(value_bytes, suffix);
-        let mut store = RocksStore::open(&directory).unwrap();
+        let mut store = RocksStore::open(&directory, row_key()).unwrap();
         assert!(everything(&store).len() < 500);
         assert_damaged(store.check());
         store.write(vec![put("a", "1")]);
         assert_eq!((store.get(None, b"a"), store.get(None, b"d000")), (None, None));
         drop(store);
 
-        let store = RocksStore::open(&directory).unwrap();
+        let store = RocksStore::open(&directory, row_key()).unwrap();
         for value in (0..500).filter_map(|row| store.get(None, format!("d{row:03}").as_bytes())) {
             assert_eq!(value, vec![7; value_bytes]);
         }
@@ -191,7 +192,7 @@ fn rot_in_a_table_or_a_blob_is_damage_and_the_store_stays_failed() {
 #[test]
 fn rot_that_only_compaction_reads_is_damage_too() {
     let directory = rotten(100, ".sst");
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     let mut epoch = 0;
     eventually(|| {
         epoch += 1;
@@ -200,6 +201,47 @@ fn rot_that_only_compaction_reads_is_damage_too() {
         store.check().is_err()
     });
     assert_damaged(store.check());
+}
+
+/// RocksDB computes its checksums afresh over whatever it is given.
+#[test]
+fn a_row_that_was_altered_or_moved_or_added_under_sound_checksums_is_damage() {
+    type Alter = fn(Vec<u8>, Vec<u8>) -> Vec<u8>;
+    type Read = fn(&RocksStore) -> usize;
+    let alterations: [Alter; 3] = [
+        |row, _| [&[8], &row[1..]].concat(),
+        |_, of_another_key| of_another_key,
+        |_, _| Vec::new(),
+    ];
+    let reads: [Read; 4] = [
+        |store| store.get(None, b"d250").iter().count(),
+        |store| store.fetch(vec![b"d250".into()], 1)().iter().flat_map(|(_, row)| row).count(),
+        |store| scan(store, Some(Epoch(1)), b"d250", b"e", 1).len(),
+        |store| {
+            let mut rows = 0;
+            let mut count = |_: &[u8], _: &[u8]| {
+                rows += 1;
+                ControlFlow::Continue(())
+            };
+            let _ = store.scan_within(None, &b"d250"[..]..b"d251", 1 << 20, &mut count);
+            rows
+        },
+    ];
+    for sample in [sample(100), sample(1_000)] {
+        for (alter, read) in alterations.into_iter().flat_map(|it| reads.map(|read| (it, read))) {
+            let directory = sample.restore();
+            let rocks = rocksdb::DB::open_default(&directory).unwrap();
+            let [row, other] = ["d250", "d251"].map(|key| rocks.get(key).unwrap().unwrap());
+            rocks.put("d250", alter(row, other)).and_then(|()| rocks.flush()).unwrap();
+            drop(rocks);
+
+            let mut store = RocksStore::open(&directory, row_key()).unwrap();
+            store.pin(Epoch(1));
+            assert!(store.get(None, b"d249").is_some());
+            assert_eq!(read(&store), 0);
+            assert_damaged(store.check());
+        }
+    }
 }
 
 #[test]
@@ -211,13 +253,13 @@ fn lost_or_garbled_files_are_damage_and_destroying_cures_it() {
         lost.0.remove(name);
         garbled.file(name).iter_mut().for_each(|byte| *byte ^= 0x55);
         for directory in [lost.restore(), garbled.restore()] {
-            assert_damaged(RocksStore::open(&directory).and_then(|store| {
+            assert_damaged(RocksStore::open(&directory, row_key()).and_then(|store| {
                 everything(&store);
                 store.check()
             }));
             RocksStore::destroy(&directory).unwrap();
             RocksStore::destroy(&directory).unwrap();
-            assert_eq!(everything(&RocksStore::open(&directory).unwrap()), []);
+            assert_eq!(everything(&RocksStore::open(&directory, row_key()).unwrap()), []);
         }
     }
 }
@@ -226,8 +268,11 @@ fn lost_or_garbled_files_are_damage_and_destroying_cures_it() {
 fn a_disk_that_refuses_is_a_failure_and_not_damage() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("store");
-    let mut store = RocksStore::open(&path).unwrap();
-    assert!(matches!(RocksStore::open(&path), Err(StoreError::Failed(_))), "it is locked");
+    let mut store = RocksStore::open(&path, row_key()).unwrap();
+    assert!(
+        matches!(RocksStore::open(&path, row_key()), Err(StoreError::Failed(_))),
+        "it is locked"
+    );
 
     fs::rename(&path, directory.path().join("elsewhere")).unwrap();
     fs::write(&path, "not a directory").unwrap();
@@ -240,7 +285,7 @@ fn a_disk_that_refuses_is_a_failure_and_not_damage() {
 #[test]
 fn rows_that_are_fetched_together_all_come_back_unless_they_outgrow_their_room() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write((0..=255).step_by(2).map(|row| put([row], vec![row; 1_000])).collect());
     make_durable(&mut store, 1);
     for count in [0, 1, 7, 255] {
@@ -256,7 +301,7 @@ fn rows_that_are_fetched_together_all_come_back_unless_they_outgrow_their_room()
 #[test]
 fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     store.write(vec![put("a", "then")]);
     store.pin(Epoch(1));
     let ((go, may_go), (found, finding)) = (mpsc::channel(), mpsc::channel());
@@ -272,7 +317,7 @@ fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
     go.send(()).unwrap();
     assert_eq!(finding.recv(), Ok(Some("then".into())));
     drop(store);
-    RocksStore::open(&directory).expect("the read has let go of it");
+    RocksStore::open(&directory, row_key()).expect("the read has let go of it");
 }
 
 fn change() -> impl Strategy<Value = Change> {
@@ -293,7 +338,7 @@ proptest! {
         questions in prop::collection::vec((key(), key(), 1..9usize), 8),
     ) {
         let directory = TempDir::new().unwrap();
-        let mut store = RocksStore::open(&directory).unwrap();
+        let mut store = RocksStore::open(&directory, row_key()).unwrap();
         let (mut model, mut snapshots) = (Model::new(), Vec::new());
         for (epoch, (batch, draw)) in (1..).zip(batches) {
             write(&mut store, &mut model, batch);
@@ -343,7 +388,7 @@ fn put_and_delete(store: &mut RocksStore, numbers: impl Iterator<Item = u32> + C
 fn deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them() {
     const MOST_BYTES: usize = 256 << 10;
     let directory = TempDir::new().unwrap();
-    let mut store = RocksStore::open(&directory).unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
     let left = [0, 30_000, 70_000, 100_000].map(numbered);
     store.write(left.iter().map(|key| put(key.clone(), "")).collect());
     put_and_delete(&mut store, (0..100_000).filter(|it| !left.contains(&numbered(*it))), 1);
@@ -366,7 +411,7 @@ fn deleted_rows_cut_a_scan_short_only_until_the_store_has_found_a_way_past_them(
 #[test]
 fn scans_that_jump_deleted_rows_miss_nothing_in_any_state() {
     let (directory, mut dice) = (TempDir::new().unwrap(), StdRng::seed_from_u64(52));
-    let (mut store, mut model) = (RocksStore::open(&directory).unwrap(), Model::new());
+    let (mut store, mut model) = (RocksStore::open(&directory, row_key()).unwrap(), Model::new());
     let mut states = Vec::new();
     for epoch in 1..=150 {
         let from = dice.random_range(0..3_000);

@@ -306,12 +306,21 @@ impl MemoryStore {
 
     /// Silently flips a bit at the end of the first row that is `eligible`, if there is one.
     pub(crate) fn corrupt(&self, eligible: impl Fn(&[u8]) -> bool, bit: usize) -> bool {
+        self.alter(eligible, |bytes| bytes.last_mut().into_iter().for_each(|it| *it ^= 1 << bit))
+    }
+
+    /// The same, with any other change.
+    pub(crate) fn alter(
+        &self,
+        eligible: impl Fn(&[u8]) -> bool,
+        change: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
         let Contents { rows, corrupt, .. } = &mut *self.0.borrow_mut();
         let mut rows = rows.iter_mut().filter(|(key, _)| eligible(key));
         let row = rows.find_map(|(key, versions)| Some((key, versions.last_mut()?.1.as_mut()?)));
         let Some((key, value)) = row else { return false };
         let mut bytes = value.to_vec();
-        bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1 << bit);
+        change(&mut bytes);
         let right = std::mem::replace(value, bytes.into());
         corrupt.push(Corruption { key: key.clone(), right, wrong: value.clone() });
         true

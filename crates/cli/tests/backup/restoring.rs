@@ -8,15 +8,16 @@ use std::time::{Duration, Instant};
 use ledgerline_client::{Error, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{
-    Address, Message, Peer, Phase, ReplicaId, Selection, Timestamp, Value, limits,
+    Address, Message, Peer, Phase, ReplicaId, SecretKey, Selection, Timestamp, Value, limits,
 };
 use ledgerline_replica::Change;
 use ledgerline_server::{Config, Intercept};
 use ledgerline_transport::read_key;
 
-use crate::common::tampering::tamper;
+use crate::common::tampering::tamper_as;
 use crate::common::{
-    TestCluster, assert_fails_with, eventually, ledgerline, patiently, printed_by, replica,
+    TestCluster, assert_fails_with, eventually, files_in, ledgerline, patiently, printed_by,
+    replica,
 };
 use crate::{list_again, lose_and_restore, take, text};
 
@@ -85,30 +86,31 @@ impl Intercept for NoScrub {
     }
 }
 
-fn forge(store: &Path) {
-    tamper(store, |key, row| {
-        let forged = || [row.strip_suffix(b"100").unwrap(), b"999"].concat();
+fn forge(writer: &SecretKey, store: &Path, owner: &SecretKey) {
+    tamper_as(writer, store, owner, |key, row| {
+        let forged = || [&row[..row.len() - 3], b"999"].concat();
         (key[1..] == *KEY.as_bytes()).then(|| Change::Put { key: key.to_vec(), value: forged() })
     });
 }
 
-/// The lender is the shard's one faulty member, and passes its backup off as the borrower's own.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it_lent() {
-    let mut cluster = TestCluster::start(&Plan::default());
-    let (liar, victim) = (replica(0, 0), replica(0, 1));
+async fn with_100_owed() -> TestCluster {
+    let cluster = TestCluster::start(&Plan::default());
     // The scrub takes two minutes to get through these, as it takes weeks through a real store.
     for number in 0..60 {
         put(&cluster, &format!("rec/r0/a/{number}"), vec![7; limits::VALUE_BYTES].into()).await;
     }
     put(&cluster, KEY, "100".into()).await;
     cluster.wait_until_sealed();
+    cluster
+}
 
-    let lent = take(&cluster, liar).path;
-    cluster.kill(liar).unwrap();
-    let copy = cluster.dir().join("lent");
-    printed_by(&ledgerline(["backup", "restore", text(&lent), "--data", text(&copy)]));
-    [copy.join("store"), cluster.data_dir(liar).join("store")].iter().for_each(|it| forge(it));
+/// Runs a stopped replica again, in this process, on a store that it has forged.
+fn lie(cluster: &mut TestCluster, liar: ReplicaId) {
+    forge(
+        cluster.replica_key(liar),
+        &cluster.data_dir(liar).join("store"),
+        cluster.replica_key(liar),
+    );
     let config = Config {
         charter: cluster.charter().clone(),
         key: read_key(cluster.replica_key_path(liar)).unwrap(),
@@ -120,6 +122,35 @@ async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it
     };
     std::thread::spawn(|| ledgerline_server::run(config, NoScrub));
     cluster.wait_for(&[liar], |health| health.phase == Phase::Serving).unwrap();
+}
+
+async fn assert_clients_read_100(cluster: &TestCluster) {
+    // Each new client picks two replicas to read from, and commits a copy of what it has read.
+    let (deadline, mut clients) = (Instant::now() + Duration::from_secs(30), 0);
+    while Instant::now() < deadline {
+        let client = cluster.client(1 + clients % 7).await;
+        let copy = |transaction: Transaction| async move {
+            let owed = transaction.get(KEY).await?.unwrap();
+            transaction.put("rec/r0/z/paid", owed.clone());
+            Ok::<_, Error>(owed)
+        };
+        let paid = patiently(|| client.transact(copy)).await.unwrap().value;
+        clients += 1;
+        assert_eq!(String::from_utf8_lossy(&paid), "100", "was read and saved by client {clients}");
+    }
+}
+
+/// The lender is the shard's one faulty member, and passes its backup off as the borrower's own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it_lent() {
+    let (mut cluster, liar, victim) = (with_100_owed().await, replica(0, 0), replica(0, 1));
+
+    let lent = take(&cluster, liar).path;
+    cluster.kill(liar).unwrap();
+    let copy = cluster.dir().join("lent");
+    printed_by(&ledgerline(["backup", "restore", text(&lent), "--data", text(&copy)]));
+    forge(cluster.replica_key(liar), &copy.join("store"), cluster.replica_key(liar));
+    lie(&mut cluster, liar);
 
     list_again(&cluster, liar, &copy);
     let charter = cluster.charter_path();
@@ -135,20 +166,51 @@ async fn a_client_believes_no_value_that_one_member_forged_in_the_backup_that_it
     cluster.wait_for(&[victim], |health| health.phase == Phase::Serving).unwrap();
     let log = fs::read_to_string(cluster.log_path(victim)).unwrap();
     assert!(log.contains("a backup that is not this key's"), "{log}");
+    assert_clients_read_100(&cluster).await;
+}
 
-    // Each new client picks two replicas to read from, and commits a copy of what it has read.
-    let (deadline, mut clients) = (Instant::now() + Duration::from_secs(30), 0);
-    while Instant::now() < deadline {
-        let client = cluster.client(1 + clients % 7).await;
-        let copy = |transaction: Transaction| async move {
-            let owed = transaction.get(KEY).await?.unwrap();
-            transaction.put("rec/r0/z/paid", owed.clone());
-            Ok::<_, Error>(owed)
-        };
-        let paid = patiently(|| client.transact(copy)).await.unwrap().value;
-        clients += 1;
-        assert_eq!(String::from_utf8_lossy(&paid), "100", "was read and saved by client {clients}");
+/// Both have stopped, with the value flushed.
+async fn with_a_liar_and_a_victim() -> (TestCluster, ReplicaId, ReplicaId) {
+    let (mut cluster, liar, victim) = (with_100_owed().await, replica(0, 0), replica(0, 1));
+    [liar, victim].into_iter().for_each(|replica| _ = take(&cluster, replica));
+    cluster.kill_together(&[liar, victim]).unwrap();
+    (cluster, liar, victim)
+}
+
+/// Each plain `get` is by a new client, which picks its own replicas.
+async fn assert_does_not_second_the_liar(mut cluster: TestCluster, victim: ReplicaId) {
+    cluster.restart(victim).unwrap();
+    cluster.wait_for(&[victim], |health| health.phase == Phase::Serving).unwrap();
+    for number in 0..120 {
+        let client = cluster.client(1 + number % 7).await;
+        assert_eq!(patiently(|| client.get(KEY)).await.unwrap(), Some("100".into()));
     }
+    assert!(cluster.log(victim).contains("a row has been altered"), "{}", cluster.log(victim));
+    cluster.wait_for(&[victim], |health| health.phase == Phase::Serving).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_believes_no_value_that_the_liar_shares_with_one_altered_disk() {
+    let (mut cluster, liar, victim) = with_a_liar_and_a_victim().await;
+    let store = cluster.data_dir(victim).join("store");
+    forge(cluster.replica_key(liar), &store, cluster.replica_key(victim));
+    lie(&mut cluster, liar);
+    assert_does_not_second_the_liar(cluster, victim).await;
+}
+
+/// Its operator copies the liar's files by hand, and keeps its own mark.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_one_that_came_with_the_files_of_the_liars_store() {
+    let (mut cluster, liar, victim) = with_a_liar_and_a_victim().await;
+    let [theirs, ours] = [liar, victim].map(|it| cluster.data_dir(it).join("store"));
+    forge(cluster.replica_key(liar), &theirs, cluster.replica_key(liar));
+    let unmarked = |store| files_in(store).into_iter().filter(|it| !text(it).contains("/mark-"));
+    unmarked(&ours).for_each(|file| fs::remove_file(file).unwrap());
+    for file in unmarked(&theirs) {
+        fs::copy(&file, ours.join(file.file_name().unwrap())).unwrap();
+    }
+    lie(&mut cluster, liar);
+    assert_does_not_second_the_liar(cluster, victim).await;
 }
 
 /// Starts replicas as they would if their volumes were not mounted, and says where their folders went.

@@ -1,9 +1,9 @@
-//! Changing a store through the store itself, as bad memory or a cheat would: every checksum holds.
+//! Changing a store through the store itself, as bad memory or a cheat would: every checksum and MAC holds.
 
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use ledgerline_protocol::Epoch;
+use ledgerline_protocol::{Epoch, SecretKey};
 use ledgerline_replica::{Change, Store};
 use ledgerline_storage::RocksStore;
 
@@ -18,8 +18,8 @@ pub fn find_value(bytes: &[u8]) -> Option<usize> {
     bytes.windows(VALUE.len()).position(|window| window == VALUE)
 }
 
-pub fn change_the_value(dir: &Path) {
-    tamper(dir, |key, row| Some(flipped(key, row, find_value(row)?)));
+pub fn change_the_value(dir: &Path, owner: &SecretKey) {
+    tamper(dir, owner, |key, row| Some(flipped(key, row, find_value(row)?)));
 }
 
 pub fn flipped(key: &[u8], row: &[u8], place: usize) -> Change {
@@ -29,14 +29,26 @@ pub fn flipped(key: &[u8], row: &[u8], place: usize) -> Change {
 }
 
 /// Shows `change` every row of a store that is not open, and makes the changes that it returns.
-pub fn tamper(dir: &Path, mut change: impl FnMut(&[u8], &[u8]) -> Option<Change>) {
-    let mut store = RocksStore::open(dir).unwrap();
+pub fn tamper(dir: &Path, owner: &SecretKey, change: impl FnMut(&[u8], &[u8]) -> Option<Change>) {
+    tamper_as(owner, dir, owner, change);
+}
+
+/// The same, by one that may not have the owner's key. Then only the checksums hold.
+pub fn tamper_as(
+    writer: &SecretKey,
+    dir: &Path,
+    owner: &SecretKey,
+    mut change: impl FnMut(&[u8], &[u8]) -> Option<Change>,
+) {
+    let store = RocksStore::open(dir, owner.row_key()).unwrap();
     let mut changes = Vec::new();
     store.scan(None, &[], &[u8::MAX], &mut |key, row| {
         changes.extend(change(key, row));
         ControlFlow::Continue(())
     });
     assert!(!changes.is_empty());
+    drop(store);
+    let mut store = RocksStore::open(dir, writer.row_key()).unwrap();
     store.write(changes);
     store.pin(Epoch(1));
     store.flush();

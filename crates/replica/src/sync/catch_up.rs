@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
+use ledgerline_protocol::quorum::{REPLICAS, VOUCH, VOUCH_SEALED};
 use ledgerline_protocol::{
     Digest, Epoch, Page, PageQuery, Peer, ReplicaId, Seal, Seat, Selection, Tag, Tally, Timestamp,
 };
@@ -41,9 +41,6 @@ const USUAL_TIMES: u32 = 4;
 
 /// The most that is allowed for a page's own way over a narrow link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
-
-/// The peers that must agree on a page of a full copy. Two could be a liar and a disk with an altered row.
-const FULL_COPY_SOURCES: usize = VOUCH + 1;
 
 /// After this many failures in a row, a full copy gives way to replaying all history, if that is kept.
 const FULL_COPY_FAILURES: u32 = 3;
@@ -111,7 +108,7 @@ struct PageRequest {
 /// How many peers are asked about a page at first, and must agree on it. Where there are seals to hold
 /// it against, the second keeps a liar from wasting our time, and retired keys from forging the past.
 fn sources_of(selection: &Selection) -> usize {
-    if matches!(selection, Selection::Data { .. }) { FULL_COPY_SOURCES } else { VOUCH }
+    if matches!(selection, Selection::Data { .. }) { VOUCH_SEALED } else { VOUCH }
 }
 
 impl PageRequest {

@@ -3,13 +3,15 @@
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
+use ledgerline_protocol::RowKey;
 use ledgerline_replica::{Change, RowChange, Rows, Visit};
 use rocksdb::WriteBatch;
 
 use super::key_filter::Fingerprint;
+use super::vouching::{MAC_BYTES, vouch};
 
 /// What a row takes in a batch beyond its key and value, at most.
-const ROW_OVERHEAD_BYTES: usize = 16;
+const ROW_OVERHEAD_BYTES: usize = 16 + MAC_BYTES;
 
 /// The net effect of some changes: the ranges are cleared, and then the rows are written.
 pub struct Batch {
@@ -81,7 +83,7 @@ impl Batch {
 }
 
 /// The net effect of a `run` of batches, oldest first, of which only the first may clear ranges.
-pub fn for_rocks(run: &[Arc<Batch>]) -> WriteBatch {
+pub fn for_rocks(run: &[Arc<Batch>], row_key: &RowKey) -> WriteBatch {
     assert!(!run.iter().skip(1).any(|batch| batch.clears()));
     let mut merged = WriteBatch::with_capacity_bytes(run.iter().map(|batch| batch.bytes()).sum());
     for range in run.iter().flat_map(|batch| &batch.cleared) {
@@ -91,9 +93,13 @@ pub fn for_rocks(run: &[Arc<Batch>]) -> WriteBatch {
     let mut rows = Vec::from_iter(run.iter().rev().flat_map(|batch| batch.rows.iter()));
     rows.sort_by_key(|(key, _)| *key);
     rows.dedup_by_key(|(key, _)| *key);
+    let mut stored = Vec::new();
     for (key, value) in rows {
         match value {
-            Some(value) => merged.put(key, value),
+            Some(value) => {
+                vouch(row_key, key, value, &mut stored);
+                merged.put(key, &stored);
+            }
             None => merged.delete(key),
         }
     }

@@ -69,8 +69,9 @@ impl Database {
         let ending = self.attempt(|rocks| {
             let mut rows = rocks.raw_iterator_opt(options);
             rows.seek(range.start);
-            while let Some((key, value)) = rows.item() {
-                if visit(passed(), Stop::Row(key, value)).is_break() {
+            while let Some((key, stored)) = rows.item() {
+                let value = self.vouched(key, stored);
+                if value.is_none_or(|value| visit(passed(), Stop::Row(key, value)).is_break()) {
                     return Ok(ControlFlow::Break(()));
                 }
                 rows.next();

@@ -10,12 +10,17 @@ use super::*;
 #[path = "../../tests/common/model.rs"]
 mod model;
 
-use model::{Model, key, write};
+use model::{Model, key, row_key, write};
 
 fn stalled(directory: &Path) -> RocksStore {
     let (options, cache) = options::options(REMOVAL);
     let rocks = DB::open(&options, directory).unwrap();
-    RocksStore::without_writer(rocks, Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL)).unwrap()
+    RocksStore::without_writer(
+        rocks,
+        Some(row_key()),
+        Upkeep::new(cache, DEFAULT_CACHE_BYTES, REMOVAL),
+    )
+    .unwrap()
 }
 
 fn batches() -> impl Strategy<Value = Vec<Vec<Change>>> {
@@ -55,7 +60,7 @@ proptest! {
         ranges in prop::collection::vec((key(), key()).prop_map(|(from, before)| from..before), 16),
     ) {
         let (directory, mut model) = (tempfile::tempdir().unwrap(), Model::new());
-        let mut store = RocksStore::open(&directory).unwrap();
+        let mut store = RocksStore::open(&directory, row_key()).unwrap();
         earlier.into_iter().for_each(|batch| write(&mut store, &mut model, batch));
         drop(store);
 
@@ -104,7 +109,7 @@ fn the_cache_grows_with_the_keys_only_as_far_as_its_bound() {
     let most = upkeep::LEAST_CACHE_BYTES + 1_000;
     let capacity_with = |keys: u32| {
         let folder = tempfile::tempdir().unwrap();
-        let mut store = RocksStore::open_with_cache(&folder, most).unwrap();
+        let mut store = RocksStore::open_with_cache(&folder, row_key(), most).unwrap();
         let put = |key: u32| Change::Put { key: key.to_be_bytes().into(), value: Vec::new() };
         store.write((0..keys).map(put).collect());
         store.pin(Epoch(1));
@@ -123,7 +128,7 @@ fn the_cache_grows_with_the_keys_only_as_far_as_its_bound() {
 #[test]
 fn a_regular_flush_holds_nothing_of_the_epoch_after_its_seal() {
     let (folder, mut epoch) = (tempfile::tempdir().unwrap(), Epoch(0));
-    let mut store = RocksStore::open(&folder).unwrap();
+    let mut store = RocksStore::open(&folder, row_key()).unwrap();
     let put = |key: &[u8]| vec![Change::Put { key: key.into(), value: Vec::new() }];
     while store.durable().is_none() {
         store.write(vec![Change::Delete { key: b"unsealed".into() }]);

@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use ledgerline_protocol::{RowKey, SecretKey};
 use ledgerline_replica::{Change, Store};
 use proptest::prelude::*;
 
 pub type Model = BTreeMap<Vec<u8>, Vec<u8>>;
+
+pub fn row_key() -> RowKey {
+    SecretKey::from_seed([0; 32]).row_key()
+}
 
 /// There are few, so that changes meet.
 pub fn key() -> impl Strategy<Value = Vec<u8>> {

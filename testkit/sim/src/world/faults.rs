@@ -169,6 +169,13 @@ impl World {
         self.node(replica).store.damage();
     }
 
+    /// Silently puts back a row that [`stored_row`](Self::stored_row) has given.
+    pub fn put_back_row(&mut self, replica: ReplicaId, key: &str, row: &[u8]) {
+        self.note(|| format!("{replica}'s store has an old row for {key}"));
+        let is_it = |name: &[u8]| name == format!("d{key}").as_bytes();
+        assert!(self.node(replica).store.alter(is_it, |bytes| *bytes = row.to_vec()));
+    }
+
     /// Flips a bit of a record in its store, which nothing detects. Returns false if it has no
     /// record, or is corrupt already.
     pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {

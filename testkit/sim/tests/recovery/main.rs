@@ -16,6 +16,7 @@ mod hindering;
 mod lone_witness;
 mod lookups;
 mod lost_disks;
+mod old_rows;
 mod pages;
 mod quorums;
 mod rejoining;
