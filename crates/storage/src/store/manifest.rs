@@ -1,9 +1,11 @@
-//! The one kind of damage that RocksDB does not report.
+//! The two kinds of damage to its manifest that RocksDB does not report.
 //!
-//! Its reader loops for ever on a record of the manifest whose type is one of those for recycled logs,
-//! which a manifest never has. One flipped bit makes such a type.
+//! Its reader loops for ever on a record whose type is one of those for recycled logs, which a manifest
+//! never has. One flipped bit makes such a type. And it takes zeros for padding, and goes on with the next
+//! block, so the store would lack the rows of the flushes in between.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use ledgerline_replica::StoreError;
@@ -11,14 +13,17 @@ use ledgerline_replica::StoreError;
 /// No record crosses the end of a block.
 const BLOCK_BYTES: usize = 32 << 10;
 
-/// Padding is 0. Then come a whole record, and the first, a middle and the last piece of one.
-const LAST_TYPE: u8 = 4;
+/// A whole record, and the first, a middle and the last piece of one.
+const TYPES: RangeInclusive<u8> = 1..=4;
 
 /// What cannot be read here is left for RocksDB to complain of.
 pub fn check(store: &Path) -> Result<(), StoreError> {
     let name = fs::read_to_string(store.join("CURRENT")).unwrap_or_default();
     let manifest = fs::read(store.join(name.trim_end())).unwrap_or_default();
-    match manifest.chunks(BLOCK_BYTES).flat_map(types).find(|kind| *kind > LAST_TYPE) {
+    // A power cut can leave zeros at the end.
+    let written = manifest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+    let mut kinds = manifest[..written].chunks(BLOCK_BYTES).flat_map(types);
+    match kinds.find(|kind| !TYPES.contains(kind)) {
         Some(kind) => Err(StoreError::Damaged(format!("its manifest has a record of type {kind}"))),
         None => Ok(()),
     }
