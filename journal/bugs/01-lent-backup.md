@@ -23,7 +23,9 @@ What was left of that became [bug 84](84-misled-copier.md).
 
 **A twin.** A peer's whole data folder, or only its log or its store, could be copied by hand and the owner renamed. Each of the two
 now holds a signature by its replica, which is never sent or backed up, and a replica refuses to start without its own
-(`a_peers_log_or_store_is_refused_under_any_name`). Whoever also moves that file by hand is the shard's one fault.
+(`a_peers_log_or_store_is_refused_under_any_name`). A store's rows [have MACs](98-altered-rows.md) as well, so a store may
+lack the file, and one that has lost it no longer keeps its replica from starting (`a_store_that_has_lost_its_mark_serves_as_it_is`).
+Whoever puts a peer's log beside its own mark is the shard's one fault.
 
 **Found by an independent check.** A copier took two digests whenever the rest were slow, even if a third differed. Then three
 replicas held the altered row, which was enough to make the three sound ones empty their stores. Now it takes four to condemn, so

@@ -23,4 +23,4 @@ the store once more. History is not pruned while two replicas are away, or one b
 **What failed.** Demanding that a third peer lacks the page closed the case in which all three others are cut off, and not this one.
 A MAC on each stored row would not show one that is missing or old.
 
-The two can still mislead a *client*, as any two faulty replicas can: it believes two matching replies.
+What the two could do to a *client* is [bug 98](98-altered-rows.md).

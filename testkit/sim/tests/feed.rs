@@ -188,7 +188,7 @@ fn a_replica_that_lost_its_disk_cuts_the_same_pages_once_it_has_refilled() {
     let through = seal(&mut world);
     assert_eq!(world.count(replica(0, 0), Event::FullCopy), 1);
 
-    (2..6).for_each(|seat| _ = world.isolate(replica(0, seat)));
+    (3..6).for_each(|seat| _ = world.isolate(replica(0, seat)));
     assert_eq!(changes(&mut world, "mail", through).len(), 3);
 }
 
