@@ -43,5 +43,5 @@ in the simulator, and `a_snapshot_outlives_the_processes_that_took_it` on real o
 
 **Cost.** Applying a write now reads the row, unless its transaction found it absent, and writes it again if it was there. At
 1,000 transactions a second the threads that read rows took 5% of a replica's processor time, and the tick waits for them. It
-has not been measured on a store that is larger than memory. A replica still loses a snapshot if it has since both copied an
-epoch from its peers, or applied one that replaced over 32 MB, and then restarted.
+has not been measured on a store that is larger than memory. A replica still loses a snapshot if it has since applied an
+epoch that replaced over 32 MB, and then restarted. That went for any copy too, which was [bug 101](101-copies-end-snapshots.md).

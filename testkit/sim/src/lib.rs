@@ -29,6 +29,7 @@ mod trace;
 mod trade;
 mod world;
 
+pub use dice::Dice;
 pub use disk::{DiskImage, Hardware, MemoryStore};
 pub use network::{Fate, Packet, Rule, Weather};
 pub use setup::{FOUNDED, Setup, client, hostile, later_key, ms, raw, replica};

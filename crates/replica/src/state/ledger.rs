@@ -2,7 +2,7 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -64,8 +64,8 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// How often the data has been changed other than by applying our own transactions.
     copies: u64,
     snapshots: VecDeque<(Epoch, Option<Timestamp>)>,
-    /// The epochs before the first snapshot of this process that can be read from it.
-    inherited: Option<Range<Epoch>>,
+    /// The first snapshot of this process, and which earlier ones can be read from it.
+    inherited: Option<(Epoch, Undo)>,
     damage: OnceCell<StoreError>,
     /// What looking at keys has cost, in bytes of reading.
     work_bytes: Cell<usize>,
@@ -169,10 +169,9 @@ impl<S: Store + ?Sized> Ledger<S> {
         (self.metadata.applied_until, self.logged_bytes) = (ended, 0);
         self.debits.forget_through(seal.report.epoch);
         let (epoch, metadata) = (seal.report.epoch, &mut self.metadata);
+        metadata.undo.skip(metadata.applied() + 1..epoch);
         (metadata.seal, metadata.base, metadata.frontier) = (Some(seal), epoch, epoch);
-        if self.applying.take() != Some(epoch) {
-            metadata.undo.lose_through(epoch);
-        }
+        self.applying = None;
         let clearing = metadata.undo.end_epoch(epoch, ended);
         self.write(Vec::from_iter(clearing));
         self.pin();
@@ -184,10 +183,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.write(vec![Change::DeleteRange { from, before }]);
     }
 
-    /// Stores rows that were copied from the snapshot `at` an epoch.
-    pub fn write_copied(&mut self, at: Epoch, rows: Vec<Change>) {
+    /// Stores rows that were copied from the snapshot `at` an epoch, which `ended` then.
+    pub fn write_copied(&mut self, (at, ended): (Epoch, Timestamp), mut rows: Vec<Change>) {
         self.metadata.frontier = at;
-        self.metadata.undo.lose_through(at);
+        let replaced = self.keep_copied_over(&rows, ended);
+        rows.push(Change::Rows(replaced));
         self.note_copy();
         self.write(rows);
     }
@@ -334,7 +334,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// Keeps the present state as the snapshot of the applied epoch.
     fn pin(&mut self) {
         self.store.pin(self.applied());
-        self.inherited.get_or_insert(self.metadata.undo.oldest..self.metadata.applied());
+        self.inherited.get_or_insert_with(|| (self.metadata.applied(), self.metadata.undo.clone()));
         self.snapshots.push_back((self.applied(), None));
         if self.snapshots.len() > SNAPSHOTS {
             self.unpin_oldest();
@@ -347,7 +347,8 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     /// The snapshot of an `epoch`, which `ended` then, from before this process began.
     pub fn inherited(&self, epoch: Epoch, ended: Timestamp) -> Option<Inherited> {
-        let base = self.inherited.as_ref().filter(|epochs| epochs.contains(&epoch))?.end;
+        let is_kept = |(base, undo): &&(Epoch, Undo)| epoch < *base && undo.reaches(epoch);
+        let (base, _) = *self.inherited.as_ref().filter(is_kept)?;
         self.has_snapshot(base).then_some(Inherited { epoch, ended, base })
     }
 
@@ -383,7 +384,7 @@ impl<S: Store + ?Sized> Ledger<S> {
         self.note_copy();
         self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
         self.metadata.undo.lose_through(at);
-        self.inherited = Some(Range::default());
+        self.inherited = Some(Default::default());
         let spaces = [schema::DATA, schema::HISTORY].into_iter().chain(schema::REPLACED);
         self.write(spaces.map(schema::clear).collect());
         // What was durable is being destroyed, and the store must stop claiming it.

@@ -3,8 +3,12 @@
 //! The store's own end with its process. So the rows that an epoch replaces or deletes are kept beside
 //! the data for a minute or two, and the first snapshot of the next process can be read as any of that
 //! time. Every row has its writer's stamp, so one that is only created leaves nothing to keep.
+//!
+//! A copy of several epochs keeps what they replace as if the first had replaced it all. That serves
+//! every seal but those in between.
 
-use std::ops::ControlFlow;
+use std::borrow::Borrow;
+use std::ops::{ControlFlow, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::{Entry, Epoch, Key, Stamp, Timestamp};
@@ -16,11 +20,16 @@ use crate::io::{Change, Rows, Store};
 /// The most that is kept of one epoch. A few bytes can delete a document, and must not hold up the seals.
 const REPLACED_BYTES: usize = 32 << 20;
 
+/// The most copies that are remembered. Each write to the store repeats them.
+const SKIPS: usize = 16;
+
 /// What the two spaces of replaced rows hold. They are filled in turn, so that each is cleared whole.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Undo {
     /// They have all that was replaced after this epoch.
-    pub(super) oldest: Epoch,
+    oldest: Epoch,
+    /// The later seals that a copy has passed over, oldest first.
+    skipped: Vec<Range<Epoch>>,
     /// Which is being filled, since the end of which epoch, and when that was.
     filling: u8,
     turned: (Epoch, Timestamp),
@@ -34,6 +43,20 @@ impl Undo {
     /// Something up to `epoch` has been replaced and not kept.
     pub(super) fn lose_through(&mut self, epoch: Epoch) {
         self.oldest = self.oldest.max(epoch);
+        self.skipped.retain(|epochs| epochs.end > self.oldest);
+    }
+
+    /// The store was never at these seals.
+    pub(super) fn skip(&mut self, epochs: Range<Epoch>) {
+        self.skipped.extend((!epochs.is_empty()).then_some(epochs));
+        if self.skipped.len() > SKIPS {
+            self.lose_through(self.skipped[0].end);
+        }
+    }
+
+    /// Whether the data at the seal of `epoch` can be told from that at a later one.
+    pub(super) fn reaches(&self, epoch: Epoch) -> bool {
+        epoch >= self.oldest && !self.skipped.iter().any(|epochs| epochs.contains(&epoch))
     }
 
     /// Turns to the other space if this one now holds a snapshot's life, and says how to clear that.
@@ -68,16 +91,16 @@ pub(crate) struct Inherited {
 }
 
 impl<S: Store + ?Sized> Ledger<S> {
-    /// The rows to keep of `keys`, which the epoch that is being applied is about to write. They must be
-    /// stored in the same batch. What it has written itself, before a crash or in another slice, is no loss.
-    pub fn keep_replaced<'a>(&mut self, keys: impl Iterator<Item = &'a Key>) -> Rows {
+    /// The rows to keep of `keys`, which the epoch that is being applied, or a copy, is about to write. They
+    /// must be stored in the same batch. What it has written itself, before a crash or in another slice, is no loss.
+    pub fn keep_replaced(&mut self, keys: impl Iterator<Item = impl Borrow<Key>>) -> Rows {
         let (epoch, began) = (self.applied() + 1, self.metadata().applied_until);
         let mut kept = Rows::default();
         if self.metadata().undo.oldest >= epoch {
             return kept;
         }
         let keys = Vec::from_iter(keys);
-        let wanted = keys.iter().map(|key| schema::keyed(schema::DATA, key.as_str())).collect();
+        let wanted = keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str())).collect();
         let room_bytes = REPLACED_BYTES.saturating_sub(self.metadata().undo.loaded_bytes);
         let fetched = self.store().fetch(wanted, room_bytes)();
         if fetched.len() < keys.len() {
@@ -88,10 +111,21 @@ impl<S: Store + ?Sized> Ledger<S> {
             self.undo_mut().loaded_bytes += row.as_ref().map_or(0, Vec::len);
             if let Some(row) = row.filter(|row| stamp_of(row).is_some_and(|it| it.ts < began)) {
                 let space = self.undo_mut().fill();
-                kept.push((&schema::replaced(space, keys[place], epoch), Some(&row)));
+                kept.push((&schema::replaced(space, keys[place].borrow(), epoch), Some(&row)));
             }
         }
         kept
+    }
+
+    /// The same for `changes` that were copied from a seal whose epoch `ended` then. A long copy keeps
+    /// nothing, since the snapshots from before it are too old already.
+    pub(super) fn keep_copied_over(&mut self, changes: &[Change], ended: Timestamp) -> Rows {
+        if ended > self.metadata().applied_until + SNAPSHOT_LIFE {
+            let next = self.applied() + 1;
+            self.undo_mut().lose_through(next);
+        }
+        let rows = changes.iter().flat_map(Change::rows).filter(|(row, _)| schema::is_data(row));
+        self.keep_replaced(rows.filter_map(|(row, _)| schema::key_of(row)))
     }
 
     /// A row was there at a seal if it was written before, and not replaced until after.

@@ -306,7 +306,7 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
         None => Change::Delete { key },
     };
     changes.extend(page.rows.into_iter().map(change));
-    cx.ledger.write_copied(query.at, changes);
+    cx.ledger.write_copied((query.at, cx.charter.end_of(query.at)), changes);
 }
 
 impl Syncer {

@@ -55,7 +55,7 @@ impl World {
         self.node(replica).store.get(None, format!("d{key}").as_bytes())
     }
 
-    pub(crate) fn store_writes(&self, replica: ReplicaId) -> u64 {
+    pub fn store_writes(&self, replica: ReplicaId) -> u64 {
         self.node(replica).store.batches_written()
     }
 

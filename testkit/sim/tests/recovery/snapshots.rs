@@ -1,12 +1,14 @@
 //! How long a snapshot lasts while its replicas restart.
 
+use std::collections::BTreeMap;
+
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Digest, Draft, Epoch, Key, KeyRange, MemberId, Phase, Query, Refusal, ReplicaId, Reply,
     Request, ShardId, Target, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms, raw};
+use ledgerline_sim::{Dice, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -42,9 +44,8 @@ fn a_snapshot_outlives_a_quick_rolling_restart() {
 const RECORDS: [&str; 3] = ["rec/r0/g/x", "rec/r0/g/y", "rec/r0/g/z"];
 const COUNTERS: [&str; 2] = ["acct/m6/from", "acct/m6/to"];
 
-/// Creates, replaces, deletes or leaves each record, by the digits of `turn`, and seals that.
-fn churn(world: &mut World, turn: u32) -> Epoch {
-    for turn in [turn * 7, turn] {
+/// Creates, replaces, deletes or leaves each record, by the digits of `turn`.
+fn write(world: &mut World, turn: u32) {
         let mut draft = Draft::default();
         draft.writes.extend(COUNTERS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)));
         for (key, digit) in RECORDS.into_iter().zip([turn % 4, turn / 2 % 4, turn / 3 % 4]) {
@@ -58,6 +59,10 @@ fn churn(world: &mut World, turn: u32) -> Epoch {
         let submission = world.build(AUTHOR, &draft);
         assert_saved(&world.commit(&submission));
     }
+
+/// Does that twice, and seals it.
+fn churn(world: &mut World, turn: u32) -> Epoch {
+    [turn * 7, turn].into_iter().for_each(|turn| write(world, turn));
     let now = world.now();
     world.run_until_sealed(now);
     world.charter().epoch_of(now)
@@ -101,20 +106,81 @@ fn every_snapshot_of_the_last_minute_reads_the_same_after_a_power_cut() {
     assert_eq!(answers(&mut world, r, epoch), Err(Refusal::NotKept));
 }
 
-/// It has not seen what the epochs that it copied have replaced.
+/// It has never been at the seals that its copy passed over.
 #[test]
 fn a_replica_that_has_caught_up_and_restarted_does_not_guess_at_earlier_snapshots() {
     let mut world = World::new(Setup::default());
-    let [_, r, ..] = cast();
-    let epoch = churn(&mut world, 4);
+    let [_, r, a, ..] = cast();
+    let before = churn(&mut world, 4);
     world.crash(r);
-    let later = churn(&mut world, 8);
+    let [passed, later] = [8, 9].map(|turn| churn(&mut world, turn));
+    world.run_for(ms(2_000));
     start_and_await(&mut world, r);
     world.run_for(ms(20_000));
     assert!(world.health(r).applied > later);
     world.crash(r);
     start_and_await(&mut world, r);
-    assert_eq!(answers(&mut world, r, epoch), Err(Refusal::NotKept));
+    assert_eq!(answers(&mut world, r, passed), Err(Refusal::NotKept));
+    assert_eq!(answers(&mut world, r, before), Ok(answers(&mut world, a, before).unwrap()));
+}
+
+#[test]
+fn a_snapshot_outlives_two_rolling_restarts_in_which_each_replica_misses_writes() {
+    let mut world = World::new(Setup::default());
+    let epoch = churn(&mut world, 4);
+    let before = answers(&mut world, cast()[0], epoch).unwrap();
+    for (turn, replica) in (5..).zip([cast(), cast()].concat()) {
+        world.crash(replica);
+        write(&mut world, turn);
+        start_and_await(&mut world, replica);
+        world.run_for(ms(4_000));
+    }
+    for replica in cast() {
+        assert!(world.count(replica, Event::CaughtUp) > 0);
+        assert_eq!(answers(&mut world, replica, epoch).as_ref(), Ok(&before), "bug 101");
+    }
+}
+
+/// R is cut off, loses power between any two writes, and goes back to older stores. A never stops.
+#[test]
+fn whatever_befalls_a_replica_it_reads_each_snapshot_rightly_or_not_at_all() {
+    let (mut answered, [_, r, a, ..]) = (0, cast());
+    for seed in 0..12 {
+        let (mut world, mut dice) = (World::new(Setup { seed, ..Setup::default() }), Dice::new(seed));
+        let (mut truth, mut image) = (BTreeMap::new(), world.disk_image(r));
+        for turn in 0..40 {
+            let cut = dice.chance(0.4).then(|| world.isolate(r));
+            for _ in 0..dice.within(1..=4) {
+                write(&mut world, dice.within(0..=1_000) as u32);
+                world.run_for(dice.up_to(ms(1_500)));
+            }
+            cut.into_iter().for_each(|rule| world.lift(rule));
+            if dice.chance(0.5) {
+                let writes = world.store_writes(r) + dice.within(1..=6);
+                world.run_within(ms(3_000), |world| world.store_writes(r) >= writes);
+            }
+            match dice.within(0..=19) {
+                0 => world.damage_store(r),
+                1 => world.damage_log(r),
+                2 => {
+                    world.roll_back(r, &image);
+                    world.damage_log(r);
+                }
+                3..=5 => image = world.disk_image(r),
+                _ => world.crash_untidily(r),
+            }
+            start_and_await(&mut world, r);
+            let applied = world.health(a).applied;
+            for epoch in ((applied - 30).0.max(1)..=applied.0).map(Epoch) {
+                let right = truth.entry(epoch).or_insert_with(|| answers(&mut world, a, epoch).unwrap());
+                if let Ok(said) = answers(&mut world, r, epoch) {
+                    assert_eq!(said, *right, "seed {seed}, turn {turn}, epoch {epoch}");
+                    answered += 1;
+                }
+            }
+        }
+    }
+    assert!(answered > 4_000, "{answered}");
 }
 
 #[test]
