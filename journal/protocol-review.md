@@ -147,7 +147,7 @@ Left as it is:
 - A made-up announcement buys the trust for one part, and so does a real one with no evidence. So deserted keys stop only deserters who say nothing; the rest meet debts and strikes.
 - A read is charged when it is answered, so one member can fill the room for parked reads. Others are then answered at once, and meet more conflicts.
 - A server whose key is retired before any peer has admitted it takes their refusals for its release, and stops. The simulator starts a key only when it is admitted, so it does not show this.
-- Errands wait in one queue. Many members, each within its budget, can put theirs ahead of the pages of a peer that is catching up.
+- Errands wait in one queue. Many members, each within its budget, can put theirs ahead of the pages of a peer that is catching up. That became [bug 103](bugs/103-members-ahead-of-pages.md).
 - Pages are still vouched for by any 2 connected peers, so a retired liar and a new one are two faults until the old time is sealed.
 
 ### The changes to tests, read by someone who did not make them

@@ -44,8 +44,8 @@ mod txn;
 
 pub use context::{DISK_FORMAT, Screen, Screened};
 pub use io::{
-    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Log, ROW_WORK_BYTES, RowChange,
-    Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
+    BackgroundRead, Change, Durable, Effects, Event, Events, Fetch, Lane, Log, ROW_WORK_BYTES,
+    RowChange, Rows, Scanned, Snapshot, Store, StoreError, Visit, founding_record,
 };
 pub use node::{Recovery, Replica};
 pub use policy::Stopwatch;

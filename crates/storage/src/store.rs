@@ -29,7 +29,7 @@ use std::{fs, io};
 
 use ledgerline_protocol::{Epoch, RowKey};
 use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Scanned, Snapshot, Store, StoreError, Visit,
+    BackgroundRead, Change, Fetch, Lane, Scanned, Snapshot, Store, StoreError, Visit,
 };
 use rocksdb::{DB, ErrorKind, ReadOptions};
 
@@ -57,7 +57,7 @@ const SEAL_PATIENCE: Duration = Duration::from_secs(4);
 const COLD_READERS: (usize, usize) = (32, 4);
 const WARM_READERS: (usize, usize) = (3, 64);
 
-/// Threads for background reads. A rebuilding peer keeps about six pages waiting at each replica.
+/// Threads for the background reads of each lane. A rebuilding peer keeps about six pages waiting at each replica.
 const BACKGROUND_READERS: usize = 6;
 
 /// RocksDB, what has yet to go into it, and the first thing that went wrong with it.
@@ -194,7 +194,8 @@ pub struct RocksStore {
     writer: Option<JoinHandle<()>>,
     flusher: Flusher,
     row_readers: Readers,
-    background_readers: Readers,
+    readers_for_peers: Readers,
+    readers_for_others: Readers,
     /// One thread, so that each survey knows the gaps that the last has found.
     surveyor: Readers,
 }
@@ -277,7 +278,8 @@ impl RocksStore {
             writer: None,
             flusher: Flusher::start(flush).map_err(failed)?,
             row_readers: Readers::new("store-rows", COLD_READERS.0),
-            background_readers: Readers::new("store-reads", BACKGROUND_READERS),
+            readers_for_peers: Readers::new("store-pages", BACKGROUND_READERS),
+            readers_for_others: Readers::new("store-reads", BACKGROUND_READERS),
             surveyor: Readers::new("store-surveys", 1),
         })
     }
@@ -391,9 +393,13 @@ impl Store for RocksStore {
         })
     }
 
-    fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
+    fn read_in_background(&self, at: Epoch, lane: Lane, read: BackgroundRead) {
         let pinned = self.pinned(at);
-        self.background_readers.run([move || read(&*pinned)]);
+        let readers = match lane {
+            Lane::Peers => &self.readers_for_peers,
+            Lane::Others => &self.readers_for_others,
+        };
+        readers.run([move || read(&*pinned)]);
     }
 
     fn write(&mut self, changes: Vec<Change>) {

@@ -6,12 +6,12 @@ mod model;
 
 use std::fs;
 use std::ops::{ControlFlow, Range};
-use std::sync::mpsc;
+use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use common::{Image, eventually};
 use ledgerline_protocol::Epoch;
-use ledgerline_replica::{Change, Snapshot, Store, StoreError};
+use ledgerline_replica::{Change, Lane, Snapshot, Store, StoreError};
 use ledgerline_storage::RocksStore;
 use model::{Model, key, row_key, write};
 use proptest::prelude::*;
@@ -309,7 +309,7 @@ fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
         may_go.recv_timeout(Duration::from_secs(60)).unwrap();
         found.send(snapshot.get(b"a")).unwrap();
     };
-    store.read_in_background(Epoch(1), Box::new(read));
+    store.read_in_background(Epoch(1), Lane::Others, Box::new(read));
 
     store.unpin(Epoch(1));
     store.write(vec![put("a", "now")]);
@@ -318,6 +318,22 @@ fn a_background_read_holds_no_one_up_and_keeps_its_snapshot() {
     assert_eq!(finding.recv(), Ok(Some("then".into())));
     drop(store);
     RocksStore::open(&directory, row_key()).expect("the read has let go of it");
+}
+
+#[test]
+fn a_peers_page_does_not_wait_for_what_members_have_asked() {
+    let directory = TempDir::new().unwrap();
+    let mut store = RocksStore::open(&directory, row_key()).unwrap();
+    store.pin(Epoch(1));
+    let (gate, (done, is_done)) = (Arc::new(RwLock::new(())), mpsc::channel());
+    let shut = gate.write().unwrap();
+    for gate in std::iter::repeat_n(gate.clone(), 4 * 340) {
+        store.read_in_background(Epoch(1), Lane::Others, Box::new(move |_| drop(gate.read())));
+    }
+    store.read_in_background(Epoch(1), Lane::Peers, Box::new(move |_| _ = done.send(())));
+    let waited = is_done.recv_timeout(Duration::from_secs(60));
+    drop(shut);
+    assert_eq!(waited, Ok(()));
 }
 
 fn change() -> impl Strategy<Value = Change> {

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::{Epoch, Timestamp};
 use ledgerline_replica::{
-    BackgroundRead, Change, Fetch, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError, Visit,
+    BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError,
+    Visit,
 };
 
 type Bytes = Rc<[u8]>;
@@ -413,7 +414,7 @@ impl Store for MemoryStore {
         Box::new(|| rows)
     }
 
-    fn read_in_background(&self, at: Epoch, read: BackgroundRead) {
+    fn read_in_background(&self, at: Epoch, _: Lane, read: BackgroundRead) {
         let contents = &mut *self.0.borrow_mut();
         let due = contents.background.now + contents.background.each_takes;
         contents.background.waiting.push_back((due, contents.moment(Some(at)), read));

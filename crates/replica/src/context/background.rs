@@ -10,7 +10,7 @@ use std::time::Duration;
 use ledgerline_protocol::{Address, Epoch, Header, Party, Refusal, SealedIds, Tag};
 
 use super::Context;
-use crate::io::{Snapshot, Store};
+use crate::io::{Lane, Snapshot, Store};
 use crate::state::page_format::Cut;
 
 /// The pages that a replica which is catching up has on their way.
@@ -65,7 +65,11 @@ impl<S: Store + ?Sized> Context<S> {
             return Err(Refusal::NotReady);
         }
         let is_peer = matches!(payer, Party::Replica(it) if it.shard == self.me.shard);
-        let most = if is_peer { READS_FOR_A_PEER } else { READS_FOR_ANYONE };
+        let (lane, most) = if is_peer {
+            (Lane::Peers, READS_FOR_A_PEER)
+        } else {
+            (Lane::Others, READS_FOR_ANYONE)
+        };
         if self.background.unpaid.get(&payer) >= Some(&most) || !self.may_ask_for_work(payer) {
             return Err(Refusal::Throttled);
         }
@@ -76,7 +80,7 @@ impl<S: Store + ?Sized> Context<S> {
             // If no one receives it, the replica has stopped.
             let _ = sender.send((finding, (payer, work_bytes)));
         };
-        self.ledger.store().read_in_background(at, Box::new(run));
+        self.ledger.store().read_in_background(at, lane, Box::new(run));
         Ok(())
     }
 

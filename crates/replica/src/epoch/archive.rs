@@ -7,14 +7,14 @@ use std::sync::Arc;
 use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Address, Epoch, Header, Message, Receipt, Refusal, Reply, Request, Seal, SealedIds, Seat,
-    ShardId, Stamp, Subject, Tag, Timestamp, TransactionId, decode_stored,
+    ShardId, Stamp, Subject, Tag, Timestamp, TransactionId,
 };
 
 use super::Epochs;
 use crate::context::{Context, Finding};
 use crate::io::Event;
 use crate::safety::vote_rules::Lock;
-use crate::state::schema::{self, History};
+use crate::state::schema;
 use crate::txn::{Transaction, Transactions};
 
 /// Epochs whose Merkle trees are kept in memory.
@@ -103,14 +103,13 @@ fn read_headers(
     }
     let applied = cx.ledger.applied();
     cx.read_in_background(from.party(), applied, move |snapshot| {
-        let mut all = Vec::new();
+        let (mut all, mut loaded_bytes) = (Vec::new(), 0);
         snapshot.scan(&schema::history(epoch, 1), &schema::history(epoch + 1, 0), &mut |_, row| {
-            if let Ok(History::Slice { headers, .. }) = decode_stored(row) {
-                all.extend(headers);
-            }
+            all.extend(schema::headers_of_slice(row).into_iter().flatten());
+            loaded_bytes += row.len();
             ControlFlow::Continue(())
         });
-        let work_bytes = (1 + all.len()) * HEADER_WORK_BYTES;
+        let work_bytes = (1 + all.len()) * HEADER_WORK_BYTES + loaded_bytes;
         (conclude(all), work_bytes)
     })
 }

@@ -61,7 +61,8 @@ pub trait Store: 'static {
 
     /// Runs a read soon, without holding up the caller, on the snapshot pinned `at` an epoch.
     /// That must exist now, and may be unpinned meanwhile. The caller bounds how many wait.
-    fn read_in_background(&self, at: Epoch, read: BackgroundRead);
+    /// None waits for one of the other lane.
+    fn read_in_background(&self, at: Epoch, lane: Lane, read: BackgroundRead);
 
     /// Makes the changes atomically, and in order.
     fn write(&mut self, batch: Vec<Change>);
@@ -114,6 +115,13 @@ pub type Fetch = Box<dyn FnOnce() -> Vec<(usize, Option<Vec<u8>>)> + Send>;
 
 /// Reading that is too long for a tick.
 pub type BackgroundRead = Box<dyn FnOnce(&dyn Snapshot) + Send>;
+
+/// Whose a background read is. A replica that is catching up must not wait for every member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Peers,
+    Others,
+}
 
 /// Takes a row's key and value, and says whether to go on.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;

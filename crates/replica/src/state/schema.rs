@@ -412,6 +412,16 @@ pub(crate) fn visit_keys_of_slice(row: &[u8], visit: impl FnMut(&str)) -> Option
     visit_keys(&mut row.strip_prefix(&[SLICE_VARIANT])?, visit).ok()
 }
 
+/// The headers of an encoded [`History::Slice`]. Its keys, which can be far more, are only passed.
+pub(crate) fn headers_of_slice(row: &[u8]) -> Option<Vec<Header>> {
+    let mut rest = row.strip_prefix(&[SLICE_VARIANT])?;
+    for _ in 0..u32::deserialize(&mut rest).ok()? {
+        let (_, length) = <(u8, u16)>::deserialize(&mut rest).ok()?;
+        rest = rest.get(length.into()..)?;
+    }
+    Vec::deserialize(&mut rest).ok()
+}
+
 /// How far the store has come. It changes in the same batch as the rows that it describes.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Metadata {

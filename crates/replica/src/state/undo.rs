@@ -100,7 +100,8 @@ impl<S: Store + ?Sized> Ledger<S> {
             return kept;
         }
         let keys = Vec::from_iter(keys);
-        let wanted = keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str())).collect();
+        let wanted =
+            keys.iter().map(|key| schema::keyed(schema::DATA, key.borrow().as_str())).collect();
         let room_bytes = REPLACED_BYTES.saturating_sub(self.metadata().undo.loaded_bytes);
         let fetched = self.store().fetch(wanted, room_bytes)();
         if fetched.len() < keys.len() {

@@ -1,10 +1,10 @@
-//! A liar that tells no lie about the data, and only tries to hinder copying and pruning.
+//! A liar that tells no lie about the data, and only tries to hinder copying and pruning. So may members.
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Draft, Epoch, Message, Peer, Phase, Write};
+use ledgerline_protocol::{Draft, Epoch, Message, Peer, Phase, Request, Write};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Hardware, Setup, World, ms};
+use ledgerline_sim::{Fate, Hardware, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -117,4 +117,25 @@ fn one_that_claims_to_have_everything_leaves_no_replica_behind() {
     assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("missed"));
     assert_eq!(world.count(r, Event::FullCopy), 1);
     world.settle();
+}
+
+/// A few transactions with very many keys make megabytes of history.
+#[test]
+fn a_member_pays_for_all_the_history_that_its_questions_load() {
+    let (mut world, [_, r, ..]) = (World::new(Setup::default()), cast());
+    let headers = Vec::from_iter((0..12).map(|batch| {
+        let key = |number| format!("rec/r0/g/{number}-{batch}-{}", "x".repeat(200)).into();
+        let writes = (0..1_000).map(|number| (key(number), Write::Put("x".into()))).collect();
+        let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+        assert_saved(&world.commit(&submission));
+        submission.header
+    }));
+    world.run_until_sealed(headers[11].ts());
+    let before = world.instance(r).store().scanned_bytes();
+    for _ in 0..1_000 {
+        world.send(raw(OTHER), r, Request::FindHeader { tag: 1, stamp: headers[0].stamp() });
+        world.run_for(ms(1));
+    }
+    let megabytes = (world.instance(r).store().scanned_bytes() - before) >> 20;
+    assert!((100..220).contains(&megabytes), "{megabytes} MB in a second, on a budget of 160");
 }

@@ -46,19 +46,19 @@ const COUNTERS: [&str; 2] = ["acct/m6/from", "acct/m6/to"];
 
 /// Creates, replaces, deletes or leaves each record, by the digits of `turn`.
 fn write(world: &mut World, turn: u32) {
-        let mut draft = Draft::default();
-        draft.writes.extend(COUNTERS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)));
-        for (key, digit) in RECORDS.into_iter().zip([turn % 4, turn / 2 % 4, turn / 3 % 4]) {
-            if digit == 1 {
-                draft.reads.insert(key.into(), world.get(AUTHOR, key).version());
-            }
-            let put = Write::Put(turn.to_string().as_str().into());
-            let write = [Some(put.clone()), Some(put), Some(Write::Delete), None];
-            draft.writes.extend(write[digit as usize].clone().map(|it| (key.into(), it)));
+    let mut draft = Draft::default();
+    draft.writes.extend(COUNTERS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)));
+    for (key, digit) in RECORDS.into_iter().zip([turn % 4, turn / 2 % 4, turn / 3 % 4]) {
+        if digit == 1 {
+            draft.reads.insert(key.into(), world.get(AUTHOR, key).version());
         }
-        let submission = world.build(AUTHOR, &draft);
-        assert_saved(&world.commit(&submission));
+        let put = Write::Put(turn.to_string().as_str().into());
+        let write = [Some(put.clone()), Some(put), Some(Write::Delete), None];
+        draft.writes.extend(write[digit as usize].clone().map(|it| (key.into(), it)));
     }
+    let submission = world.build(AUTHOR, &draft);
+    assert_saved(&world.commit(&submission));
+}
 
 /// Does that twice, and seals it.
 fn churn(world: &mut World, turn: u32) -> Epoch {
@@ -146,7 +146,8 @@ fn a_snapshot_outlives_two_rolling_restarts_in_which_each_replica_misses_writes(
 fn whatever_befalls_a_replica_it_reads_each_snapshot_rightly_or_not_at_all() {
     let (mut answered, [_, r, a, ..]) = (0, cast());
     for seed in 0..12 {
-        let (mut world, mut dice) = (World::new(Setup { seed, ..Setup::default() }), Dice::new(seed));
+        let (mut world, mut dice) =
+            (World::new(Setup { seed, ..Setup::default() }), Dice::new(seed));
         let (mut truth, mut image) = (BTreeMap::new(), world.disk_image(r));
         for turn in 0..40 {
             let cut = dice.chance(0.4).then(|| world.isolate(r));
@@ -172,7 +173,8 @@ fn whatever_befalls_a_replica_it_reads_each_snapshot_rightly_or_not_at_all() {
             start_and_await(&mut world, r);
             let applied = world.health(a).applied;
             for epoch in ((applied - 30).0.max(1)..=applied.0).map(Epoch) {
-                let right = truth.entry(epoch).or_insert_with(|| answers(&mut world, a, epoch).unwrap());
+                let right =
+                    truth.entry(epoch).or_insert_with(|| answers(&mut world, a, epoch).unwrap());
                 if let Ok(said) = answers(&mut world, r, epoch) {
                     assert_eq!(said, *right, "seed {seed}, turn {turn}, epoch {epoch}");
                     answered += 1;
