@@ -1,9 +1,10 @@
 # 103. Members could keep a replica from catching up
 
-**How it showed.** It was found by reading, and then counted in the simulator. One member wrote twelve transactions of a thousand
-long keys, and kept asking for a header of their epoch. A replica loaded LOADED of history a second for it, on a budget of 160 MB. Such
-reads shared six threads and one queue with the pages of a peer that was catching up, and each of 340 members may have four waiting.
-History is copied one page after another, so a replica that must wait seconds for each never gains on the seals.
+**How it showed.** It was found by reading, and then counted in the simulator. One member wrote twelve transactions of a
+thousand long keys, and kept asking for a header of their epoch. A replica loaded 2,769 MB of history a second for it, on a
+budget of 160 MB. Such reads shared six threads and one queue with the pages of a peer that was catching up, and each of 340
+members may have four waiting. History is copied one page after another, so a replica that must wait seconds for each never
+gains on the seals.
 
 **Cause.** Reading an epoch's headers was charged by their number, but loaded and decoded all its keys too. And the queue knew no
 difference between a member and a peer.

@@ -21,9 +21,10 @@ that began and ended between two records made it open a store without the rows o
 `crates/cli/tests/backup/restoring.rs`. `a_row_that_was_altered_or_moved_or_added_under_sound_checksums_is_damage` and
 `zeros_in_place_of_a_flush_do_not_pass_for_a_store_without_its_rows`, in `crates/storage`. `testkit/sim/tests/recovery/old_rows.rs`.
 
-**Cost.** 8 bytes a row, and SipHash over each row that is written to RocksDB or read from it: COST. A successor
-that starts on its old key's folder now copies all data again. `backup check` has no key, and checks no MAC. Snapshots and feeds
-ask three replicas, where they asked two, and a snapshot that only two working replicas still have is refused.
+**Cost.** 8 bytes a row, and SipHash over each row that is written to RocksDB or read from it. A read of 100 bytes took 5.1
+µs against 4.9, and one of 10 KB 12.8 µs against 8.0. A successor that starts on its old key's folder now copies all data
+again. `backup check` has no key, and checks no MAC. Snapshots and feeds ask three replicas, where they asked two, and a
+snapshot that only two working replicas still have is refused.
 
 ## What is open
 
