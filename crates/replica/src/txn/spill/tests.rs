@@ -78,7 +78,7 @@ impl Store for Map {
         Ok(())
     }
 
-    fn read_in_background(&self, _: Epoch, _: crate::Lane, _: BackgroundRead) {}
+    fn read_in_background(&self, _: Epoch, _: crate::io::Lane, _: BackgroundRead) {}
     fn pin(&mut self, _: Epoch) {}
     fn unpin(&mut self, _: Epoch) {}
     fn flush(&mut self) {}
