@@ -72,3 +72,7 @@ These were changed, and are as strict as they were. A planted bug still fails ea
 - Two tests of a successor that was let in after five minutes went with that rule ([bug 85](85-lost-disks-in-a-rotation.md)). Their successors hold seals up for longer.
 - The tests of backups list an altered backup again, as its owner could. That makes the attacker stronger.
 - The fixture of an overloaded client reaches the same limit of 1 by an abort, and another test has the slow round trips.
+
+`a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost` failed once on a busy machine, and is unchanged. The benchmark
+had stopped counting events when the load ended, before the replica had caught up. It now counts them until all has been sealed:
+`what_a_replica_makes_up_for_after_the_load_is_counted`.

@@ -140,6 +140,16 @@ fn a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost()
     }
 }
 
+/// The fault lasts for longer than what is left of the load.
+#[test]
+fn what_a_replica_makes_up_for_after_the_load_is_counted() {
+    let flags = "--shards 1 --members 8 --rate 20 --seconds 3 --faults kill";
+    let report = clean_run(&tempdir().unwrap(), flags);
+    assert!(number(&report["faults"][0], "ended_s") > 3.0, "{report}");
+    let signs = ["part_fetched", "caught_up"];
+    assert!(signs.iter().any(|event| report["events"][event].is_number()), "{report}");
+}
+
 #[test]
 fn a_replica_whose_disk_is_wiped_old_or_corrupt_rebuilds_itself() {
     for fault in ["wipe", "rollback", "corrupt"] {

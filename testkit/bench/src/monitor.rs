@@ -78,6 +78,14 @@ impl Totals {
         other.gauges.into_iter().enumerate().for_each(|(second, it)| self.gauge(second, it));
     }
 
+    pub fn add_events(&mut self, later: Totals) {
+        for (count, more) in later.counts {
+            if matches!(count, Count::Event(_)) {
+                *self.counts.entry(count).or_default() += more;
+            }
+        }
+    }
+
     fn gauge(&mut self, second: usize, reading: Gauges) {
         self.gauges.resize(self.gauges.len().max(second + 1), Gauges::default());
         self.gauges[second].raise_to(reading);

@@ -64,8 +64,11 @@ impl Trial<'_> {
             ended.set(Some(Instant::now()));
             anyhow::Ok((measured, self.settle(&mut pool).await))
         };
-        let (((totals, seal_lag), decided), faults) =
+        let (((mut totals, seal_lag), decided), faults) =
             tokio::try_join!(under_load, async { Ok(self.inject(clock).await) })?;
+        // A replica may have made up for a fault only after the load.
+        self.monitor.survey().await;
+        totals.add_events(self.monitor.take());
 
         let read_back = async { self.read_back(&mut pool, decided?).await }.await;
         self.progress.doing("auditing");
