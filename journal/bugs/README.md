@@ -107,6 +107,8 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 
 - [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md) (**open**)
 - [84. A liar beside an altered row could mislead a copier](84-misled-copier.md)
+- [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md)
+- [84. A liar beside an altered row can mislead a copier](84-misled-copier.md) (**open**)
 - [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md)
 - [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
 - [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md)

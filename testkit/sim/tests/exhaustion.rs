@@ -163,7 +163,7 @@ fn attack_48_a_crowd_checks_many_counters_that_have_many_undecided_adds() {
         let request = prepare(world.build(payer, &payment));
         world.send(raw(payer), replica(0, 0), request);
     }
-    world.run_for(ms(5));
+    world.run_for(ms(10));
     let check = Arc::new(Check { at: world.now(), counters, ..Check::default() });
     let request = Request::Check { tag: 0, round: 0, check };
     let served = served_to_a_crowd(&mut world, 2, |_, _| request.clone());

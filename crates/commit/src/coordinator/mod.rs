@@ -401,10 +401,10 @@ impl Coordinator {
         let was_blocked =
             self.participants.iter().any(|participant| participant.obstructed() >= VOUCH);
         let held_up = !is_direct || met_outage || was_blocked;
-        // A confirmation waits for no other transaction, as a vote may.
+        // A confirmation waits for no other transaction, as a vote may. It takes twice a vote's hops.
         let waits = match self.logged_at {
             Some(at) if is_direct && !met_outage => {
-                vec![(self.header.log_shard(), self.decided_at.since(at))]
+                vec![(self.header.log_shard(), self.decided_at.since(at) / 2)]
             }
             _ if held_up => Vec::new(),
             _ => self

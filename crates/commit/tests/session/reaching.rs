@@ -168,7 +168,8 @@ fn a_commit_says_how_long_it_waited_for_each_shard() {
             script.run(1);
         }
     }
-    script.run(40);
+    // They take twice the hops that a vote does, and so count for half.
+    script.run(80);
     script.confirms(&ALL[..5], 0, Decision::Commit);
     let [(shard, took)] = waits(&mut script)[..] else { panic!("not only the log shard") };
     assert!(shard == ShardId(script.log_shard()) && (ms(40)..=ms(41)).contains(&took), "{took:?}");

@@ -3,16 +3,18 @@
 //! A tick only says what is to be logged and signed. Encoding, MACs, Merkle paths and the signature
 //! come afterwards, for the whole batch, on whichever thread the driver likes.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use ledgerline_protocol::{
-    Address, Epoch, Header, MacKeys, Message, Peer, Reason, ReplicaId, Reply, Signed, Signer,
-    Statement,
+    Address, Epoch, Header, MacKeys, Message, Peer, Position, Reason, ReplicaId, Reply, Signed,
+    Signer, Stamp, Statement,
 };
 
 use super::{Log, WalRecord};
+use crate::safety::lease::binds;
 
 /// The most messages that a tick makes room for beforehand.
 const EXPECTED_MESSAGES: usize = 1_024;
@@ -39,6 +41,15 @@ pub struct Effects {
     records: Vec<(Epoch, WalRecord)>,
     prune_through: Option<Epoch>,
     after_sync: Durable,
+    /// Unsigned messages that bind us, as most statements do.
+    after_witnesses: Messages,
+}
+
+/// What binds us, and waits until peers have witnessed a position that covers its grounds.
+#[derive(Default)]
+pub(crate) struct Unwitnessed {
+    /// By the last position that was taken before its grounds were logged.
+    held: BTreeMap<Position, Durable>,
 }
 
 /// Messages whose grounds are on disk.
@@ -118,8 +129,8 @@ impl Effects {
         self.send(to, Message::Reply(reply));
     }
 
-    pub(crate) fn reply_after_sync(&mut self, to: Address, reply: Reply) {
-        self.after_sync.unsigned.push((to, Message::Reply(reply)));
+    pub(crate) fn reply_after_witnesses(&mut self, to: Address, reply: Reply) {
+        self.after_witnesses.push((to, Message::Reply(reply)));
     }
 
     pub(crate) fn tell(&mut self, peer: ReplicaId, message: Peer) {
@@ -128,6 +139,10 @@ impl Effects {
 
     pub(crate) fn tell_after_sync(&mut self, peer: ReplicaId, message: Peer) {
         self.after_sync.unsigned.push((Address::Replica(peer), from_peer(message)));
+    }
+
+    pub(crate) fn tell_after_witnesses(&mut self, peer: ReplicaId, message: Peer) {
+        self.after_witnesses.push((Address::Replica(peer), from_peer(message)));
     }
 
     pub(crate) fn reply_signed(
@@ -166,6 +181,38 @@ impl Effects {
         let before = statements.len();
         statements.retain(|(statement, _)| allowed(statement));
         statements.len() < before
+    }
+}
+
+impl Unwitnessed {
+    /// Takes all that binds us out of the `effects` of a tick that began at `position`. What is said of a
+    /// transaction rests only on the facts about it, which may have been `logged_after` an earlier one.
+    pub fn hold(
+        &mut self,
+        effects: &mut Effects,
+        position: Position,
+        logged_after: impl Fn(Stamp) -> Option<Position>,
+    ) {
+        for binding in effects.after_sync.statements.extract_if(.., |(it, _)| binds(it)) {
+            let before = binding.0.stamp().and_then(&logged_after).unwrap_or(position);
+            self.held.entry(before.min(position)).or_default().statements.push(binding);
+        }
+        for message in effects.after_witnesses.drain(..) {
+            self.held.entry(position).or_default().unsigned.push(message);
+        }
+    }
+
+    /// Whether it takes a later `position` than this to cover all that waits.
+    pub fn is_past(&self, position: Position) -> bool {
+        self.held.range(position..).next().is_some()
+    }
+
+    /// Puts back all that a `witnessed` position covers.
+    pub fn release(&mut self, effects: &mut Effects, witnessed: Position) {
+        for (_, held) in self.held.extract_if(..witnessed, |_, _| true) {
+            effects.after_sync.statements.extend(held.statements);
+            effects.after_sync.unsigned.extend(held.unsigned);
+        }
     }
 }
 

@@ -12,6 +12,7 @@ pub use disk::{
     BackgroundRead, Change, Fetch, Lane, Log, ROW_WORK_BYTES, Scanned, Snapshot, Store, StoreError,
     Visit,
 };
+pub(crate) use effects::Unwitnessed;
 pub use effects::{Durable, Effects};
 pub use events::{Event, Events};
 pub(crate) use peers::{BySeat, Peers};

@@ -8,7 +8,7 @@ mod witness;
 
 pub(crate) use reconfig::{on_want_amendment, tell_charter_version};
 pub(crate) use rejoin::on_want_hand_over;
-pub(crate) use witness::publish_position;
+pub(crate) use witness::{publish_position, publish_position_soon};
 
 pub(crate) struct Lifecycle {
     /// Only while the gate's stage is `Starting`.

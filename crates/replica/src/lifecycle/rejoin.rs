@@ -15,7 +15,7 @@ use ledgerline_protocol::{
 use super::{Lifecycle, witness};
 use crate::context::Context;
 use crate::epoch::Epochs;
-use crate::io::{BySeat, Event};
+use crate::io::{BySeat, Effects, Event};
 use crate::policy::{PASSING_WORK_BYTES, verdict_work_bytes, weight, whole_room_bytes};
 use crate::safety::finality::Decided;
 use crate::safety::sign_gate::Stage;
@@ -136,7 +136,10 @@ pub(crate) fn on_want_hand_over(
 ) {
     let (party, sealed) = (Party::Replica(peer), cx.sealed());
     let seal = epochs.newest_seal(cx).cloned();
+    // Once all of that time is sealed, a hand-over promises nothing.
+    let binds = cx.charter.end_of(sealed) < fence;
     let able = cx.gate.stage() == Stage::Running
+        && (cx.gate.lease.holds(cx.now) || !binds)
         && cx.charter.epoch_of(fence) <= cx.closed()
         && seal.as_ref().map(|seal| seal.report.epoch).unwrap_or_default() == sealed
         && cx.may_ask_for_work(party);
@@ -152,7 +155,8 @@ pub(crate) fn on_want_hand_over(
     let positions = cx.gate.hard_state().witnessed.words().cloned().collect();
     let charter = cx.charter.version();
     let hand_over = HandOver { fence, after, charter, seal, listed, more, positions };
-    cx.effects.tell_after_sync(peer, Peer::HandOver(hand_over));
+    let tell = if binds { Effects::tell_after_witnesses } else { Effects::tell_after_sync };
+    tell(&mut cx.effects, peer, Peer::HandOver(hand_over));
 }
 
 /// A page of what we hold from `start` on, in memory or spilled; its cost; and whether it is full.

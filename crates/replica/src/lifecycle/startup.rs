@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::epoch::Epochs;
 use crate::io::Event;
 use crate::safety::clearing::Past;
+use crate::safety::lease::LEASE;
 use crate::txn::Transactions;
 
 const HELLO_EVERY: Duration = Duration::from_millis(100);
@@ -45,7 +46,6 @@ struct Answer {
     memory: Memory,
     /// Whether it has witnessed any position in our seat.
     knows_us: bool,
-    charter: u32,
     /// Whether we had all of its chain, and so could tell what its seal means for the seats.
     is_understood: bool,
     seal: Option<Seal>,
@@ -162,7 +162,7 @@ impl Lifecycle {
             let ours = position_in(&signed).filter(|it| it.started >= cx.gate.tenure.seated_at());
             startup.proven = startup.proven.max(ours.unwrap_or_default());
         }
-        let answer = Answer { key, clock, memory, knows_us, charter, is_understood, seal };
+        let answer = Answer { key, clock, memory, knows_us, is_understood, seal };
         startup.answers.insert(peer.seat, answer);
         cx.hear_clock(peer, clock);
     }
@@ -202,12 +202,11 @@ impl Lifecycle {
         let Startup { nonce, answers, proven, seal, .. } =
             *self.startup.take().expect("we are starting");
         if stale {
-            // Of the two latest clocks one is honest. All that we signed before was about a time no
-            // later than our own clock then, which was within the skew of the median, and so of it.
-            let mut clocks = answers.by(|answer| Some(answer.clock));
-            clocks.insert(cx.me.seat, cx.now);
+            // The second latest of our peers' clocks lies between two honest ones. Whatever our own said,
+            // we signed about no time more than a lease and the skew past an honest one's reading.
+            let clocks = answers.by(|answer| Some(answer.clock));
             let latest = clocks.reached_by(VOUCH).expect("enough peers have answered");
-            let fence = latest + 2 * cx.charter.timing().skew();
+            let fence = latest + LEASE + 2 * cx.charter.timing().skew();
             // A newcomer that has signed nothing must speak for all of its time: no one else can.
             let unvouched = past.unvouched_through(&memories).unwrap_or_default();
             let fence = if forgot { fence } else { unvouched };
@@ -219,7 +218,7 @@ impl Lifecycle {
             cx.gate.resume();
             txns.resume(cx);
         }
-        self.begin_positions(cx, txns, proven, &answers);
+        self.begin_positions(cx, txns, proven);
         for seal in answers.words().filter_map(|answer| answer.seal.clone()).chain(seal) {
             epochs.offer_seal(cx, txns, seal);
         }
@@ -228,20 +227,12 @@ impl Lifecycle {
         cx.wake_by(cx.now);
     }
 
-    fn begin_positions(
-        &mut self,
-        cx: &mut Context,
-        txns: &mut Transactions,
-        proven: Position,
-        answers: &Tally<Answer>,
-    ) {
+    fn begin_positions(&mut self, cx: &mut Context, txns: &mut Transactions, proven: Position) {
         let after_the_last =
             proven.max(cx.gate.hard_state().position).started + Duration::from_micros(1);
         // A position counts only if it started in its key's time, which may be over unknown to us.
         self.review_doubt(cx, txns);
-        let theirs = answers.by(|answer| Some(answer.charter)).reached_by(VOUCH);
-        let is_seated = cx.gate.tenure.speaks_for(cx.clock) && theirs <= Some(cx.charter.version());
-        let clock = if is_seated { cx.clock } else { after_the_last };
+        let clock = if cx.gate.tenure.speaks_for(cx.clock) { cx.clock } else { after_the_last };
         // A liar may hold back a position from a lost disk. It started no later than the fence.
         let started = clock.max(after_the_last).max(cx.gate.hard_state().fence);
         cx.gate.begin_positions(started);

@@ -4,6 +4,7 @@ use ledgerline_protocol::{Peer, Position, ReplicaId, Seat, Signed, Statement};
 
 use super::Lifecycle;
 use crate::context::Context;
+use crate::policy::{POSITION_GAP, POSITIONS_AT_ONCE};
 use crate::safety::sign_gate::Stage;
 
 pub(super) fn position_in(signed: &Signed) -> Option<Position> {
@@ -21,6 +22,15 @@ pub(crate) fn publish_position(cx: &mut Context) {
     }
     let position = cx.gate.next_position(cx.now);
     cx.effects.tell_signed(cx.me.peers(), Statement::Position(position), Peer::Position);
+}
+
+/// Something waits for the next position.
+pub(crate) fn publish_position_soon(cx: &mut Context) {
+    let last_few = cx.gate.lease.taken(POSITIONS_AT_ONCE);
+    match last_few + POSITION_GAP * POSITIONS_AT_ONCE {
+        due if due <= cx.now => publish_position(cx),
+        due => cx.wake_by(due),
+    }
 }
 
 fn witnessed(cx: &Context, seat: Seat) -> Option<Position> {

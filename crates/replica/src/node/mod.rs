@@ -6,12 +6,12 @@ mod replay;
 
 use std::sync::Arc;
 
-use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Timestamp};
+use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Position, Timestamp};
 
 use crate::context::{Context, Finding, Screen, Screened};
 use crate::epoch::{self, Epochs};
-use crate::io::{Effects, Event, Events, Store, StoreError, Timer, WalRecord};
-use crate::lifecycle::Lifecycle;
+use crate::io::{Effects, Event, Events, Store, StoreError, Timer, Unwitnessed, WalRecord};
+use crate::lifecycle::{self, Lifecycle};
 use crate::policy::Rota;
 use crate::read::{Disclosure, Prefetcher, Reads};
 use crate::safety::sign_gate::Moment;
@@ -27,6 +27,7 @@ pub struct Replica<S> {
     /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
     admitted_by: [u32; 2],
     next_beat: Timestamp,
+    unwitnessed: Unwitnessed,
     lifecycle: Lifecycle,
     syncer: Syncer,
     epochs: Epochs,
@@ -43,6 +44,7 @@ impl<S: Store> Replica<S> {
             messages: Rota::default(),
             admitted_by: [0; 2],
             next_beat: Timestamp::default(),
+            unwitnessed: Unwitnessed::default(),
             lifecycle: Lifecycle::new(seed),
             syncer: Syncer::new(seed),
             epochs: Epochs::default(),
@@ -72,7 +74,7 @@ impl<S: Store> Replica<S> {
     /// Does all that is due. After an error the replica must not be used again.
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         self.cx.begin_tick(now);
-        let messages = self.inbox.len();
+        let (messages, position) = (self.inbox.len(), self.cx.gate.hard_state().position);
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
@@ -95,6 +97,7 @@ impl<S: Store> Replica<S> {
             self.vote();
         }
         self.reads.answer_released(&mut self.cx, &mut self.txns);
+        self.guard_statements(position);
         self.end_tick()
     }
 
@@ -160,6 +163,23 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Drops what may not be signed, and keeps back what binds us until it is witnessed. The tick
+    /// began at `position`.
+    fn guard_statements(&mut self, position: Position) {
+        let Replica { cx, epochs, txns, unwitnessed, .. } = self;
+        let sealed = epochs.newest_seal(cx).map(|seal| seal.report);
+        let moment = Moment { now: cx.now, shard_clock: cx.clock, sealed };
+        let Context { effects, gate, charter, .. } = cx;
+        if effects.withhold_unless(|statement| gate.may_sign(statement, charter, &moment)) {
+            cx.events.note(Event::SignatureWithheld);
+        }
+        unwitnessed.hold(effects, position, |stamp| txns.get(stamp)?.logged_after());
+        unwitnessed.release(effects, gate.lease.witnessed());
+        if unwitnessed.is_past(gate.hard_state().position) {
+            lifecycle::publish_position_soon(cx);
+        }
+    }
+
     /// The one way out for all that a tick has produced.
     fn end_tick(&mut self) -> Result<Effects, StoreError> {
         let cx = &mut self.cx;
@@ -171,11 +191,6 @@ impl<S: Store> Replica<S> {
                 effects.log(hard_state.sealed + 1, WalRecord::HardState(Box::new(hard_state)));
             }
             effects.prune_log(cx.ledger.store().durable());
-        }
-        let sealed = self.epochs.newest_seal(cx).map(|seal| seal.report);
-        let moment = Moment { now: cx.now, shard_clock: cx.clock, sealed };
-        if effects.withhold_unless(|statement| cx.gate.may_sign(statement, &cx.charter, &moment)) {
-            cx.events.note(Event::SignatureWithheld);
         }
         effects.relay_under(cx.mac_keys.clone());
         Ok(effects)

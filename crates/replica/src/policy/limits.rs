@@ -47,8 +47,15 @@ pub(super) const URGENT_GRACES: f64 = 0.025;
 /// so before they could have answered would only add to the load.
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 8;
 
+/// The same for one that must outlast the finishing of a transaction. Each vote, ack and confirmation
+/// in that waits for its witnesses first.
+pub(super) const FINISHING_ROUND_TRIPS: u32 = 2 * PATIENT_ROUND_TRIPS;
+
+/// Readers that have stood in a record's line for so long go before its next update.
+pub(super) const READERS_WAIT_GRACES: u32 = 3;
+
 /// The replicas of a shard begin this share of that time apart, so that the first spares the rest.
-pub(super) const URGENT_STAGGER: f64 = 0.5;
+pub(super) const URGENT_STAGGER: f64 = 0.25;
 pub(super) const IDLE_STAGGER: f64 = 0.1;
 
 /// A finisher that has got nowhere for so long gives up, and its transaction is stuck. A key is reserved
@@ -146,6 +153,11 @@ pub(super) const LATE_VOTE_BYTES_PER_S: u64 = READING.per_s / 4;
 
 /// An honest peer signs once in a tick, and repeats whatever matters.
 pub(super) const PEER_SIGNATURES: Rate = rate(500, 1_000);
+
+/// The least time between the positions that statements wait for, as the mean of so many. It keeps them
+/// within that rate, and lets the steps of one transaction follow each other at once.
+pub(crate) const POSITIONS_AT_ONCE: u32 = 4;
+pub(crate) const POSITION_GAP: Duration = Duration::from_micros(1_250_000 / PEER_SIGNATURES.per_s);
 
 /// An honest peer needs these only for the few transactions that no second replica can vouch for.
 pub(super) const HEARSAY: Rate = rate(100, 2_000);

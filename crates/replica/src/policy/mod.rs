@@ -39,14 +39,14 @@ use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, DECIDING_GRACES, FEW_KEYS, FEW_LOCKS,
-    FINISHER_GRACES, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LATE_VOTE_BYTES_PER_S, LOCKS_MET,
-    LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    SHARED_ROOM_BYTES, UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS,
-    URGENT_STAGGER, WAIT_GRACES,
+    FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES,
+    LATE_VOTE_BYTES_PER_S, LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS,
+    PAUSE_NOTICE_GRACES, READERS_WAIT_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
+    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
-    FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, SHIFTS_WAITED, SPARE_PART_BYTES, STEP_WORK_BYTES,
-    TRANSACTION_BYTES, whole_room_bytes,
+    FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE, SHIFTS_WAITED,
+    SPARE_PART_BYTES, STEP_WORK_BYTES, TRANSACTION_BYTES, whole_room_bytes,
 };
 pub(crate) use room::weight;
 pub(crate) use rota::Rota;
@@ -222,7 +222,7 @@ impl Policy {
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        match header.ts().max(tab.paused_at) + self.patience(0) {
+        match header.ts().max(tab.paused_at) + self.outlasting(self.grace.mul_f64(IDLE_GRACES)) {
             _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
             until if clock < until => Err(Objection::HoldBack(until)),
             _ => Err(Objection::Abort(Reason::Throttled)),
@@ -240,7 +240,7 @@ impl Policy {
     }
 
     fn longest_wait(&self) -> Duration {
-        self.paced(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
+        self.outlasting(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
     }
 
     /// When a `write` that is waiting begins to shut out the parts that are stamped before it. Those that
@@ -317,6 +317,11 @@ impl Policy {
         wait.max(self.round_trip * PATIENT_ROUND_TRIPS)
     }
 
+    /// The same for a `wait` that must outlast the finishing of a transaction.
+    fn outlasting(&self, wait: Duration) -> Duration {
+        wait.max(self.round_trip * FINISHING_ROUND_TRIPS)
+    }
+
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
     pub fn patience(&self, turn: u32) -> Duration {
         let stagger = self
@@ -329,6 +334,11 @@ impl Policy {
     /// How long a key is kept for the reader whose turn it is.
     pub fn turn(&self) -> Duration {
         2 * self.urgent()
+    }
+
+    /// For how long a record's updates may go before a reader.
+    pub fn readers_wait(&self) -> Duration {
+        self.grace * READERS_WAIT_GRACES
     }
 
     fn urgent(&self) -> Duration {
@@ -351,7 +361,7 @@ impl Policy {
     }
 
     pub fn finisher_life(&self) -> Duration {
-        self.paced(self.grace * FINISHER_GRACES)
+        self.outlasting(self.grace * FINISHER_GRACES)
     }
 
     /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards

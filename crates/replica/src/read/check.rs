@@ -141,7 +141,7 @@ impl Checks {
         }
         let reply = Reply::Checked { tag, round, finding, newest, counters };
         match finding {
-            Finding::Clear if leaves_marks => cx.effects.reply_after_sync(from, reply),
+            Finding::Clear if leaves_marks => cx.effects.reply_after_witnesses(from, reply),
             Finding::Pending if waits_until.is_some() => {}
             _ => cx.effects.reply(from, reply),
         }

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ledgerline_commit::PARKED_FOR;
 use ledgerline_protocol::{Access, Address, Key, Stamp, Tag, Timestamp};
 
 use super::serve::{Parked, last_write};
@@ -129,6 +130,12 @@ impl Line {
         if self.wasted >= cx.charter.timing().grace() {
             return self.dismiss(Timestamp::NEVER, calls);
         }
+        let is_reserved = cx.policy.reservations(cx.now).owner(key).is_some();
+        let is_overdue = |it: &Parked| it.until + cx.policy.readers_wait() <= cx.now + PARKED_FOR;
+        // Far from its replicas, a record can have an update waiting all the time.
+        if self.turn.is_none() && !is_reserved && self.readers.iter().any(is_overdue) {
+            calls.leaving.append(&mut self.readers);
+        }
         match (&self.turn, self.updaters.first_key_value()) {
             (Some(_), _) => {}
             (None, Some((place, parked))) => {
@@ -136,7 +143,7 @@ impl Line {
                 self.turn = Some(Turn { holder: Some(*place), began_at: cx.clock, ends_at });
                 calls.turns.push(parked.clone());
             }
-            (None, None) if cx.policy.reservations(cx.now).owner(key).is_some() => {
+            (None, None) if is_reserved => {
                 cx.wake_by(cx.now + cx.policy.turn());
             }
             (None, None) => calls.leaving.append(&mut self.readers),

@@ -1,33 +1,45 @@
-//! **Invariant: a replica signs only while 3 peers have witnessed a position of its log from the
-//! last second.**
+//! **Invariant: nothing that binds a replica leaves it until 3 peers have witnessed a position of its
+//! log that covers it.**
 //!
 //! A starting replica hears from 4 of its 5 peers, and so from an honest one among those 3. If its disk
-//! has lost more than that second, that peer's witnessed position proves it. `clearing.rs` has the
-//! rule, and what becomes of it beside a lost disk or a change of keys.
+//! has lost the grounds of anything that it said, that peer's witnessed position proves it. `clearing.rs`
+//! has the rule, and what becomes of it beside a lost disk or a change of keys.
 //!
 //! A peer that has yet to rejoin may go back to another disk, and forget. So it takes 2 of those to stand
 //! in for the third witness. Either one of them lies or no one does, and then the other 2 are honest.
+//!
+//! A replica has its *lease* while that position is from the last second. Without it, it answers no
+//! reads and makes no new statement, so at most a second's worth are ever waiting.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::WITNESSES;
-use ledgerline_protocol::{Position, Seat, Tally, Timestamp};
+use ledgerline_protocol::{Position, Seat, Statement, Tally, Timestamp};
 
-/// For how long a witnessed position lets a replica sign. It is also the most that a disk can lose
-/// and still pass for current.
+/// For how long a witnessed position lets a replica serve.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
 
 pub(crate) const BEATS_PER_LEASE: u32 = 5;
 
+/// Whether a replica that forgot this could contradict it. An outcome is true whoever remembers it.
+pub(crate) fn binds(statement: &Statement) -> bool {
+    !matches!(statement, Statement::Position(_) | Statement::Outcome { .. })
+}
+
+/// A position of ours, and when it was taken.
+type Sent = (Position, Timestamp);
+
 #[derive(Default)]
 pub(crate) struct Lease {
-    /// Our latest positions, and when each was taken.
-    sent: VecDeque<(Position, Timestamp)>,
-    /// When the newest position that each peer has witnessed was taken.
-    witnessed: Tally<Timestamp>,
+    /// Our latest positions, oldest first.
+    sent: VecDeque<Sent>,
+    /// The newest that each peer has witnessed.
+    witnessed: Tally<Sent>,
     /// The same, with the peers that have only seconded it.
-    answered: Tally<Timestamp>,
+    answered: Tally<Sent>,
+    /// The newest that has enough witnesses.
+    position: Position,
     expires: Timestamp,
 }
 
@@ -36,9 +48,20 @@ impl Lease {
         now < self.expires
     }
 
+    pub fn witnessed(&self) -> Position {
+        self.position
+    }
+
+    /// When the oldest of our last `few` positions was taken.
+    pub fn taken(&self, few: u32) -> Timestamp {
+        self.sent.iter().nth_back(few as usize - 1).map_or(Timestamp::default(), |sent| sent.1)
+    }
+
     pub(super) fn note_sent(&mut self, position: Position, now: Timestamp) {
-        self.sent.truncate(BEATS_PER_LEASE as usize);
-        self.sent.push_front((position, now));
+        // However long our ticks are, the answers to the last few are still awaited.
+        let old = self.sent.partition_point(|(_, taken)| *taken + LEASE < now);
+        self.sent.drain(..old.min(self.sent.len().saturating_sub(BEATS_PER_LEASE as usize)));
+        self.sent.push_back((position, now));
     }
 
     pub(super) fn forget(&mut self, peer: Seat) {
@@ -50,7 +73,7 @@ impl Lease {
     /// Says when the position was taken, if it has just renewed the lease.
     pub fn acknowledge(&mut self, peer: Seat, position: Position) -> Option<Timestamp> {
         let expired = self.expires;
-        if let Some(newest) = self.taken(position).max(self.witnessed.get(peer).copied()) {
+        if let Some(newest) = self.find(position).max(self.witnessed.get(peer).copied()) {
             self.witnessed.insert(peer, newest);
         }
         self.second(peer, position);
@@ -58,21 +81,23 @@ impl Lease {
     }
 
     pub fn second(&mut self, peer: Seat, position: Position) {
-        if let Some(newest) = self.taken(position).max(self.answered.get(peer).copied()) {
+        if let Some(newest) = self.find(position).max(self.answered.get(peer).copied()) {
             self.answered.insert(peer, newest);
         }
         self.renew();
     }
 
-    fn taken(&self, position: Position) -> Option<Timestamp> {
-        self.sent.iter().find(|(sent, _)| *sent == position).map(|(_, taken)| *taken)
+    fn find(&self, position: Position) -> Option<Sent> {
+        let place = self.sent.binary_search_by_key(&position, |(sent, _)| *sent);
+        place.ok().map(|place| self.sent[place])
     }
 
     fn renew(&mut self) {
         let seconded = self.answered.reached_by(WITNESSES + 1);
         let seconded = seconded.min(self.witnessed.reached_by(WITNESSES - 1));
-        let taken = self.witnessed.reached_by(WITNESSES).max(seconded);
-        self.expires = taken.map_or(Timestamp::default(), |taken| taken + LEASE);
+        let newest = self.witnessed.reached_by(WITNESSES).max(seconded);
+        (self.position, self.expires) =
+            newest.map(|(position, taken)| (position, taken + LEASE)).unwrap_or_default();
     }
 }
 

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Decision, Header, Justification, Justified, Listed, Part, Poll, ReplicaId, ShardId,
-    Stamp, Statement, Stranded, Strength, Timestamp, VoteKind,
+    Address, Decision, Header, Justification, Justified, Listed, Part, Poll, Position, ReplicaId,
+    ShardId, Stamp, Statement, Stranded, Strength, Timestamp, VoteKind,
 };
 use smallvec::SmallVec;
 
@@ -31,6 +31,9 @@ pub(crate) struct Transaction {
     pub(super) header: Header,
     pub(super) part: Option<Arc<Part>>,
     pub(super) part_logged: bool,
+    /// Our position when its last fact was logged, unless that has been read back from a disk.
+    #[borsh(skip)]
+    pub(super) logged_after: Option<Position>,
     pub(super) state: TxnState,
     /// What it takes of its author's room. Nothing, if anyone could have made it up.
     #[borsh(skip)]
@@ -98,6 +101,7 @@ impl Transaction {
             header,
             part: None,
             part_logged: false,
+            logged_after: None,
             state: TxnState::default(),
             charge: Charge::default(),
             known_to: BySeat::default(),
@@ -113,6 +117,10 @@ impl Transaction {
 
     pub fn lock(&self) -> Lock {
         self.lock
+    }
+
+    pub fn logged_after(&self) -> Option<Position> {
+        self.logged_after
     }
 
     pub fn is_committed(&self) -> bool {

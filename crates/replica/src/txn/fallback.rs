@@ -288,6 +288,7 @@ impl Transactions {
             self.advance_views(cx, header, ours);
         } else if fallback.heard.vouched().count() > 1 {
             self.start_talking(cx, stamp);
+            self.advance_views(cx, header, ours);
         }
     }
 

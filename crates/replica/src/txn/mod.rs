@@ -178,6 +178,7 @@ impl Transactions {
         let part =
             transaction.part.clone().filter(|_| fact.needs_part() && !transaction.part_logged);
         transaction.part_logged |= part.is_some();
+        transaction.logged_after = Some(cx.gate.hard_state().position);
         cx.ledger.note_logged(part.as_ref().map_or(0, |part| part.bytes()));
         // Every fact that it has is in the log, and the first of them with the header.
         let name = match transaction.state.is_blank() {

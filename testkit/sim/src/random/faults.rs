@@ -12,7 +12,7 @@ use super::plan::{Cargo, Traitor};
 use super::{Action, Run};
 use crate::{DiskImage, Fate, Packet, ms, replica};
 
-/// A disk that loses less than a second may pass as current, so a rollback must lose more.
+/// A disk that loses this much is sure to lack a position that peers have witnessed.
 pub const ROLLBACK: Duration = ms(1_600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -263,7 +263,11 @@ impl Run {
         let path = match fault {
             Fault::RollBack => {
                 let image = Box::new(self.world.disk_image(victim));
-                let delay = ROLLBACK + self.dice.up_to(ms(500));
+                let delay = match self.dice.within(1..=4) {
+                    1 => self.dice.up_to(ms(30)),
+                    2 => self.dice.up_to(ROLLBACK),
+                    _ => ROLLBACK + self.dice.up_to(ms(500)),
+                };
                 return self.schedule(delay, Action::RollBack(victim, image));
             }
             Fault::Wipe => {
@@ -315,11 +319,10 @@ impl Run {
         self.crash(copier, outage);
     }
 
-    /// A replica that is serving has had a position from the last second witnessed.
     pub(super) fn roll_back(&mut self, victim: ReplicaId, mut image: DiskImage) {
-        let is_witnessed =
+        let is_serving =
             self.world.phase(victim) == Some(Phase::Serving) && !self.world.is_paused(victim);
-        if is_witnessed && self.disk_victim(victim) == Some(victim) {
+        if is_serving && self.disk_victim(victim) == Some(victim) {
             let present = self.world.disk_image(victim);
             match self.dice.within(1..=4) {
                 1 => image.log = present.log,

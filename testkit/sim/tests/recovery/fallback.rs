@@ -49,12 +49,12 @@ fn attack_12_a_delayed_proposal_of_an_earlier_view_is_not_adopted() {
     assert_eq!(view(&world, r, &header), 0);
 
     world.lift(second);
-    world.run_for(ms(5));
+    world.run_for(ms(5) + WITNESSING);
     assert_eq!(view(&world, r, &header), 2, "R enters the view that it acks in");
     world.crash(r);
     start_and_await(&mut world, r);
     world.lift(first);
-    world.run_for(ms(5));
+    world.run_for(ms(5) + WITNESSING);
 
     let views = Vec::from_iter(acks(&world, r, &header).into_iter().map(|(view, _)| view));
     assert_eq!(views, [0, 2]);
@@ -111,7 +111,7 @@ fn attack_26_a_leader_that_proposes_both_decisions_gets_one_ack_from_each_replic
             order
                 .into_iter()
                 .for_each(|decision| world.send(l, replica, proposal(&world, decision)));
-            world.run_for(ms(3));
+            world.run_for(ms(3) + WITNESSING);
             assert_eq!(acks(&world, replica, &header)[1..], [(1, order[0])]);
         }
     }
@@ -136,7 +136,7 @@ fn attack_26_a_proposal_that_only_its_leader_stands_behind_is_ignored() {
             Peer::Propose { header: header.clone(), view: 1, decision: Abort, view_changes },
         );
     }
-    world.run_for(ms(5));
+    world.run_for(ms(5) + WITNESSING);
     assert_eq!(acks(&world, a, &header), [(0, Commit)]);
     world.settle();
 }
@@ -208,7 +208,7 @@ fn a_liar_alone_cannot_set_its_peers_talking_about_a_prompt_transaction() {
                 Peer::Fallback { header: header.clone(), signed: signed.clone() },
             );
         }
-        world.run_for(ms(5));
+        world.run_for(ms(5) + WITNESSING);
     };
     world.prepare(&submission, cast());
     cry_split(&mut world);

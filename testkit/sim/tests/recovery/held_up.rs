@@ -177,7 +177,7 @@ fn held_after_made_up_transactions(has_them_confirmed: bool) -> u64 {
         for to in ShardId(0).replicas() {
             world.send(raw(OTHER), to, Request::Inquire { header: header.clone() });
         }
-        world.run_for(ms(5));
+        world.run_for(ms(5) + WITNESSING);
         let justification = world.justification(&header, ShardId(0), Decision::Abort);
         for to in ShardId(0).replicas().filter(|_| has_them_confirmed) {
             let (header, justification) = (header.clone(), justification.clone());

@@ -172,7 +172,7 @@ fn make_up(world: &mut World, to: ReplicaId, ts: Timestamp, is_from_liar: bool) 
 /// made-up transactions than C and D will hear of from one peer, so that those ignore the real acks.
 fn finish_behind_a_flood(made_up: u64) {
     let mut world = World::new(Setup::default());
-    let [l, r, a, b, ..] = cast();
+    let [l, r, a, b, c, _] = cast();
     world.run_for(ms(1_000));
     world.take_over(l);
     let first = overdue(&mut world, &[KEY]);
@@ -180,12 +180,13 @@ fn finish_behind_a_flood(made_up: u64) {
     for (to, number) in (0..made_up).flat_map(|number| [r, a, b].map(|to| (to, number))) {
         // No inbox overflows, and the last 250 arrive together with the real transaction's `Log`.
         if to == r && number % 500 == 0 {
-            world.run_for(ms(2));
+            world.run_for(ms(2) + WITNESSING);
         }
         let ts = Timestamp(first.header.ts().0 - 100_000 + number * 6 + to.seat.index() as u64);
-        make_up(&mut world, to, ts, number < 9_500);
+        make_up(&mut world, to, ts, number < 10_000);
     }
     decide(&mut world, &first.header, Commit, [r, a, b]);
+    assert_eq!(acks(&world, c, &first.header).is_empty(), made_up > 10_000);
     write_behind(&mut world);
 
     world.run_until_sealed(first.header.ts());
@@ -194,7 +195,7 @@ fn finish_behind_a_flood(made_up: u64) {
 
 #[test]
 fn a_commit_is_finished_although_its_acks_came_behind_a_flood_of_made_up_ones() {
-    finish_behind_a_flood(10_250);
+    finish_behind_a_flood(10_750);
 }
 
 /// The control: a peer's quota of unknown headers is 10,000 at once.

@@ -72,7 +72,7 @@ fn attack_11_a_replica_acks_only_once_its_clock_has_reached_the_timestamp() {
 
     world.run_for((header.ts() + ms(199)).since(world.now()));
     assert_eq!(acks(&world, r, header), []);
-    world.run_for(ms(5));
+    world.run_for(ms(5) + WITNESSING);
     assert_eq!(acks(&world, r, header), [(0, Commit)]);
     world.settle();
 }

@@ -249,7 +249,7 @@ fn old_acks_and_a_liars_word_do_not_reverse_a_decision() {
     view_changes.extend(signed.filter(|it| matches!(it.statement, Statement::ViewChange { .. })));
     let proposal = Peer::Propose { header: header.clone(), view: 1, decision: Abort, view_changes };
     world.send(l, c, proposal);
-    world.run_for(ms(3));
+    world.run_for(ms(3) + WITNESSING);
     assert_eq!(acks(&world, c, &header), [(0, Abort)]);
     world.settle();
 }

@@ -87,7 +87,7 @@ fn one_mac_too_few_decides_nothing() {
     let acks = confirmed_by(&mut world, &header, &[a, b]);
     assert!(!is_decided(&mut world, &header, a, confirmation(&header)), "on three confirmations");
     world.lift(acks);
-    world.run_for(ms(5));
+    world.run_for(ms(5) + WITNESSING);
     assert!(is_decided(&mut world, &header, a, confirmation(&header)));
     world.settle();
 }

@@ -1,5 +1,7 @@
 //! The cast, and the moves that the scripts share. All of it is about the first shard.
 
+use std::time::Duration;
+
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
     Address, Answer, Decision, Draft, Entry, Header, Justification, LastViews, MemberId, Message,
@@ -13,6 +15,9 @@ pub const KEY: &str = "rec/r0/g/x";
 
 pub const AUTHOR: MemberId = MemberId(6);
 pub const OTHER: MemberId = MemberId(7);
+
+/// The longest that a statement waits for its witnesses in the default weather.
+pub const WITNESSING: Duration = Duration::from_millis(6);
 
 /// L is the liar, R is the one that restarts, and A to D are honest.
 pub fn cast() -> [ReplicaId; 6] {
@@ -78,7 +83,7 @@ pub fn log(world: &mut World, header: &Header, decision: Decision, replicas: &[R
         let (header, justification) = (header.clone(), justification.clone());
         world.send(raw(header.author()), *replica, Request::Log { header, justification });
     }
-    world.run_for(ms(5));
+    world.run_for(ms(5) + 2 * WITNESSING);
 }
 
 /// The author shows `replicas` the confirmations that committed its transaction in view 0.

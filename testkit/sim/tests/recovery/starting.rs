@@ -1,9 +1,15 @@
 //! Restarts at the same time as lost disks, wrong folders and liars. The shard must come back whenever
 //! its data has survived, and an old disk must never pass for current.
 
-use ledgerline_protocol::{Peer, Phase, ReplicaId};
+use std::sync::Arc;
+use std::time::Duration;
+
+use ledgerline_protocol::Decision::Commit;
+use ledgerline_protocol::{
+    Check, Draft, Finding, Peer, Phase, ReplicaId, Reply, Request, Version, Write,
+};
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, World, ms};
+use ledgerline_sim::{Packet, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -109,9 +115,8 @@ fn a_replica_witnesses_nothing_until_it_has_rejoined() {
     world.settle();
 }
 
-/// R's vote leaves before any peer has witnessed a position that covers it.
+/// No peer witnesses a position that covers R's vote.
 #[test]
-#[should_panic(expected = "bug 83:")]
 fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
     let mut world = World::new(Setup::default());
     let [_, r, ..] = cast();
@@ -126,6 +131,120 @@ fn a_disk_that_has_lost_less_than_a_second_is_found_out() {
     start_and_await(&mut world, r);
     let is_found_out = world.count(r, Event::FoundStale) == 1;
     assert!(is_found_out || !has_voted, "bug 83: it has forgotten a vote, and passes for current");
+}
+
+/// Whenever R loses power, its disk goes back to just before it was asked. Its witnesses are as few as will do.
+#[test]
+fn a_disk_that_has_lost_a_vote_an_ack_or_a_clearance_is_found_out_however_soon() {
+    for (word, after_us) in (0..4).flat_map(|word| (1..12).map(move |it| (word, it * 1_000))) {
+        let mut world = World::new(Setup::default());
+        let [l, r, a, b, c, d] = cast();
+        world.corrupt(l);
+        deny_positions(&mut world, l);
+        drop_positions(&mut world, r, &[c, d]);
+        let submission = world.put(AUTHOR, KEY, "saved");
+        world.prepare(&submission, [l, a, b, c]);
+        // Or its ack follows a vote that has been witnessed.
+        world.prepare(&submission, (word == 3).then_some(r));
+        let (header, part) = (submission.header.clone(), submission.parts[0].1.clone());
+        let reads = vec![("rec/r0/g/y".into(), Version::Absent)];
+        let check = Arc::new(Check { at: world.now(), reads, ..Check::default() });
+        let request = match word {
+            0 => Request::Prepare { header, part },
+            1 | 3 => Request::Log { justification: justification(&world, &header, Commit), header },
+            _ => Request::Check { tag: 0, round: 0, check },
+        };
+        let image = world.disk_image(r);
+        let words = world.hold_if(move |it| it.is_from(r) && is_binding(it));
+        world.send(raw(AUTHOR), r, request);
+        world.run_for(Duration::from_micros(after_us));
+        let has_spoken = !world.held(words).is_empty();
+        assert!(has_spoken || after_us < 11_000, "word {word} was never given");
+
+        world.roll_back(r, &image);
+        drop_peer_to(&mut world, a, |peer| matches!(peer, Peer::Hello { .. }));
+        world.start(r);
+        world.run_until(|world| world.phase(r) != Some(Phase::Starting));
+        let is_found_out = world.count(r, Event::FoundStale) == 1;
+        assert!(is_found_out || !has_spoken, "word {word} is forgotten after {after_us} µs");
+    }
+}
+
+#[test]
+fn a_vote_is_repeated_at_once_only_if_it_has_been_witnessed() {
+    for is_witnessed in [true, false] {
+        let mut world = World::new(Setup::default());
+        let [_, r, ..] = cast();
+        let submission = world.put(AUTHOR, KEY, "saved");
+        world.prepare(&submission, is_witnessed.then_some(r));
+        drop_positions(&mut world, r, &cast());
+        world.prepare(&submission, [r]);
+        let words = world.hold_if(move |it| it.is_from(r) && is_binding(it));
+        world.send(raw(AUTHOR), r, Request::Inquire { header: submission.header });
+        world.run_for(ms(20));
+        assert_eq!(!world.held(words).is_empty(), is_witnessed);
+    }
+}
+
+fn is_binding(packet: &Packet) -> bool {
+    packet.statement().is_some_and(|it| it.stamp().is_some())
+        || matches!(packet.reply(), Some(Reply::Checked { finding: Finding::Clear, .. }))
+}
+
+/// Its giver must not forget that it may no longer count R's vote in an appeal.
+#[test]
+fn a_hand_over_of_unsealed_time_waits_for_witnesses() {
+    let mut world = World::new(Setup::default());
+    let [_, r, a, ..] = cast();
+    stop_seals(&mut world);
+    world.wipe(r);
+    let asking = world
+        .hold_if(move |it| it.is_to(a) && matches!(it.peer(), Some(Peer::WantHandOver { .. })));
+    start_and_await(&mut world, r);
+    let given =
+        world.hold_if(move |it| it.is_from(a) && matches!(it.peer(), Some(Peer::HandOver(_))));
+    let unheard = drop_positions(&mut world, a, &cast());
+    world.lift(asking);
+    world.run_for(ms(100));
+    assert!(world.held(given).is_empty());
+    world.lift(unheard);
+    world.run_until(|world| !world.held(given).is_empty());
+}
+
+/// Until its peers' next few beacons, a clock that has jumped is believed for up to a lease.
+#[test]
+fn a_fence_is_past_what_was_signed_by_a_clock_that_had_just_jumped() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    world.run_for(ms(1_000));
+    let draft = Draft { writes: [(KEY.into(), Write::Delete)].into(), ..Draft::default() };
+    let early = world.build_at(AUTHOR, &draft, world.now() + ms(700));
+    let (header, part) = (early.header, early.parts[0].1.clone());
+    world.set_clock(r, 700);
+    world.ask(raw(AUTHOR), r, Request::Prepare { header: header.clone(), part });
+    assert_eq!(world.vote(r, &header), Some(Commit));
+
+    world.wipe(r);
+    start_and_await(&mut world, r);
+    assert!(world.health(r).fence >= header.ts(), "it may vote again");
+    world.settle();
+}
+
+#[test]
+fn a_wrong_clock_and_a_liar_do_not_fence_off_the_future() {
+    let mut world = with_a_sealed_record();
+    let [l, r, ..] = cast();
+    world.corrupt(l);
+    let in_an_hour = world.now() + ms(3_600_000);
+    rewrite_peer_from(&mut world, l, move |peer| {
+        if let Peer::Welcome(welcome) = peer {
+            welcome.clock = in_an_hour;
+        }
+    });
+    world.wipe(r);
+    world.set_clock(r, 3_600_000);
+    world.start(r);
+    assert_all_serve_within_a_minute(&mut world, &[r]);
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -48,7 +48,8 @@ fn write_beside_a_reader(round_trip: Duration) -> Option<Duration> {
     let (mut attempt, mut failures) = (None, 0);
     for tick in 0..3_050 {
         if tick % 10 == 0 {
-            voting.push_back((world.now() + round_trip, send_a_disputable_reader(&mut world)));
+            let voted_at = world.now() + 2 * round_trip;
+            voting.push_back((voted_at, send_a_disputable_reader(&mut world)));
         }
         while let Some((_, header)) = voting.pop_front_if(|(voted_at, _)| *voted_at < world.now()) {
             split_its_acks(&mut world, &header);
@@ -85,9 +86,10 @@ fn view_0_is_not_waited_out_once_both_decisions_have_been_acked() {
     world.run_for(ms(2_000));
     stop_finishers(&mut world);
     let header = send_a_disputable_reader(&mut world);
-    world.run_for(round_trip);
+    world.run_for(2 * round_trip);
     split_its_acks(&mut world, &header);
-    assert!(world.run_within(3 * round_trip, |world| view(world, cast()[1], &header) == 1));
+    // To wait it out would take 8 more.
+    assert!(world.run_within(4 * round_trip, |world| view(world, cast()[1], &header) == 1));
 }
 
 /// While only three honest replicas are up, one message from the liar keeps their timers doubling.

@@ -70,7 +70,8 @@ fn a_counter_is_read_while_adds_go_on_and_they_wait_only_for_those_in_flight() {
             payments.push((payment.header.ts(), world.start_commit(&payment)));
             world.run_for(ms(1));
         }
-        world.run_for(ms(10));
+        // The pause could go on for 30 ms more.
+        world.run_for(ms(25));
 
         let earlier = payments.iter().filter(|(ts, _)| *ts <= at).count() as i128;
         assert_eq!(totals(world.wait(reader)), Ok(vec![20 + earlier]));

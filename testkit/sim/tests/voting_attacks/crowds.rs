@@ -285,12 +285,13 @@ fn stock_of_aborted_readers(world: &mut World) -> Vec<Header> {
     show(world, holders, &|_, reader| prepare(reader));
     world.run_for(ms(45));
     show(world, others, &|_, reader| prepare(reader));
-    world.run_for(ms(40));
+    // A vote, an ack and a confirmation each wait 40 ms for their witnesses.
+    world.run_for(ms(40 + 40));
     show(world, &all[..5], &|world, Submission { header, .. }| {
         let justification = world.justification(header, ShardId(0), Decision::Abort);
         Request::Log { header: header.clone(), justification }
     });
-    world.run_for(ms(70));
+    world.run_for(ms(70 + 2 * 40));
     show(world, holders, &|world, Submission { header, .. }| {
         let evidence = world.confirmations(header, 0, Decision::Abort);
         Request::Decide { header: header.clone(), evidence }

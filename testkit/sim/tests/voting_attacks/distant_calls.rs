@@ -182,7 +182,7 @@ fn a_waiting_write_lets_in_the_readers_that_were_under_way_and_no_others() {
     world.save(&under_way);
     let backdated = world.build_at(RIVAL, &reads, before);
     world.start_commit(&backdated);
-    world.run_for(ms(60));
+    world.run_for(ms(60) + ms(90));
     assert_eq!(world.votes(&backdated.header), [Some(Decision::Abort); 6]);
     assert_eq!(world.votes(&write.header), [None; 6]);
 }

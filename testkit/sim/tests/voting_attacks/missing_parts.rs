@@ -277,7 +277,7 @@ fn a_liar_alone_cannot_abort_the_writes_of_an_author_that_passes_a_replica_over(
         let (ticket, header) = (world.start_commit(&write), write.header);
         world.run_for((header.ts() + world.charter().timing().grace()).since(world.now()));
         world.send(liar, returned, inquire(&header));
-        world.run_for(ms(3));
+        world.run_within(ms(20), |world| world.vote(returned, &header).is_some());
         abort_with(&mut world, &header, returned);
         matches!(world.wait(ticket), Done::Aborted { .. })
     };
@@ -301,7 +301,7 @@ fn aborted_at_a_distance(one_way: Duration) -> usize {
         let ticket = world.start_commit(&write);
         world.run_for((ts + world.charter().timing().grace()).since(world.now()));
         world.send(liar, lacker, inquire(&write.header));
-        world.run_for(ms(3));
+        world.run_within(ms(20), |world| world.vote(lacker, &write.header).is_some());
         abort_with(&mut world, &write.header, lacker);
         matches!(world.wait(ticket), Done::Aborted { .. })
     };
