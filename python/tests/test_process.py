@@ -73,3 +73,38 @@ print(parent.get(key))
     assert b"does not survive a fork" in subprocess.check_output(
         script(cluster, body), timeout=PATIENCE
     )
+
+
+def test_forks_in_the_middle_of_calls_disturb_neither_side(cluster: Cluster, name: str) -> None:
+    """Each child begins with whatever locks and sockets its parent's threads were using."""
+    body = f"""
+import os, sys, threading
+held, saved, done = [connect()], [], threading.Event()
+held.append(held[0].feed("rec/r0/{name}/"))
+
+def count(client, who):
+    key = f"rec/r0/{name}/{{who}}"
+    update = lambda it: it.put(key, (it.get(key) or b"") + b"x")
+    client.transact(update, timeout={PATIENCE})
+
+def work(who):
+    while not done.is_set():
+        count(held[0], who)
+        saved.append(who)
+
+threads = [threading.Thread(target=work, args=[who], daemon=True) for who in "ab"]
+[thread.start() for thread in threads]
+for _ in range(12):
+    if os.fork() == 0:
+        held.clear()
+        count(connect(), "child")
+        sys.exit()
+    assert os.wait()[1] == 0
+assert all(thread.is_alive() for thread in threads)
+done.set()
+[thread.join() for thread in threads]
+keys = [f"rec/r0/{name}/{{who}}" for who in ("a", "b", "child")]
+a, b, child = held[0].transact(lambda it: it.get_many(keys), timeout={PATIENCE}).value
+assert len(child) == 12 and len(a + b) == len(saved)
+"""
+    subprocess.run(script(cluster, body), timeout=4 * PATIENCE, check=True)
