@@ -1,6 +1,7 @@
 //! Harbor's operations, as values that any Python transaction can run.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -30,7 +31,10 @@ impl Operation {
 }
 
 impl Operation {
-    fn new<O>(operation: O, reply: fn(O::Output) -> Reply) -> Operation
+    fn new<O>(
+        operation: O,
+        reply: impl Fn(O::Output) -> Reply + Copy + Send + Sync + 'static,
+    ) -> Operation
     where
         O: rust::Operation + Clone + Send + 'static,
     {
@@ -330,18 +334,26 @@ pub fn coordinate(claim: &ClaimId, region: String, patient: String, payer: Strin
     Operation::new(operation, |link| Reply::of(link.balance))
 }
 
+/// One of the bills that are saved together: those of a `transaction` Bundle, or else only itself.
 #[pyclass(module = "ledgerline.harbor.fhir", frozen)]
-pub struct Bill(rust::Bill);
+pub struct Bill {
+    together: Arc<rust::Bills>,
+    place: usize,
+}
 
 #[pymethods]
 impl Bill {
     #[getter]
     fn claim(&self) -> ClaimId {
-        ClaimId(self.0.id().clone())
+        ClaimId(self.together.0[self.place].id().clone())
     }
 
     fn submit(&self) -> Operation {
-        Operation::new(self.0.clone(), |it| Reply::of((ClaimId(it.claim), it.effect.word())))
+        let place = self.place;
+        Operation::new(rust::Bills::clone(&self.together), move |mut all| {
+            let rust::Billed { claim, effect } = all.swap_remove(place);
+            Reply::of((ClaimId(claim), effect.word()))
+        })
     }
 }
 
@@ -356,8 +368,10 @@ pub fn read_bills(
         .map_err(|error| invalid(format!("the directory: {error}")))?;
     let (mut bills, mut reasons) = (Vec::new(), Vec::new());
     for mapped in py.detach(|| fhir::File::new(text).each(&directory)) {
-        match mapped {
-            Ok(rust::Bills(some)) => bills.extend(some.into_iter().map(Bill)),
+        match mapped.map(Arc::new) {
+            Ok(all) => {
+                bills.extend((0..all.0.len()).map(|place| Bill { together: all.clone(), place }))
+            }
             Err(rejected) => reasons.push(rejected.to_string()),
         }
     }

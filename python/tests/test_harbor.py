@@ -228,6 +228,21 @@ def test_a_resource_that_cannot_be_mapped_need_stop_no_other(
     assert ["line 1: its patient" in str(error) for error in errors] == [True]
 
 
+def test_a_transaction_bundle_is_saved_whole_or_not_at_all(parties: Parties, resource: Any) -> None:
+    def transaction(second: Any) -> list[fhir.Bill]:
+        entries = [{"resource": resource}, {"resource": second}]
+        bundle = {"resourceType": "Bundle", "type": "transaction", "entry": entries}
+        return fhir.read(json.dumps(bundle), parties.directory)
+
+    other = {**resource, "identifier": [{"value": resource["identifier"][0]["value"]}]}
+    with pytest.raises(HarborError, match="no such claim"):
+        parties.hospital.save(transaction({**other, "status": "cancelled"})[0].submit())
+
+    bills = transaction(other)
+    results = [parties.hospital.save(bill.submit()).value for bill in bills]
+    assert results == [(bills[0].claim, "submitted"), (bills[1].claim, "repeated")]
+
+
 def test_a_correction_that_was_left_unsaved_does_not_undo_a_newer_one(
     parties: Parties, resource: Any
 ) -> None:

@@ -92,6 +92,13 @@ impl Bill {
         fhir::id_of(&self.submit.document).is_some_and(|id| taken.all(|it| it != id))
     }
 
+    /// Whether no correction in `story` has its charges.
+    fn has_new_charges(&self, story: &Story) -> bool {
+        let charges = |lines: &[Line]| Vec::from_iter(lines.iter().map(|line| line.billed));
+        let mut taken = story.versions[1..].iter().map(|it| charges(&it.claim.record.lines));
+        taken.all(|it| it != charges(&self.submit.lines))
+    }
+
     /// The id of the claim that was given this name, unless that claim has been lost.
     async fn named(&self, transaction: &Transaction, name: Name) -> Result<Option<u64>, Error> {
         let Some(noted) = Note::Claim(name).read::<Pointer>(transaction).await? else {
@@ -142,8 +149,7 @@ impl Bill {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
         // The note of its entry has been lost.
-        if is_there && self.says_the_same_as(&Version::read(transaction, self.id().clone()).await?)
-        {
+        if is_there && self.entry.has_made(&Version::read(transaction, self.id().clone()).await?) {
             return Ok(repeat_of(self.id().clone()));
         }
         let aliases = self.aliases.iter().map(|alias| self.id().numbered(alias.id()));
@@ -151,14 +157,11 @@ impl Bill {
         if noted.is_some() || is_there || others.contains(&true) || self.copy_of.is_some() {
             return Err(Error::IdentifierReused);
         }
+        let mark = self.entry.mark(Unused { identifier: true, ..Unused::default() });
+        let submit = Submit { mark: Some(mark.to_text()), ..self.submit.clone() };
         try_join!(
-            self.submit.run(transaction),
+            submit.run(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
-            self.entry.mark(Unused { identifier: true, id: false }).leave(
-                transaction,
-                self.id(),
-                0
-            )
         )?;
         if let Some(name) = self.shares {
             Note::Shared(name).keep(transaction, true).await?;
@@ -168,11 +171,20 @@ impl Bill {
 
     async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let story = self.earlier(transaction, ids).await?;
+        // The note of its entry has been lost.
+        if let Some(own) = story.versions.iter().find(|it| self.entry.has_made(it)) {
+            return Ok(repeat_of(own.id.clone()));
+        }
         let (owner, trail) =
             try_join!(self.owner(transaction, &story), Trail::read(transaction, &story))?;
-        let unused = Unused { identifier: owner == Owner::Nobody, id: self.has_new_id(&story) };
+        let unused = Unused {
+            identifier: owner == Owner::Nobody,
+            id: self.has_new_id(&story),
+            charges: self.has_new_charges(&story),
+        };
         let (latest, mark) = (story.latest(), self.entry.mark(unused));
-        let is_superseded = self.entry.is_superseded(&mark, &trail, true);
+        let is_superseded =
+            self.entry.is_superseded(&self.entry.earliest_mark(unused), &trail, true);
         // A billing system may export a correction again, which then seems to be a new one.
         if latest.void.is_none() && self.says_the_same_as(latest) {
             if !is_superseded {
@@ -196,15 +208,29 @@ impl Bill {
             }
             _ => self.id().numbered(self.entry.known.name.id()),
         };
-        let with = Submit { claim: claim.clone(), ..self.submit.clone() };
-        let correct = Correct { replaces: latest.id.id, with };
-        try_join!(correct.run(transaction), mark.leave(transaction, &claim, 0))?;
+        let with =
+            Submit { claim: claim.clone(), mark: Some(mark.to_text()), ..self.submit.clone() };
+        Correct { replaces: latest.id.id, with }.run(transaction).await?;
         Ok(Billed { claim, effect: Effect::Corrected })
     }
 
     fn says_the_same_as(&self, version: &Version) -> bool {
+        let (standing, own) = (&version.claim.record.document, &self.submit.document);
+        self.bills_as(version) && (standing == own || fhir::is_same([standing, own]))
+    }
+
+    fn bills_as(&self, version: &Version) -> bool {
         let standing = &version.claim.record;
-        standing.document == self.submit.document && standing.lines == self.submit.lines
+        standing.reference == self.submit.reference && standing.lines == self.submit.lines
+    }
+
+    /// Whether a void may only report that a version has been replaced, as a FHIR server's export does.
+    fn reports_a_correction(&self, story: &Story, trail: &Trail) -> bool {
+        let named = |it: &Version| it.claim.record.reference == self.submit.reference;
+        story.versions.iter().rposition(named).is_some_and(|place| {
+            self.bills_as(&story.versions[place])
+                && self.entry.comes_with_correction_of(place, trail)
+        })
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
@@ -217,7 +243,9 @@ impl Bill {
             return Ok(repeat_of(claim));
         }
         let trail = Trail::read(transaction, &story).await?;
-        if self.entry.is_superseded(&self.entry.mark(Unused::default()), &trail, false) {
+        if self.entry.is_superseded(&self.entry.mark(Unused::default()), &trail, false)
+            || self.reports_a_correction(&story, &trail)
+        {
             return Err(Error::Superseded);
         }
         Void { claim: claim.clone(), note: Vec::new() }.run(transaction).await?;

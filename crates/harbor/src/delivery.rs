@@ -15,7 +15,7 @@ use ledgerline_client::{Client, Commit, Options, Transaction};
 
 use crate::bill::Purpose;
 use crate::notes::{Name, Note};
-use crate::{ClaimId, Error, Story};
+use crate::{ClaimId, Error, Story, Version};
 
 /// How many arrivals are noted in one transaction.
 const AT_ONCE: usize = 128;
@@ -140,7 +140,7 @@ impl Tally {
 pub(crate) struct Made {
     /// An 837's set, as `YYYYMMDDHHMMSS`.
     pub set: Option<u64>,
-    /// A Claim's `created`, in milliseconds since 1970, or as `YYYYMMDD` if it has no time.
+    /// A Claim's `created`, in milliseconds since 1970 if it has a time, and as `YYYYMMDD`.
     pub created: Option<u64>,
     pub day: Option<u64>,
     /// A Claim's `meta.lastUpdated`, in milliseconds since 1970.
@@ -173,9 +173,9 @@ pub(crate) struct Entry {
 pub(crate) enum Arrival {
     /// An 837's set, which stays the same when a claim in it is mended.
     InSet(Name),
-    /// A Claim. If it is mended, it is known again only by an `identifier` or an `id` that no saved
-    /// version of its claim has had.
-    Alone { identifier: Name, id: Option<Name> },
+    /// A Claim, which is known again by its `content`, however often a file repeats that. If it is
+    /// mended, it is known only by an `identifier`, an `id` or `charges` that are [`Unused`].
+    Alone { content: Name, identifier: Name, id: Option<Name>, charges: Option<Name> },
 }
 
 /// Which of an entry's names no saved version of its claim has had.
@@ -183,10 +183,12 @@ pub(crate) enum Arrival {
 pub(crate) struct Unused {
     pub identifier: bool,
     pub id: bool,
+    /// The original's do not count, since a correction often keeps them.
+    pub charges: bool,
 }
 
-/// What a saved entry leaves on the version that it made. A later correction that says just what
-/// that version does leaves another.
+/// What a saved entry leaves in the record of the version that it made, so that no loss of a shard can
+/// part the two. A later correction that says just what that version does leaves another, as a note.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Mark {
     entry: Known,
@@ -195,6 +197,14 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
+    pub fn to_text(self) -> String {
+        hex::encode(borsh::to_vec(&self).expect("encoding into memory cannot fail"))
+    }
+
+    fn of(version: &Version) -> Option<Mark> {
+        borsh::from_slice(&hex::decode(version.claim.record.mark.as_ref()?).ok()?).ok()
+    }
+
     pub async fn leave(
         self,
         transaction: &Transaction,
@@ -209,7 +219,7 @@ impl Mark {
 pub(crate) struct Trail {
     /// Of the entries that made its versions. One that was made by hand has none.
     makers: Vec<Option<Mark>>,
-    /// The last on its latest version, and how many that has.
+    /// The last on its latest version, and how many of that one's are notes.
     last: Option<Mark>,
     pub count: u32,
     latest_at: Micros,
@@ -218,10 +228,10 @@ pub(crate) struct Trail {
 
 impl Trail {
     pub async fn read(transaction: &Transaction, story: &Story) -> Result<Trail, Error> {
-        let makers = story.versions.iter().map(|it| Note::Mark(&it.id, 0).read(transaction));
-        let makers = try_join_all(makers).await?;
+        let (makers, latest) =
+            (Vec::from_iter(story.versions.iter().map(Mark::of)), story.latest());
         // Each new export of a correction adds one, so the last is found by doubling strides.
-        let (latest, mut last, mut count, mut stride) = (story.latest(), None, 0, 1);
+        let (mut last, mut count, mut stride) = (Mark::of(latest), 0, 1);
         while stride > 0 {
             match Note::Mark(&latest.id, count + stride - 1).read(transaction).await? {
                 Some(mark) => (last, count, stride) = (Some(mark), count + stride, stride * 2),
@@ -239,14 +249,46 @@ impl Entry {
         let part = match self.arrival {
             Arrival::InSet(set) => set,
             Arrival::Alone { identifier, .. } if unused.identifier => identifier,
-            Arrival::Alone { .. } => self.known.name,
+            Arrival::Alone { content, .. } => content,
         };
-        let arrivals = self.delivery.arrivals.get().expect("a bill notes its delivery first");
-        let arrived = match self.arrival {
-            Arrival::Alone { id: Some(id), .. } if unused.id => arrivals[&part].min(arrivals[&id]),
-            _ => arrivals[&part],
+        let mark = Mark { entry: self.known, made: self.made, arrived: self.arrival_of(part) };
+        match self.arrival {
+            Arrival::Alone { id: Some(id), .. } if unused.id => self.no_later_than(id, mark),
+            _ => mark,
+        }
+    }
+
+    /// Its mark if it is the mended form of a correction with the same charges. That is likely and not
+    /// certain, so it can refuse this entry, and is never left on the claim to let an older one in.
+    pub fn earliest_mark(&self, unused: Unused) -> Mark {
+        match (self.arrival, unused) {
+            (
+                Arrival::Alone { charges: Some(charges), .. },
+                Unused { identifier: false, id: false, charges: true },
+            ) => self.no_later_than(charges, self.mark(unused)),
+            _ => self.mark(unused),
+        }
+    }
+
+    fn arrival_of(&self, part: Name) -> Micros {
+        self.delivery.arrivals.get().expect("a bill notes its delivery first")[&part]
+    }
+
+    fn no_later_than(&self, part: Name, mark: Mark) -> Mark {
+        Mark { arrived: mark.arrived.min(self.arrival_of(part)), ..mark }
+    }
+
+    pub fn has_made(&self, version: &Version) -> bool {
+        Mark::of(version).is_some_and(|mark| mark.entry.name == self.known.name)
+    }
+
+    /// Whether it is a Claim whose file has the correction of the version at `place`, and not that version.
+    pub fn comes_with_correction_of(&self, place: usize, trail: &Trail) -> bool {
+        let is_here = |place: usize| {
+            let mark = trail.makers.get(place).copied().flatten();
+            mark.is_some_and(|mark| self.delivery.place_of(&mark.entry).is_some())
         };
-        Mark { entry: self.known, made: self.made, arrived }
+        matches!(self.arrival, Arrival::Alone { .. }) && is_here(place + 1) && !is_here(place)
     }
 
     /// What tells this `export` of it from another. An original that comes twice in one file has two.

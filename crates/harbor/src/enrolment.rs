@@ -145,8 +145,14 @@ impl Plan {
     /// For each line of the newest of a claim's versions, whether the plan had ended for it.
     ///
     /// A claim from before the end is still owed, and so is its correction. But a line without a day
-    /// may be of any, so no more of its service is owed than was billed before the end.
-    pub fn lapsed(&self, lineage: &[Dated<Claim>], first: &Dated<Claim>) -> Vec<bool> {
+    /// may be of any, so no more of its service is owed than was billed before the end. The days that
+    /// its document has `shown` count against it too.
+    pub fn lapsed(
+        &self,
+        lineage: &[Dated<Claim>],
+        first: &Dated<Claim>,
+        shown: &[Option<String>],
+    ) -> Vec<bool> {
         let covered = lineage.iter().find(|it| !self.had_ended_at(it.at)).unwrap_or(first);
         let mut units = BTreeMap::<&str, u64>::new();
         for line in &covered.record.lines {
@@ -156,12 +162,14 @@ impl Plan {
             let Some(left) = units.get_mut(line.procedure.as_str()) else { return true };
             left.checked_sub(line.units.thousandths().into()).map(|rest| *left = rest).is_none()
         };
-        let is_lapsed = |line: &Line| match line.date.as_deref().and_then(start_of) {
-            _ if self.had_ended_at(first.at) => true,
-            Some(day) => self.had_ended_on(day) && !was_billed_ahead(day, first),
-            None => is_added(line),
+        let day_in = |date: Option<&String>| start_of(date?);
+        let is_out = |day| self.had_ended_on(day) && !was_billed_ahead(day, first);
+        let is_lapsed = |(place, line): (usize, &Line)| {
+            self.had_ended_at(first.at)
+                || day_in(shown.get(place).and_then(Option::as_ref)).is_some_and(is_out)
+                || day_in(line.date.as_ref()).map_or_else(|| is_added(line), is_out)
         };
-        lineage[0].record.lines.iter().map(is_lapsed).collect()
+        lineage[0].record.lines.iter().enumerate().map(is_lapsed).collect()
     }
 
     /// Whether it had ended before a day began, and was not begun anew on it.
@@ -199,6 +207,6 @@ mod tests {
         let lines = ["2029-12-31", "2030-02-10", "2030-03-01"].map(line).into();
         let at = start_of("2030-03-02").unwrap();
         let claims = [Dated { at, record: Claim { lines, ..Claim::default() } }];
-        assert_eq!(plan.lapsed(&claims, &claims[0]), [false, true, false]);
+        assert_eq!(plan.lapsed(&claims, &claims[0], &[]), [false, true, false]);
     }
 }

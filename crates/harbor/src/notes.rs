@@ -66,7 +66,7 @@ pub(crate) enum Note<'a> {
     Entry(Name),
     /// When this part of a file first arrived.
     Arrival(Name),
-    /// One of the marks on a version of a claim, which are numbered from 0.
+    /// One of the marks that repeats have left on a version of a claim, which are numbered from 0.
     Mark(&'a ClaimId, u32),
 }
 

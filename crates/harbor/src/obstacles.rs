@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ledgerline_client::Error::{BrokenRule, Conflict, Denied, Unavailable};
+use ledgerline_client::Error::{AlreadyExists, BrokenRule, Conflict, Denied, Unavailable};
 use ledgerline_client::Outage;
 
 use crate::{ClaimId, Error};
@@ -41,7 +41,7 @@ impl Obstacles {
 
     /// Whether it says nothing about its claim, which may even have been saved.
     pub fn is_outage(error: &Error) -> bool {
-        matches!(error, Error::Ledger(it) if !matches!(it, Conflict | Denied(_) | BrokenRule { .. }))
+        matches!(error, Error::Ledger(it) if !matches!(it, Conflict | Denied(_) | BrokenRule { .. } | AlreadyExists { .. }))
     }
 }
 

@@ -6,7 +6,7 @@ use futures::try_join;
 use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 
 use crate::amending::reverse_from;
-use crate::document;
+use crate::document::{self, Shown};
 use crate::enrolment::{Plan, first_under};
 use crate::pricing::Unpaid;
 use crate::story::{first_version, lineage};
@@ -61,18 +61,20 @@ pub struct Submit {
     pub lines: Vec<Line>,
     /// The hospital's own name for it.
     pub reference: Option<String>,
+    /// See [`Claim::mark`]. Only a [`Bill`](crate::Bill) has one.
+    pub mark: Option<String>,
     pub document: Vec<u8>,
     pub note: Vec<u8>,
 }
 
 impl Submit {
     pub fn new(claim: ClaimId, lines: Vec<Line>) -> Submit {
-        Submit { claim, lines, reference: None, document: Vec::new(), note: Vec::new() }
+        Submit { claim, lines, reference: None, mark: None, document: Vec::new(), note: Vec::new() }
     }
 
     pub(crate) fn under(&self, offer: OfferNumber) -> Claim {
-        let Submit { lines, reference, document, .. } = self.clone();
-        Claim { lines, offer, replaces: None, revision: 0, reference, document }
+        let Submit { lines, reference, mark, document, .. } = self.clone();
+        Claim { lines, offer, replaces: None, revision: 0, reference, mark, document }
     }
 
     /// A line that has no fee goes in, to be denied, unless the whole bill is like that.
@@ -141,10 +143,11 @@ impl Adjudicate {
         mut plan: Option<&mut Plan>,
     ) -> Result<Vec<LineRuling>, Error> {
         let claim = &lineage[0].record;
-        let lapsed = plan.as_ref().map(|plan| plan.lapsed(lineage, first)).unwrap_or_default();
         // To deny a claim takes no belief in its document.
         let is_denied = (1..=claim.lines.len()).all(|line| self.denial_of(line).is_some());
-        let remainder = if is_denied { None } else { document::check_lineage(lineage)? };
+        let Shown { remainder, days } =
+            if is_denied { Shown::default() } else { document::check_lineage(lineage)? };
+        let lapsed = plan.as_ref().map_or_else(Vec::new, |it| it.lapsed(lineage, first, &days));
         let mut unpaid = Unpaid::new(claim, remainder);
         let denied = |code| LineRuling::denied(Reason::new(Group::Contractual, code));
         let rule = |(place, line): (usize, &Line)| match (

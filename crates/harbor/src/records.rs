@@ -151,6 +151,8 @@ pub struct Claim {
     pub revision: u8,
     /// The hospital's own name for it, such as X12's patient control number.
     pub reference: Option<String>,
+    /// Places it among the entries of the hospital's files, if it came in one. It means nothing to the insurer.
+    pub mark: Option<String>,
     pub document: Vec<u8>,
 }
 
@@ -160,6 +162,8 @@ struct Details {
     reference: Option<String>,
     /// The modifiers and the date of each line.
     lines: Vec<(Vec<String>, Option<String>)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    mark: Option<String>,
 }
 
 impl Claim {
@@ -169,11 +173,11 @@ impl Claim {
 
     fn details(&self) -> String {
         let is_bare = |line: &Line| line.modifiers.is_empty() && line.date.is_none();
-        if self.reference.is_none() && self.lines.iter().all(is_bare) {
+        if self.reference.is_none() && self.mark.is_none() && self.lines.iter().all(is_bare) {
             return String::new();
         }
         let lines = self.lines.iter().map(|it| (it.modifiers.clone(), it.date.clone())).collect();
-        let details = Details { reference: self.reference.clone(), lines };
+        let details = Details { reference: self.reference.clone(), lines, mark: self.mark.clone() };
         serde_json::to_string(&details).expect("it has no maps")
     }
 }
@@ -218,6 +222,7 @@ impl Record for Claim {
             replaces: id_in(fields, "replaces")?,
             revision: fields.number("revision")?,
             reference: details.reference,
+            mark: details.mark,
             document: document.to_vec(),
         })
     }

@@ -54,7 +54,8 @@ pub async fn run(member: &Member, Arguments { command }: Arguments) -> anyhow::R
 /// A Claim that is not saved stops no other. The exit code is that of the last such.
 async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Result<()> {
     let directory = read(directory, Directory::from_json)?;
-    let text = read(path, |text| anyhow::Ok(text.to_owned()))?;
+    let bytes = std::fs::read(path).with_context(|| format!("cannot use {}", path.display()))?;
+    let text = as_text(&bytes);
     let file = fhir::File::new(&text);
     file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
     let (obstacles, mut last) = (RefCell::default(), None);
@@ -73,6 +74,12 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
         }
     }
     last.map_or(Ok(()), Err)
+}
+
+/// What is not UTF-8 becomes a NUL, which JSON allows nowhere. So only its own resource is refused.
+fn as_text(bytes: &[u8]) -> String {
+    let chunks = bytes.utf8_chunks();
+    chunks.flat_map(|it| [it.valid(), if it.invalid().is_empty() { "" } else { "\0" }]).collect()
 }
 
 async fn save_whole(

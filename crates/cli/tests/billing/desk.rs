@@ -19,8 +19,11 @@ pub struct Desk {
 
 impl Desk {
     pub fn open() -> Desk {
-        let (cluster, folder) =
-            (TestCluster::start(&Plan::default()), tempfile::tempdir().unwrap());
+        Desk::open_under(&Plan::default())
+    }
+
+    pub fn open_under(plan: &Plan) -> Desk {
+        let (cluster, folder) = (TestCluster::start(plan), tempfile::tempdir().unwrap());
         std::os::unix::fs::symlink(cluster.dir(), folder.path().join("cluster")).unwrap();
         let desk = Desk { cluster, folder };
         desk.said("claim contract m7 99213=150 73721=1200 0120=1500 00142=60");

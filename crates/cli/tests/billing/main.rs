@@ -4,7 +4,10 @@
 mod common;
 mod desk;
 mod drawn;
+mod exports;
+mod hang_ups;
 mod life;
+mod lives;
 mod matching;
 mod plans;
 mod reloading;

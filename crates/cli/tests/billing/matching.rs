@@ -215,3 +215,19 @@ fn an_835_does_not_give_one_number_to_the_claims_of_two_billing_systems() {
     let advices = desk.remitted("CLP");
     assert!(advices.iter().all(|it| !it.starts_with("CLP*1001*")), "{advices:?}");
 }
+
+/// A FHIR server marks a Claim as `cancelled` when another replaces it, and exports both.
+#[test]
+fn fhir_a_claim_that_is_cancelled_beside_its_correction_does_not_void_that() {
+    let desk = Desk::open();
+    let (mut old, mut new) = (resource("A", 1000), replacing("A", resource("B", 500)));
+    let claim = desk.bill("fhir", &old);
+    old["status"] = "cancelled".into();
+    for _ in 0..2 {
+        let results = desk.submit("fhir", format!("{new}\n{old}"));
+        assert_eq!(desk.latest(&claim)["stage"], "submitted", "{results:?}");
+    }
+    new["status"] = "cancelled".into();
+    assert_eq!(desk.submit("fhir", format!("{old}\n{new}")).len(), 2);
+    assert_eq!(desk.latest(&claim)["stage"], "voided");
+}

@@ -142,3 +142,23 @@ fn a_fhir_item_without_a_day_has_that_of_its_claim_as_a_line_of_an_837_does() {
     stay["billablePeriod"] = json!({ "start": "2027-01-01T08:00:00-05:00", "end": "2027-01-03" });
     assert_eq!(desk.latest(&desk.bill("fhir", stay))["lines"][0]["date"], "2027-01-01");
 }
+
+/// The hospital skips the mapping, which would have given the line its document's day.
+#[test]
+fn a_day_after_the_end_is_not_owed_though_only_the_claims_document_gives_it() {
+    let desk = Desk::open();
+    let x12 = "NM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*LOVELL*ADA****MI*W1001~\
+        NM1*PR*2*P*****PI*60054~CLM*A*1200***11:B:7~LX*1~SV1*HC:73721*1200*UN*1~DTP*472*D8*29990101~";
+    let mut fhir = crate::desk::resource("A", 1200);
+    fhir["item"][0]["servicedDate"] = "2999-01-01".into();
+    for claim in [CLAIM, SECOND] {
+        desk.said(&format!("claim submit {claim} --line 73721=1 --as m7"));
+    }
+    end_the_plan(&desk);
+    for (claim, id, document) in [(CLAIM, 3, x12.into()), (SECOND, 4, fhir.to_string())] {
+        let bill = format!("--line 73721=1200 --document {document}");
+        desk.said(&format!("claim correct {claim} {id} {bill} --as m7"));
+        desk.settle(&format!("claim/r0/W1001/m7/m0/{id}"));
+        assert_eq!(desk.latest(claim)["lines"][0]["denial"], "CO-27", "{document}");
+    }
+}

@@ -3,8 +3,11 @@
 
 use std::fs;
 
+use ledgerline_client::Transaction;
+use ledgerline_harbor::{ClaimId, Inquire, Record};
 use serde_json::Value;
 
+use crate::common::exchange::{save, write};
 use crate::common::{eventually, replica};
 use crate::desk::{Desk, file, scan};
 
@@ -60,4 +63,42 @@ fn a_claim_whose_notes_were_lost_is_not_billed_twice_and_can_be_corrected() {
     assert_eq!(results(&new, &file("B2", &[&scan("A", 7, "A", 900)])), ["corrected"]);
     assert_eq!(results(&new, &original), ["repeated"]);
     assert_eq!(new.latest(&claim)["billed_cents"], 90_000);
+}
+
+/// Gives `new` each version of a claim that was never ruled on, and none of its notes.
+async fn copy_claim(claim: &Value, old: &Desk, new: &Desk) {
+    let claim = ClaimId::from_key(&claim.as_str().unwrap().into()).unwrap();
+    let story = save(&old.cluster.client(7).await, Inquire { claim }).await.unwrap().value;
+    let hospital = new.cluster.client(7).await;
+    for (place, version) in story.versions.iter().enumerate() {
+        let copy = |transaction: &Transaction| {
+            transaction.create(version.id.claim_key(), version.claim.record.to_value());
+            transaction.create(version.id.status_key(), "stage=submitted");
+            if let Some(earlier) = story.versions[..place].last() {
+                let void = earlier.void.as_ref().unwrap();
+                transaction.create(earlier.id.void_key(), void.record.to_value());
+                transaction.put(earlier.id.status_key(), "stage=voided");
+            }
+        };
+        write(&hospital, copy).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_whose_notes_were_lost_undoes_no_correction_and_voids_no_later_claim() {
+    let text = |passed_over: &str| {
+        let of_a = [scan("A", 1, "", 1000), scan("A2", 7, "A", 900), scan("A2", 7, "A", 800)];
+        let last = [passed_over.into(), scan("A2", 7, "A", 600)];
+        let of_b = [scan("B", 8, "B", 500), scan("B", 1, "", 500)];
+        let claims = [&of_a[..], &last, &of_b].concat();
+        file("B1", &Vec::from_iter(claims.iter().map(String::as_str)))
+    };
+    let (old, new, mended) = (Desk::open(), Desk::open(), scan("A2", 7, "A", 700));
+    let first = old.submit("x12", text(&mended.replace("***11:", "0***11:")));
+    for original in [0, 6] {
+        copy_claim(&first[original]["claim"], &old, &new).await;
+    }
+    let again = results(&new, &text(&mended));
+    let [same, not] = ["repeated", "rejected"];
+    assert_eq!(again, [same, same, same, not, same, not, same]);
 }

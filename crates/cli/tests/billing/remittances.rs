@@ -14,7 +14,7 @@ use crate::common::tools::{repository, succeed, tool};
 use crate::desk::{CLAIM, Desk, file, resource, scan};
 
 /// What pyx12 finds to be paid in the last 835, which must be valid and balance.
-fn checked_total(desk: &Desk) -> i64 {
+pub fn checked_total(desk: &Desk) -> i64 {
     let mut python = tool("python");
     python.arg(repository().join("crates/cli/tests/shell/check_x12.py"));
     succeed(python.arg(desk.folder.path().join("out"))).trim().parse().unwrap()
@@ -201,4 +201,16 @@ fn a_claim_response_identifies_the_parties_that_the_ledger_has() {
     let parties =
         ["requestor", "insurer", "patient"].map(|it| &response[it]["identifier"]["value"]);
     assert_eq!(parties, ["m7", "m0", "r0/W1001"]);
+}
+
+#[test]
+fn references_that_x12_cannot_write_are_not_made_one_account_number() {
+    let desk = Desk::open();
+    for (id, reference) in [(1, "A*1"), (2, "A:1")] {
+        let claim = format!("claim/r0/W1001/m7/m0/{id}");
+        desk.said(&format!("claim submit {claim} --line 99213=9 --reference {reference} --as m7"));
+        desk.settle(&claim);
+    }
+    let advices = desk.remitted("CLP");
+    assert_eq!(Vec::from_iter(advices.iter().map(|it| &it[..6])), ["CLP*1*", "CLP*2*"]);
 }

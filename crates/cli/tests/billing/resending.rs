@@ -164,6 +164,67 @@ fn a_file_may_change_a_claim_back_to_what_it_has_said_before() {
     }
 }
 
+/// As it is when exports that overlap are joined.
+#[test]
+fn fhir_an_old_correction_that_comes_twice_in_a_file_undoes_nothing() {
+    let desk = Desk::open();
+    let (old, mut new) = (replacing("A", resource("A", 1100)), replacing("A", resource("A", 500)));
+    desk.submit("fhir", format!("{}{old}", resource("A", 1000)));
+    desk.settle(&desk.bill("fhir", &new));
+    let again = desk.submit("fhir", format!("{old}{old}"));
+    assert_eq!(desk.balance(), 50_000, "{again:?}");
+
+    let first = new.to_string();
+    new["meta"] = json!({ "versionId": "2" });
+    assert_eq!(words(&desk.submit("fhir", format!("{first}{new}"))), ["repeated"; 2]);
+}
+
+/// They have no time and no name of their own.
+#[test]
+fn fhir_a_correction_that_is_mended_and_sent_alone_is_known_by_its_charges() {
+    let desk = Desk::open();
+    let [mut old, new, newest] = [1000, 500, 600].map(|it| replacing("A", resource("A", it)));
+    old["item"][0]["modifier"] = json!([{ "coding": [{ "code": "LT" }] }]);
+    desk.bill("fhir", resource("A", 1000));
+    assert!(desk.submit("fhir", for_a_stranger(old.clone())).is_empty());
+    desk.settle(&desk.bill("fhir", new));
+    let mended = desk.submit("fhir", &old);
+    assert_eq!(desk.balance(), 50_000, "{mended:?}");
+
+    assert_eq!(words(&desk.submit("fhir", newest)), ["corrected"]);
+    old["id"] = "still-wanted".into();
+    old["created"] = "2027-01-05".into();
+    assert_eq!(words(&desk.submit("fhir", old)), ["corrected"]);
+}
+
+#[test]
+fn fhir_a_correction_of_an_earlier_day_undoes_none_that_gives_its_time_too() {
+    let desk = Desk::open();
+    let created = |time: &str, dollars| {
+        let mut claim = replacing("A", resource("A", dollars));
+        claim["created"] = time.into();
+        claim
+    };
+    desk.bill("fhir", resource("A", 1000));
+    desk.settle(&desk.bill("fhir", created("2027-01-09T22:00:00-05:00", 500)));
+    let late = desk.submit("fhir", created("2027-01-05", 1100));
+    assert_eq!(desk.balance(), 50_000, "{late:?}");
+    assert_eq!(words(&desk.submit("fhir", created("2027-01-09", 600))), ["corrected"]);
+}
+
+#[test]
+fn fhir_a_line_that_is_cut_inside_a_letter_stops_no_other_and_nor_does_a_byte_order_mark() {
+    let desk = Desk::open();
+    let [a, b, c] = ["A", "Bé", "C"].map(|it| resource(it, 1).to_string());
+    let (cut, latin) = (&b.as_bytes()[..=b.find('é').unwrap()], b.chars().map(|it| it as u8));
+    let lines = [format!("\u{feff}{a}").into_bytes(), cut.into(), latin.collect(), c.into()];
+    fs::write(desk.folder.path().join("in"), lines.join(&b'\n')).unwrap();
+    let output = desk.run("fhir submit in --directory directory --as m7");
+    let [said, errors] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    assert_eq!(said.matches("submitted").count(), 2, "{errors}");
+    assert!(errors.contains("line 2: not a") && errors.contains("line 3: not a"), "{errors}");
+}
+
 #[test]
 fn a_superseded_entry_stays_so_if_it_is_sent_alone_or_exported_anew() {
     let desk = Desk::open();

@@ -175,3 +175,66 @@ fn a_claim_that_cannot_be_priced_stops_no_other_in_its_file_or_its_batch() {
     let statuses = [0, 1, 2, 3].map(|place| &answer["entry"][place]["response"]["status"]);
     assert_eq!(statuses, ["400", "400", "400", "201 Created"], "{answer}");
 }
+
+fn adjudication(amounts: &[(&str, u32)]) -> Value {
+    let entry = |(code, value): &(&str, u32)| {
+        let mut coding = json!({ "code": code });
+        if code.len() == 2 {
+            coding["system"] = "https://x12.org/codes/claim-adjustment-group-codes".into();
+        }
+        json!({ "category": { "coding": [coding] }, "amount": { "value": value } })
+    };
+    amounts.iter().map(entry).collect()
+}
+
+fn items(all: &[&[(&str, u32)]]) -> Value {
+    let item =
+        |(it, at): (&&[_], u8)| json!({ "itemSequence": at, "adjudication": adjudication(it) });
+    all.iter().zip(1..).map(item).collect()
+}
+
+/// A Claim for a scan of $1,850 and a visit of $150, on which the first plan has given this `response`.
+fn after(identifier: &str, mut response: Value) -> Value {
+    let mut claim = resource(identifier, 1850);
+    let mut visit = resource("", 150)["item"][0].to_string().replace("73721", "99213");
+    visit = visit.replace(r#""sequence":1"#, r#""sequence":2"#);
+    claim["item"].as_array_mut().unwrap().push(visit.parse().unwrap());
+    (response["resourceType"], response["id"]) = ("ClaimResponse".into(), "first".into());
+    claim["contained"] = json!([response]);
+    claim["insurance"] = json!([{ "claimResponse": { "reference": "#first" } }, { "focal": true }]);
+    claim
+}
+
+/// In each, the first plan has paid $800 of the scan and left $200, and has left nothing of the visit.
+#[test]
+fn a_write_off_is_not_paid_wherever_in_its_response_the_first_plan_puts_the_amounts() {
+    let desk = Desk::open();
+    let (paid, visit) = (("benefit", 800), &[("benefit", 100)][..]);
+    let payment = json!({ "amount": { "value": 900 } });
+    let rebundled =
+        json!([{ "itemSequence": [1], "adjudication": adjudication(&[paid, ("eligible", 1000)]) }]);
+    let responses = [
+        json!({ "item": items(&[&[paid, ("memberliability", 200)], visit]) }),
+        json!({ "item": items(&[&[paid, ("eligible", 1000)], &[("benefit", 0)]]) }),
+        json!({ "item": items(&[&[paid, ("CO", 850), ("PR", 200)], visit]) }),
+        json!({ "item": items(&[&[paid, ("CO", 850), ("copay", 200)], &[("benefit", 100), ("CO", 50)]]) }),
+        json!({ "total": adjudication(&[("eligible", 2000), ("discount", 900), ("benefit", 900)]) }),
+        json!({ "adjudication": adjudication(&[("memberliability", 200)]), "payment": payment }),
+        json!({ "item": items(&[&[("benefit", 0)], visit]), "addItem": rebundled }),
+    ];
+    let owed = |(response, number): (Value, u8)| {
+        let claim = desk.bill("fhir", after(&format!("A{number}"), response));
+        desk.settle(&claim);
+        desk.latest(&claim)["payment"]["cents"].clone()
+    };
+    assert_eq!(Vec::from_iter(responses.into_iter().zip(1..).map(owed)), [20_000; 7]);
+}
+
+#[test]
+fn a_response_to_a_bill_with_other_items_says_nothing_of_what_is_left() {
+    let desk = Desk::open();
+    let shares = [&[("benefit", 800), ("PR", 200)][..], &[("benefit", 100), ("PR", 50)]];
+    let mut claim = after("A", json!({ "item": items(&shares) }));
+    claim["item"].as_array_mut().unwrap().pop();
+    assert_eq!(desk.submit("fhir", claim), [Value::Null; 0], "the visit's $50 would be paid");
+}

@@ -75,7 +75,7 @@ pub enum Flaw {
     Focal,
     #[error(
         "it is to a secondary plan, so each earlier `insurance` needs a `claimResponse`, contained or in \
-         its Bundle, that is complete and says what was paid"
+         its Bundle, that is complete, says what was paid, and has no item that the Claim lacks"
     )]
     Secondary,
     #[error("its `payee` is not its provider, and no one else can be paid")]
@@ -99,6 +99,12 @@ pub(crate) fn is_copy(document: &[u8], version: &Version) -> bool {
     };
     let served = [claim_resource(version), claim_summary(version)].map(content);
     serde_json::from_slice(document).is_ok_and(|it| served.contains(&content(it)))
+}
+
+/// Whether two documents are exports of one Claim.
+pub(crate) fn is_same(documents: [&[u8]; 2]) -> bool {
+    let [one, other] = documents.map(|it| serde_json::from_slice(it).ok().map(content_of));
+    one.is_some() && one == other
 }
 
 /// The `id` of the Claim that a document is.

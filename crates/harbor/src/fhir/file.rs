@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use borsh::BorshSerialize;
 use ledgerline_client::{Options, Transaction};
 use serde::de::IgnoredAny;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::Flaw;
 use super::bill::{ENTRIES, map};
@@ -134,6 +134,7 @@ pub fn read(document: &str, directory: &Directory) -> Result<Vec<Bill>, Flaw> {
 /// The text of each JSON value, with the number of its first line. One that is malformed runs to the
 /// end of its line in NDJSON. Elsewhere nothing tells where it ends, so it is the last.
 fn split(text: &str) -> Vec<(usize, &str)> {
+    let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let is_ndjson = text.lines().all(|line| line.starts_with('{') || line.trim_ascii().is_empty());
     let (mut pieces, mut line, mut rest) = (Vec::new(), 1, text);
     loop {
@@ -188,11 +189,25 @@ fn enter(
         delivery.add_part(identifier);
     }
     if !is_original {
-        delivery.add_part(known.name);
+        delivery.add_part(content);
     }
-    let id = claim["id"].as_str().filter(|_| !is_original && !is_void);
-    let id = id.map(|id| Name::of_all(&("id", &own, id))).inspect(|id| delivery.add_part(*id));
-    (known, Arrival::Alone { identifier, id })
+    let id = claim["id"].as_str().map(|id| Name::of_all(&("id", &own, id)));
+    let charges = Some(Name::of_all(&("charges", &own, charges_of(claim))));
+    let [id, charges] = [id, charges].map(|name| {
+        name.filter(|_| !is_original && !is_void).inspect(|name| delivery.add_part(*name))
+    });
+    (known, Arrival::Alone { content, identifier, id, charges })
+}
+
+/// What each item asks for, which mending a party, a code or a total leaves as it was.
+fn charges_of(claim: &Value) -> Name {
+    let charge = |item: &Value| match &item["net"]["value"] {
+        Value::Null => {
+            json!([item["unitPrice"]["value"], item["quantity"]["value"], item["factor"]])
+        }
+        net => net.clone(),
+    };
+    content_of(claim["item"].as_array().into_iter().flatten().map(charge).collect())
 }
 
 pub(super) fn replaces_another(claim: &Value) -> bool {
@@ -224,7 +239,7 @@ fn respell_numbers(value: &mut Value) {
 /// A cancelled Claim keeps the `created` of whichever version it was made from.
 fn made(claim: &Value) -> Made {
     let created = claim["created"].as_str().filter(|_| claim["status"] != "cancelled");
-    let day = created.filter(|it| crate::is_date(it));
+    let day = created.and_then(|it| it.get(..10)).filter(|it| crate::is_date(it));
     Made {
         set: None,
         created: created.and_then(milliseconds),

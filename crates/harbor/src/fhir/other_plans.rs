@@ -18,6 +18,7 @@ pub(super) struct Insurance {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Response {
     status: Option<String>,
     #[serde(rename = "use")]
@@ -25,6 +26,10 @@ struct Response {
     outcome: Option<String>,
     #[serde(default)]
     item: Vec<Item>,
+    #[serde(default)]
+    add_item: Vec<Added>,
+    #[serde(default)]
+    adjudication: Vec<Adjudication>,
     #[serde(default)]
     total: Vec<Adjudication>,
     payment: Option<Payment>,
@@ -34,6 +39,13 @@ struct Response {
 #[serde(rename_all = "camelCase")]
 struct Item {
     item_sequence: u16,
+    #[serde(default)]
+    adjudication: Vec<Adjudication>,
+}
+
+/// A line that the plan has ruled on in place of those that were billed, or beside them.
+#[derive(Deserialize)]
+struct Added {
     #[serde(default)]
     adjudication: Vec<Adjudication>,
 }
@@ -63,8 +75,8 @@ pub(super) fn remainder(
         let response = response.ok_or(Flaw::Secondary)?;
         let paid = response.paid().ok_or(Flaw::Secondary)?;
         unpaid = unpaid.saturating_sub(paid);
-        let left =
-            response.patients_share().unwrap_or(billed.saturating_sub(paid + response.discount()));
+        let most = billed.saturating_sub(paid + response.written_off());
+        let left = response.patients_share().map_or(most, |share| share.min(most));
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
@@ -112,68 +124,94 @@ fn sum(entries: &[Adjudication], is_wanted: impl Fn(&Concept) -> bool) -> Option
     amounts.map(u64::from).reduce(|sum, next| sum + next)
 }
 
+/// Works out one amount from the entries of an item, or of a whole response, if they give it.
+type Amount = fn(&[Adjudication]) -> Option<u64>;
+
 fn benefit(entries: &[Adjudication]) -> Option<u64> {
     sum(entries, |category| category.has("benefit"))
 }
 
+fn eligible(entries: &[Adjudication]) -> Option<u64> {
+    sum(entries, |category| category.has("eligible"))
+}
+
 /// What is in X12's group for the patient, or is called their liability, or else what is eligible
 /// and is not the plan's to pay.
-fn patients_share(entries: &[Adjudication]) -> Option<u64> {
-    let group = |category: &Concept| category.code_in(GROUPS);
-    if entries.iter().any(|entry| group(&entry.category).is_some()) {
-        return sum(entries, |category| group(category).as_deref() == Some("PR")).or(Some(0));
-    }
-    let unpaid = || Some(sum(entries, |it| it.has("eligible"))?.saturating_sub(benefit(entries)?));
-    sum(entries, |category| category.has("memberliability")).or_else(unpaid)
+fn liability(entries: &[Adjudication]) -> Option<u64> {
+    sum(entries, |category| category.code_in(GROUPS).as_deref() == Some("PR"))
+        .or_else(|| sum(entries, |category| category.has("memberliability")))
+        .or_else(|| Some(eligible(entries)?.saturating_sub(benefit(entries)?)))
 }
 
 fn cost_sharing(entries: &[Adjudication]) -> Option<u64> {
     sum(entries, |it| ["deductible", "copay", "coinsurance"].iter().any(|code| it.has(code)))
 }
 
+fn patients_share(entries: &[Adjudication]) -> Option<u64> {
+    liability(entries).or_else(|| cost_sharing(entries))
+}
+
+/// One amount may be given both as a discount and in one of X12's groups.
+fn written_off(entries: &[Adjudication]) -> Option<u64> {
+    let grouped = sum(entries, |it| it.code_in(GROUPS).is_some_and(|group| group != "PR"));
+    grouped.max(sum(entries, |category| category.has("discount")))
+}
+
 impl Response {
-    /// Whether it is a final ruling, whose amounts are whole cents of the Claim's currency.
+    /// Whether it is a final ruling on items of this Claim, in whole cents of the Claim's currency.
     fn is_certain(&self, claim: &Resource) -> bool {
         let is = |field: &Option<String>, code| field.as_deref().is_none_or(|it| it == code);
-        let entries = self.item.iter().flat_map(|item| &item.adjudication).chain(&self.total);
+        let entries = self.items().flatten().chain(&self.total).chain(&self.adjudication);
         let amounts = entries.filter_map(|entry| entry.amount.as_ref());
         let currency = claim.currencies().next();
         let is_exact = |money: &Money| {
             cents(money.value).is_some() && currency.is_none_or(|code| is(&money.currency, code))
         };
+        let is_billed =
+            |item: &Item| claim.item.iter().any(|it| it.sequence.get() == item.item_sequence);
         is(&self.status, "active")
             && is(&self.purpose, "claim")
             && is(&self.outcome, "complete")
+            && self.item.iter().all(is_billed)
             && amounts.chain(self.payment.as_ref().map(|it| &it.amount)).all(is_exact)
     }
 
-    /// Of an amount that each item has, if it has items.
-    fn by_item(&self, amount: fn(&[Adjudication]) -> Option<u64>) -> Option<u64> {
-        let sum: Option<u64> = self.item.iter().map(|item| amount(&item.adjudication)).sum();
-        sum.filter(|_| !self.item.is_empty())
+    fn items(&self) -> impl Iterator<Item = &[Adjudication]> {
+        let added = self.add_item.iter().map(|it| &it.adjudication[..]);
+        self.item.iter().map(|it| &it.adjudication[..]).chain(added)
+    }
+
+    fn of_whole(&self, amount: Amount) -> Option<u64> {
+        amount(&self.total).or_else(|| amount(&self.adjudication))
+    }
+
+    /// Of the items that give it. An amount of 0 is often left out.
+    fn of_some_items(&self, amount: Amount) -> Option<u64> {
+        self.items().filter_map(amount).reduce(|sum, next| sum + next)
+    }
+
+    fn of_all_items(&self, amount: Amount) -> Option<u64> {
+        self.of_some_items(amount).filter(|_| self.items().all(|it| amount(it).is_some()))
     }
 
     /// The most that it says that the plan pays.
     fn paid(&self) -> Option<u64> {
         let payment = self.payment.as_ref().and_then(|it| cents(it.amount.value)).map(u64::from);
-        payment.max(benefit(&self.total)).max(self.by_item(benefit))
+        payment.max(self.of_whole(benefit)).max(self.of_all_items(benefit))
     }
 
-    /// What it says that the hospital has written off.
-    fn discount(&self) -> u64 {
-        let discount = |entries: &[Adjudication]| sum(entries, |it| it.has("discount"));
-        let of_items = self.item.iter().filter_map(|item| discount(&item.adjudication));
-        discount(&self.total).unwrap_or(of_items.sum())
+    /// What it says that neither the plan nor the patient owes.
+    fn written_off(&self) -> u64 {
+        self.of_whole(written_off).max(self.of_some_items(written_off)).unwrap_or(0)
     }
 
     fn patients_share(&self) -> Option<u64> {
-        let eligible = |entries: &[Adjudication]| sum(entries, |it| it.has("eligible"));
-        let unpaid =
-            || Some(eligible(&self.total).or(self.by_item(eligible))?.saturating_sub(self.paid()?));
-        let of_items = self.item.iter().filter_map(|item| cost_sharing(&item.adjudication));
-        let shared = cost_sharing(&self.total).or(of_items.reduce(|sum, next| sum + next));
-        let said = self.by_item(patients_share).or_else(|| patients_share(&self.total));
-        said.or_else(unpaid).or(shared)
+        let eligible = self.of_whole(eligible).or_else(|| self.of_all_items(eligible));
+        self.of_all_items(liability)
+            .or_else(|| self.of_whole(liability))
+            .or_else(|| Some(eligible?.saturating_sub(self.paid()?)))
+            .or_else(|| self.of_whole(cost_sharing))
+            .or_else(|| self.of_some_items(patients_share))
     }
 
     fn share_of(&self, sequence: u16) -> Cents {

@@ -225,6 +225,10 @@ impl Resource {
         shown.eq(lines.iter().map(|line| Some((line.billed, line.units))))
     }
 
+    pub fn days(&self) -> impl Iterator<Item = Option<String>> {
+        self.item.iter().map(|item| item.day(self))
+    }
+
     /// The names of the claim that it replaces, if it replaces one.
     pub fn prior(&self) -> Result<Vec<String>, Flaw> {
         let mut names = Vec::new();
@@ -299,16 +303,20 @@ impl Resource {
 }
 
 impl Item {
-    /// If it has no day of its own, it has the first of the period that its `claim` bills.
     pub fn line(&self, procedure: Procedure, claim: &Resource) -> Result<Line, Flaw> {
         let modifiers = self.modifier.iter().map(|it| Some(it.coding.first()?.code.clone()));
         let modifiers =
             modifiers.collect::<Option<_>>().ok_or(Flaw::Modifier(self.sequence.get()))?;
+        let date = self.day(claim);
+        Ok(Line { procedure, modifiers, units: self.units()?, billed: self.billed()?, date })
+    }
+
+    /// If it has none of its own, it has the first of the period that its `claim` bills.
+    fn day(&self, claim: &Resource) -> Option<String> {
         let mut periods = self.serviced_period.iter().chain(&claim.billable_period);
         let start = periods.find_map(|period| period.start.as_ref());
         let date = self.serviced_date.as_ref().or(start).and_then(|time| time.get(..10));
-        let date = date.filter(|date| is_date(date)).map(str::to_owned);
-        Ok(Line { procedure, modifiers, units: self.units()?, billed: self.billed()?, date })
+        date.filter(|date| is_date(date)).map(str::to_owned)
     }
 
     fn units(&self) -> Result<Units, Flaw> {

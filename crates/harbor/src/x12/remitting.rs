@@ -149,14 +149,13 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
     }
 }
 
-/// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
+/// What the billing system calls a claim, if `CLP01` can hold it. Cut short or respelt, it could be another's.
 fn account(claim: &crate::Claim) -> Option<String> {
     let reference = claim.reference.as_deref()?;
-    let account = match crate::fhir::without_system(reference, &claim.document) {
-        Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
-        None => reference,
-    };
-    (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
+    let account = crate::fhir::without_system(reference, &claim.document).unwrap_or(reference);
+    let fits =
+        ledgerline_x12::is_plain(account) && account.len() <= ledgerline_x12::ACCOUNT_CHARACTERS;
+    fits.then(|| account.into())
 }
 
 /// The ledger's line, and the 837's if that has another code.

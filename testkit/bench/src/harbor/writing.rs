@@ -34,6 +34,7 @@ fn bill(random: &mut impl Rng, claim: ClaimId, bytes: u32) -> harbor::Submit {
             random.random_range(FEES),
         )],
         reference: None,
+        mark: None,
         document: filler(random, bytes as usize),
         note: note(random),
     }
