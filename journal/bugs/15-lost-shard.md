@@ -33,3 +33,12 @@ backup passed without the pause, so `a_regular_flush_holds_nothing_of_the_epoch_
 
 What was paid, denied or voided after the last 835 was left to be reconciled by hand, but was on no list. The runbook now lists it, and what
 was remitted and then lost, by comparing the posted 835s with one of all that was loaded.
+
+**Found by a second check.** A claim that outlived its notes had lost its place among its entries. Its file, sent again, applied an old
+correction over the newest, and then stopped for good at a key that was taken, which passed for an outage. An entry's mark is now in the
+record of the version that it made: `a_file_whose_notes_were_lost_undoes_no_correction_and_voids_no_later_claim`. That adds about 200 bytes to a
+claim from a file, and saves a note. An entry that was passed over, has no time, and has lost the note of its arrival cannot be told from a new one.
+
+The runbook also left the money unsettled. It said to pay back whatever half survived, but the list has no amounts, nor any keys once a half is
+sealed, and its own example ended $1,200 out. Each member now finds its amount with a mirror. The test loses a payment's debit and another's
+record, and ends with every account exact.

@@ -25,3 +25,6 @@ between two enrolments was paid if it was billed under the second. A hospital ca
 
 A FHIR Claim that gave its days only in `billablePeriod` had lines without a date, so a stay between two enrolments was paid. Its lines now
 have that period's first day, as an 837's have their statement's.
+
+**Found by a second check.** A hospital that skipped the mapping left a line's day out of the claim's record, and was paid although its document
+gave a day after the end. Both days now count: `a_day_after_the_end_is_not_owed_though_only_the_claims_document_gives_it`.

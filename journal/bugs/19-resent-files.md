@@ -24,7 +24,7 @@ that one's place in the file, and so let in what lay between. A mark now also re
 
 Looking only at the later entries of the same file leaves the commonest case: a file is interrupted, the next one
 is sent, and the first is resumed. Noting rejections does not help there either. One case has no fix. A FHIR correction that keeps
-its claim's identifier and has no time or `id` of its own, and is edited and sent without what followed it, is byte for byte what a new correction
+its claim's identifier and has no time or `id` of its own, and is edited in its charges and sent without what followed it, is byte for byte what a new correction
 would be. To refuse it would refuse those too.
 
 **Found by an independent check.** Two sets of one minute were taken in their order of arrival, since `BHT05` lost its seconds. A
@@ -36,3 +36,12 @@ paid. It undid that one, though its `id` showed that it had come before. An `id`
 at the cost of one more note.
 
 A `related` that was written as an array was read as a correction but had arrived as an original, and saving it panicked. It is now rejected.
+
+**Found by a second check.** An old FHIR correction undid a paid one in three more ways. Each has a test in `resending.rs`.
+
+- It came twice in one file, as when exports that overlap are joined, and the second counted as new. A Claim's arrival is now that of its content.
+  And a copy of the latest version with another `meta` was a correction, which returned the money.
+- Its `created` was a day, and the newer one's a time, so the two were not compared. Their days now are.
+- It had no time or name of its own, and was mended and sent alone. Most mending leaves the charges as they were, so those now keep its
+  arrival too, at the cost of one more note. That is a likeness and no proof, so it only ever refuses: a new correction with the very charges of one
+  that was passed over needs an identifier of its own.

@@ -22,3 +22,9 @@ copay, was read as leaving all that was unpaid: $1,050 was paid for $200. And on
 whole file or batch. Such a Claim is now mapped, and is refused by itself.
 
 A response that gave only its `benefit` and a `discount` had the discount paid. That is now taken off what it leaves.
+
+**Found by a second check.** Where $200 was left, seven responses had $0, $1,100, $1,200 or $1,350 paid. If one item gave no share, as is usual for
+an amount of 0, those of the others were dropped. `addItem` and the response's own `adjudication` were not read. A `discount` was paid if `eligible`
+included it. And a `copay` beside a group `CO` counted for nothing. A write-off now caps what is left, as in an 837:
+`a_write_off_is_not_paid_wherever_in_its_response_the_first_plan_puts_the_amounts`. A response with items that the Claim lacks had their shares
+paid on other lines, and is now refused.

@@ -19,3 +19,7 @@ be meant for a late charge, or if it is the gateway's own copy of a version that
 **Found by an independent check.** A replacement of a late charge, by the `CLM01` that it shares, took the main claim and
 returned its $1,200. So did a void with a new `CLM01`. Both are now refused, but for a replacement that keeps one of the main
 claim's lines.
+
+**Found by a second check.** A FHIR server marks a Claim as `cancelled` when another replaces it. A file with both had the correction saved and then
+voided, and every result was a success. That void is now refused: `fhir_a_claim_that_is_cancelled_beside_its_correction_does_not_void_that`. Sent by
+itself it still voids the latest version, as is promised, for it is then byte for byte the void of a system that keeps to a claim's first identifier.

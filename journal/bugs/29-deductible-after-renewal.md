@@ -10,3 +10,5 @@ that of the claim's first version. This also stops a claim that waits over a ren
 
 **Test.** `deductible_a_correction_after_a_renewal_does_not_double_it`, and
 `each_enrolment_keeps_its_own_deductible_through_rulings_corrections_and_reversals`.
+
+An independent check compared random lives of claims, through renewals and endings, with a plain model, and found no fault: `billing/lives.rs`.

@@ -21,3 +21,8 @@ One of some hundreds of Claims is then too large, as it is at a gateway, and mus
 That change also saved the rest of a `batch` in which one Claim could not be mapped, against promise D64, and the promise was reworded
 to suit. A second check put both back: `fhir_a_claim_that_cannot_be_mapped_stops_its_bundle_and_no_other_in_its_file`. Such a flaw is
 the sender's own, so no insurer can use it to stop a Bundle.
+
+**Found by a third check.** One byte that was not UTF-8, as in a line that is cut inside a letter, stopped a whole FHIR file, and so did a byte order
+mark: `fhir_a_line_that_is_cut_inside_a_letter_stops_no_other_and_nor_does_a_byte_order_mark`. Python saved part of a `transaction` Bundle:
+`test_a_transaction_bundle_is_saved_whole_or_not_at_all`. And the shell waited a whole timeout for each such Bundle to an insurer that was in the way.
+It now does so only for those that are to several insurers, since nothing tells which of them it was.

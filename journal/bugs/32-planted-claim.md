@@ -13,3 +13,9 @@ id.
 `both_searches_are_valid_fhir_whatever_a_hospital_writes`, which asks two libraries.
 
 **Cost.** A search gives a summary of each Claim, and a ClaimResponse drops the `display` and `text` of its type.
+
+**Found by an independent check.** A document under the limit of 1 MiB took over a minute to read, which is longer than a search's snapshot lasts, and
+an 835 reads it too. There were three such: 13,000 plans that refer to one long response, a payee and a provider with 34,000 identifiers each, and an 837
+with 60,000 `SVD`s beside a long plan. A Claim now has at most 11 plans, each with a response of its own, and the other two are read in linear time.
+The tests are `no_document_takes_its_insurer_long_to_read`, which is timed, and
+`a_claim_has_few_plans_and_each_earlier_one_has_a_response_of_its_own`.

@@ -39,6 +39,13 @@ impl Obstacles {
         }
     }
 
+    /// Of claims that were to be saved together. If they are to several insurers, nothing tells which got in the way.
+    pub fn learn_of_all(&mut self, ids: &[&ClaimId], error: &Error) {
+        if ids.iter().all(|id| id.payer == ids[0].payer) {
+            self.learn(ids[0], error);
+        }
+    }
+
     /// Whether it says nothing about its claim, which may even have been saved.
     pub fn is_outage(error: &Error) -> bool {
         matches!(error, Error::Ledger(it) if !matches!(it, Conflict | Denied(_) | BrokenRule { .. } | AlreadyExists { .. }))
@@ -67,5 +74,13 @@ mod tests {
             }
             assert_eq!(waits, most);
         }
+    }
+
+    #[test]
+    fn claims_that_fail_together_count_against_their_insurer_only_if_they_have_one() {
+        let (mut obstacles, error) = (Obstacles::default(), Conflict.into());
+        obstacles.learn_of_all(&[&claim(1, "m0"), &claim(1, "m1")], &error);
+        obstacles.learn_of_all(&[&claim(1, "m1"), &claim(2, "m1")], &error);
+        assert_eq!(["m0", "m1"].map(|it| obstacles.check(&claim(1, it)).is_ok()), [true, false]);
     }
 }

@@ -27,6 +27,8 @@ pub struct Remainder {
 struct Plan<'a> {
     /// From its `SBR` on.
     own: &'a [Segment],
+    /// The id by which its rulings name it.
+    payer: Option<&'a str>,
     /// For each line of the claim, its rulings on that line, each from its `SVD` on.
     lines: Vec<Vec<&'a [Segment]>>,
 }
@@ -85,12 +87,15 @@ fn plans(run: &[Segment]) -> Result<Vec<Plan<'_>>, Fault> {
     if let Some(extra) = loops(head, "SBR").nth(ORDER.len()) {
         return Err(extra[0].fault(Code::UnexpectedSegment, "there are too many other plans"));
     }
-    let plan = |own| Plan { own, lines: vec![Vec::new(); lines.len()] };
+    let plan = |own| {
+        let payer = find(own, "NM1", "PR").map(|it| it.element(9));
+        Plan { own, payer, lines: vec![Vec::new(); lines.len()] }
+    };
     let mut plans = Vec::from_iter(loops(head, "SBR").map(plan));
     for (place, line) in lines.iter().enumerate() {
         for ruling in loops(line, "SVD") {
-            let is_alone = plans.len() == 1;
-            let mut named = plans.iter_mut().filter(|it| is_alone || it.is_named_by(&ruling[0]));
+            let (is_alone, payer) = (plans.len() == 1, Some(ruling[0].element(1)));
+            let mut named = plans.iter_mut().filter(|it| is_alone || it.payer == payer);
             let (Some(plan), None) = (named.next(), named.next()) else {
                 return Err(ruling[0].wrong(
                     1,
@@ -148,10 +153,6 @@ fn share_of(line: &[&[Segment]]) -> Result<Option<i64>, Fault> {
 impl Plan<'_> {
     fn place(&self) -> usize {
         place_of(self.own[0].element(1)).unwrap_or(ORDER.len())
-    }
-
-    fn is_named_by(&self, svd: &Segment) -> bool {
-        find(self.own, "NM1", "PR").is_some_and(|payer| payer.element(9) == svd.element(1))
     }
 
     fn rulings(&self) -> impl Iterator<Item = &[Segment]> {

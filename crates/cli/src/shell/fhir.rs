@@ -1,18 +1,16 @@
 //! `ledgerline fhir`: Claim resources in, and ClaimResponse resources out.
 
-use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use ledgerline_harbor::fhir::{self, Action, Settle};
-use ledgerline_harbor::{Billed, Bills, Directory, Effect, Obstacles};
+use ledgerline_harbor::{Bill, Billed, Bills, Directory, Effect, Obstacles};
 use serde_json::json;
 
 use super::Member;
 use super::claim::{Named, advised, save};
 use super::failure::report;
 use super::output::{printable, say, say_json};
-use super::x12::save_past;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -58,10 +56,10 @@ async fn submit(member: &Member, path: &Path, directory: &Path) -> anyhow::Resul
     let text = as_text(&bytes);
     let file = fhir::File::new(&text);
     file.delivery().note(&member.client, member.options()).await.map_err(advised)?;
-    let (obstacles, mut last) = (RefCell::default(), None);
+    let (mut obstacles, mut last) = (Obstacles::default(), None);
     for bills in file.each(&directory) {
         let saved = match bills.with_context(|| format!("cannot use {}", path.display())) {
-            Ok(bills) => save_whole(member, &bills, &obstacles).await,
+            Ok(bills) => save_whole(member, &bills, &mut obstacles).await,
             Err(error) => Err(error),
         };
         match saved {
@@ -85,14 +83,16 @@ fn as_text(bytes: &[u8]) -> String {
 async fn save_whole(
     member: &Member,
     bills: &Bills,
-    obstacles: &RefCell<Obstacles>,
+    obstacles: &mut Obstacles,
 ) -> anyhow::Result<Vec<Billed>> {
-    let key = printable(bills.0[0].id().claim_key().as_str());
-    let (saved, what) = match &bills.0[..] {
-        [bill] => (save_past(member, bill, obstacles).await.map(|billed| vec![billed]), key),
-        // Nothing tells which of its insurers got in the way, so no obstacle is learnt.
-        _ => (save(member, bills).await, format!("the transaction that begins with {key}")),
+    let ids = Vec::from_iter(bills.0.iter().map(Bill::id));
+    let checked = ids.iter().try_for_each(|id| obstacles.check(id));
+    let saved = match checked {
+        Ok(()) => save(member, bills).await.inspect_err(|it| obstacles.learn_of_all(&ids, it)),
+        Err(error) => Err(error),
     };
+    let key = printable(ids[0].claim_key().as_str());
+    let what = if ids.len() == 1 { key } else { format!("the transaction that begins with {key}") };
     saved.map_err(|error| member.explain(advised(error).context(what), ["claim"]))
 }
 

@@ -200,7 +200,7 @@ async fn save_one(
 }
 
 /// Saves a bill, unless it would only wait for what an earlier one has waited for in vain.
-pub async fn save_past(
+async fn save_past(
     member: &Member,
     bill: &Bill,
     obstacles: &RefCell<Obstacles>,

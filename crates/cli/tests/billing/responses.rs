@@ -1,7 +1,11 @@
 //! What the insurer makes of a Claim resource, whatever the hospital has put in it.
 
+use std::time::{Duration, Instant};
+
+use ledgerline_harbor::{ClaimId, Line, Submit};
 use serde_json::{Value, json};
 
+use crate::common::exchange::save;
 use crate::common::{self, tools::succeed};
 use crate::desk::{CLAIM, Desk, resource};
 
@@ -158,4 +162,48 @@ fn a_search_by_last_updated_gives_a_refunded_claim_once_and_at_its_last_change()
         |bound: &str| gateway.get(&format!("/fhir/Claim?_lastUpdated={bound}"))["total"].clone();
     let bounds = ["gt2020".into(), format!("gt{paid_at}"), format!("le{paid_at}")];
     assert_eq!(bounds.map(|bound| found(&bound)), [2, 2, 0]);
+}
+
+/// Each has two long lists, and each entry of one refers to the other.
+fn costly_documents() -> [String; 3] {
+    let mut plans = resource("A", 100);
+    let entry =
+        json!({ "category": { "coding": [{ "code": "benefit" }] }, "amount": { "value": 0 } });
+    plans["contained"] =
+        json!([{ "resourceType": "ClaimResponse", "id": "a", "total": vec![entry; 7_000] }]);
+    let earlier = vec![json!({ "claimResponse": { "reference": "#a" } }); 13_000];
+    plans["insurance"] = earlier.into_iter().chain([json!({ "focal": true })]).collect();
+
+    let mut payee = resource("B", 100);
+    let party = |id: &str| json!({ "id": id, "identifier": vec![json!({ "value": id }); 34_000] });
+    payee["contained"] = json!([party("a"), party("b")]);
+    payee["provider"] = json!({ "reference": "#a" });
+    payee["payee"] =
+        json!({ "type": { "coding": [{ "code": "provider" }] }, "party": { "reference": "#b" } });
+
+    let x12 = format!(
+        "NM1*85*2*H*****XX*1234567893~SBR*P~NM1*IL*1*L*A****MI*W1001~NM1*PR*2*P*****PI*60054~\
+         CLM*C*100***11:B:1~SBR*S~{}SBR*T~NM1*PR*2*P*****PI*9~LX*1~SV1*HC:73721*100*UN*1~{}",
+        "X~".repeat(250_000),
+        "SVD*9*0~".repeat(60_000)
+    );
+    [plans.to_string(), payee.to_string(), x12]
+}
+
+/// A claim stays for good, and is read for each search and each 835 that has it.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it is timed"]
+async fn no_document_takes_its_insurer_long_to_read() {
+    let (desk, mut times) = (Desk::open(), Vec::new());
+    let hospital = desk.cluster.client(7).await;
+    for (document, id) in costly_documents().into_iter().zip(1..) {
+        let claim = ClaimId::from_key(&CLAIM.into()).unwrap().numbered(id);
+        let submit = Submit::new(claim.clone(), vec![Line::new("73721", 10_000)]);
+        save(&hospital, Submit { document: document.into(), ..submit }).await.unwrap();
+        let (mut show, began) = (std::process::Command::new("timeout"), Instant::now());
+        show.args(["60", common::BINARY, "fhir", "show", claim.claim_key().as_str()]);
+        show.current_dir(&desk.folder).output().unwrap();
+        times.push(began.elapsed());
+    }
+    assert!(times.iter().all(|it| *it < Duration::from_secs(3)), "{times:?}");
 }

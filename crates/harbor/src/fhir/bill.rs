@@ -4,6 +4,7 @@ use serde_json::Value;
 
 use super::bundle::Entries;
 use super::file::{content_of, replaces_another};
+use super::other_plans::PLANS;
 use super::resource::{Item, Reference, Resource};
 use super::response::KEYS;
 use super::served::{claim_named, claim_resource, claim_summary, number_in, resource_id};
@@ -71,7 +72,7 @@ pub enum Flaw {
         "entry {0} of the Bundle must be a Claim by itself, to be POSTed or PUT, or else hold no Claim"
     )]
     Misplaced(usize),
-    #[error("its `insurance` must have exactly one plan that is `focal`")]
+    #[error("its `insurance` must have at most {PLANS} plans, of which exactly one is `focal`")]
     Focal,
     #[error(
         "it is to a secondary plan, so each earlier `insurance` needs a `claimResponse`, contained or in \

@@ -1,5 +1,7 @@
 //! What the patient's earlier plans have left of a Claim, by the ClaimResponses that it contains.
 
+use std::collections::BTreeSet;
+
 use ledgerline_x12::Remainder;
 use serde::Deserialize;
 use serde_json::Value;
@@ -8,6 +10,9 @@ use super::Flaw;
 use super::resource::{Concept, Money, Reference, Resource, cents};
 use super::response::GROUPS;
 use crate::Cents;
+
+/// As many as X12 has places for. The insurer looks for the response of each, whenever it reads the claim.
+pub(super) const PLANS: usize = 11;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -96,17 +101,19 @@ fn earlier(plans: &[Insurance]) -> Result<Vec<&Insurance>, Flaw> {
     let mut plans =
         Vec::from_iter(plans.iter().zip(1..).map(|(it, at)| (it.sequence.unwrap_or(at), it)));
     plans.sort_by_key(|(sequence, _)| *sequence);
-    let is_alone = plans.len() == 1;
+    let (is_alone, is_few) = (plans.len() == 1, plans.len() <= PLANS);
     let (focal, others): (Vec<_>, Vec<_>) =
         plans.into_iter().partition(|(_, plan)| plan.focal.unwrap_or(is_alone));
     let own = match focal[..] {
-        [(sequence, _)] => sequence,
+        [(sequence, _)] if is_few => sequence,
         [] if others.is_empty() => 1,
         _ => return Err(Flaw::Focal),
     };
     let earlier = others.into_iter().filter(|(at, it)| *at <= own || it.claim_response.is_some());
     let earlier = Vec::from_iter(earlier.map(|(_, plan)| plan));
-    if earlier.len() + 1 < own { Err(Flaw::Secondary) } else { Ok(earlier) }
+    let responses = earlier.iter().map(|plan| plan.claim_response.as_ref()?.reference.as_ref());
+    let has_own = BTreeSet::from_iter(responses).len() == earlier.len();
+    if has_own && earlier.len() + 1 >= own { Ok(earlier) } else { Err(Flaw::Secondary) }
 }
 
 fn response_of(plan: &Insurance, contained: &[Value]) -> Option<Response> {
@@ -172,6 +179,7 @@ impl Response {
         is(&self.status, "active")
             && is(&self.purpose, "claim")
             && is(&self.outcome, "complete")
+            && self.item.len() <= claim.item.len()
             && self.item.iter().all(is_billed)
             && amounts.chain(self.payment.as_ref().map(|it| &it.amount)).all(is_exact)
     }

@@ -205,8 +205,8 @@ impl Resource {
     fn check_payee(&self, contained: &[Value]) -> Result<(), Flaw> {
         let Some(Payee { kind, mut party }) = self.payee.clone() else { return Ok(()) };
         party.iter_mut().try_for_each(|party| party.resolve("payee", contained))?;
-        let is_provider = |name| self.provider.names().any(|it| it == name);
-        let is_named = party.is_none_or(|party| party.names().any(is_provider));
+        let provider = BTreeSet::from_iter(self.provider.names());
+        let is_named = party.is_none_or(|party| party.names().any(|it| provider.contains(&it)));
         (kind.has("provider") && is_named).then_some(()).ok_or(Flaw::Payee)
     }
 

@@ -186,6 +186,24 @@ fn a_resource_whose_meaning_is_in_doubt_is_rejected() {
     }
 }
 
+#[test]
+fn a_claim_has_few_plans_and_each_earlier_one_has_a_response_of_its_own() {
+    let refusal = |responses: &[usize]| {
+        let response = |id| {
+            let payment = json!({ "amount": { "value": 0 } });
+            json!({ "resourceType": "ClaimResponse", "id": format!("r{id}"), "payment": payment })
+        };
+        let plan = |id| json!({ "claimResponse": { "reference": format!("#r{id}") } });
+        let mut claim = claim();
+        claim["contained"] = (0..11).map(response).collect();
+        claim["insurance"] = responses.iter().map(plan).chain([json!({ "focal": true })]).collect();
+        bill(&claim).unwrap().refusal
+    };
+    assert_eq!(refusal(&Vec::from_iter(0..10)), None);
+    assert!(refusal(&Vec::from_iter(0..11)).unwrap().contains("at most 11 plans"));
+    assert!(refusal(&[0, 0]).unwrap().contains("each earlier"));
+}
+
 /// A Claim for a contained patient, who has these medical record numbers.
 fn containing(numbers: &[&str]) -> Value {
     let identifiers: Value =
