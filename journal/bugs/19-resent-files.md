@@ -40,7 +40,8 @@ A `related` that was written as an array was read as a correction but had arrive
 **Found by a second check.** An old FHIR correction undid a paid one in three more ways. Each has a test in `resending.rs`.
 
 - It came twice in one file, as when exports that overlap are joined, and the second counted as new. A Claim's arrival is now that of its content.
-  And a copy of the latest version with another `meta` was a correction, which returned the money.
+  And a copy of the latest version with another `meta` was a correction, which returned the money. So was one whose Bundle had a new `urn:` for
+  a resource with no other name, which also had an original refused as changed.
 - Its `created` was a day, and the newer one's a time, so the two were not compared. Their days now are.
 - It had no time or name of its own, and was mended and sent alone. Most mending leaves the charges as they were, so those now keep its
   arrival too, at the cost of one more note. That is a likeness and no proof, so it only ever refuses: a new correction with the very charges of one

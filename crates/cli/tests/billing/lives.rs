@@ -3,9 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command};
 
-use ledgerline_client::Error::Denied;
 use ledgerline_client::{Client, Transaction};
 use ledgerline_cluster::Plan;
 use ledgerline_harbor::{
@@ -413,7 +412,9 @@ impl Trial {
         let (desk, model) = (&self.desk, &self.model);
         desk.said(&format!("mirror {member}.db --once --batch 7 --as {member}"));
         let file = desk.folder.path().join(format!("{member}.db"));
-        let ask = |sql| succeed(Command::new("sqlite3").arg(&file).arg(sql));
+        let ask = |sql| {
+            succeed(Command::new("sqlite3").args(["-cmd", ".timeout 60000"]).arg(&file).arg(sql))
+        };
         let own =
             || model.claims.iter().filter(|it| it.id.payer == member || it.id.provider == member);
         let row = |it: &Claim| {
@@ -442,6 +443,14 @@ impl Trial {
     }
 }
 
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
 async fn try_seed(seed: u64) {
     let mut plan = Plan::new(2, 8).with_liars(|_| "equivocate".into());
     let accounts = plan.tables.iter_mut().find(|table| table.name() == "account").unwrap();
@@ -452,7 +461,11 @@ async fn try_seed(seed: u64) {
     }
     let mut trial =
         Trial { desk, clients, model: Model::default(), dice: StdRng::seed_from_u64(seed) };
-    let (mut since, mut seen) = ("2020-01-01".to_owned(), BTreeMap::<_, u32>::new());
+    let mut since = "2020-01-01".to_owned();
+    // These two follow the feed, and take turns with the mirrors that catch up at each period's end.
+    let follow =
+        |member| trial.desk.command(&format!("mirror {member}.db --batch 30 --as {member}"));
+    let _following = ["m0", "m2"].map(|member| Running(follow(member).spawn().unwrap()));
     for _ in 0..PERIODS {
         for _ in 0..STEPS {
             let is_new = trial.model.claims.is_empty() || trial.dice.random_bool(0.4);
@@ -461,13 +474,8 @@ async fn try_seed(seed: u64) {
             let is_right = result.as_ref().ok() == expected.as_ref();
             assert!(is_right, "seed {seed}: {name} gave {result:?}, and not {expected:?}");
             assert!(!result.as_ref().is_err_and(Obstacles::is_outage), "{name}: {result:?}");
-            let outcome = match result {
-                Ok(_) => "saved",
-                Err(Error::Ledger(Denied(_))) => "overdrawn",
-                Err(_) => "refused",
-            };
-            *seen.entry((name, outcome)).or_default() += 1;
         }
+        trial.desk.cluster.wait_until_sealed();
         since = trial.check_remittances(&since);
         std::thread::scope(|scope| {
             for member in MEMBERS {
@@ -475,7 +483,6 @@ async fn try_seed(seed: u64) {
             }
         });
     }
-    eprintln!("seed {seed}, what was saved and refused: {seen:?}");
 }
 
 /// `LEDGERLINE_DRAWS` asks for more than one seed.

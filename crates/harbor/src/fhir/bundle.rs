@@ -2,6 +2,8 @@
 
 use serde_json::{Value, json};
 
+const PARTIES: [&str; 4] = ["Patient", "Organization", "Practitioner", "PractitionerRole"];
+
 /// The resources that came with a Claim.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Entries<'a>(&'a [Value]);
@@ -89,14 +91,16 @@ impl<'a> Entries<'a> {
     }
 
     /// Replaces each `urn:` reference, which means nothing outside the Bundle and changes with every
-    /// export, by the identifier or the id of its target.
+    /// export, by the identifier or the id of its target, or else by its type. The directory may list a
+    /// party that has neither by its `urn:`, so that stays.
     pub fn detach(self, value: &mut Value) {
         let is_urn = value["reference"].as_str().is_some_and(|it| it.starts_with("urn:"));
         if let Some(target) = is_urn.then(|| self.target(value)).flatten() {
             match (target["identifier"].get(0), local_name(target)) {
                 (Some(identifier), _) => *value = json!({ "identifier": identifier }),
                 (None, Some(name)) => *value = json!({ "reference": name }),
-                (None, None) => {}
+                (None, None) if PARTIES.iter().any(|it| target["resourceType"] == *it) => {}
+                (None, None) => *value = json!({ "type": target["resourceType"] }),
             }
             return;
         }

@@ -126,6 +126,19 @@ fn a_bundle_supplies_the_parties_and_its_urns_do_not_count_as_content() {
 }
 
 #[test]
+fn nor_does_the_urn_of_a_resource_that_has_no_other_name() {
+    let known_as = |urn: &str| {
+        let mut claim = claim();
+        claim["insurance"] = json!([{ "focal": true, "coverage": { "reference": urn } }]);
+        let coverage = json!({ "fullUrl": urn, "resource": { "resourceType": "Coverage" } });
+        let bundle =
+            json!({ "resourceType": "Bundle", "entry": [coverage, { "resource": claim }] });
+        bill(&bundle).unwrap().entry.known.name
+    };
+    assert_eq!(known_as("urn:uuid:1"), known_as("urn:uuid:2"));
+}
+
+#[test]
 fn every_claim_has_an_id_that_fhir_allows() {
     for patient in ["ada", "a.b-c_é", &"x".repeat(90)] {
         let id = ClaimId { patient: patient.into(), ..bill(&claim()).unwrap().id().clone() };
