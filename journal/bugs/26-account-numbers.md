@@ -13,5 +13,5 @@ other reference cut.
 **Found by an independent check.** One value under two systems gave two claims one `CLP01`. Where they meet in an 835, each
 now has its claim's number. In different 835s each has its own value, and `CLP07` tells them apart.
 
-**Found by a second check.** The references `A*1` and `A:1`, given by hand, both became `A 1`. No reference is respelt now:
+**Found by a second check.** The references `A*1` and `A:1`, given by hand, both became `A 1`. Those are now told apart too:
 `references_that_x12_cannot_write_are_not_made_one_account_number`.

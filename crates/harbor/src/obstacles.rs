@@ -48,7 +48,8 @@ impl Obstacles {
 
     /// Whether it says nothing about its claim, which may even have been saved.
     pub fn is_outage(error: &Error) -> bool {
-        matches!(error, Error::Ledger(it) if !matches!(it, Conflict | Denied(_) | BrokenRule { .. } | AlreadyExists { .. }))
+        let Error::Ledger(error) = error else { return false };
+        !matches!(error, Conflict | Denied(_) | BrokenRule { .. } | AlreadyExists { .. })
     }
 }
 

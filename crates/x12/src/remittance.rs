@@ -86,6 +86,11 @@ impl Paid {
 }
 
 impl Advice {
+    /// Its `CLP01`, which has only the characters that X12 allows.
+    pub fn written_account(&self) -> String {
+        fitted(&self.account, 1, crate::ACCOUNT_CHARACTERS, "0")
+    }
+
     fn sum(&self, amount: impl Fn(&Paid) -> i64) -> i64 {
         self.services.iter().map(amount).sum()
     }
@@ -169,7 +174,7 @@ fn advise(advice: &Advice, body: &mut Body) {
     let filing = FILING_INDICATORS.into_iter().find(|code| *code == advice.filing_indicator);
     body.add(&[
         "CLP",
-        &fitted(&advice.account, 1, 38, "0"),
+        &advice.written_account(),
         status,
         &advice.signed(advice.sum(|paid| paid.service.cents.into())),
         &advice.signed(advice.sum(Paid::paid)),

@@ -69,7 +69,8 @@ impl Export {
             let (_, providers) = export.some(2, |export, _| export.provider());
             let text = format!(
                 "ST*837*{number:04}*{guide}~BHT*0019*00*B{}-{}*20270106*093015*CH~\
-                 NM1*41*2*ST BRENDAN*****46*STBRENDAN~PER*IC*OFFICE*TE*5555550100~NM1*40*2*HARBOR*****46*HARBOR~{providers}",
+                 NM1*41*2*ST BRENDAN*****46*STBRENDAN~PER*IC*OFFICE*TE*5555550100~\
+                 NM1*40*2*HARBOR*****46*HARBOR~{providers}",
                 export.seed,
                 export.due.len(),
             );

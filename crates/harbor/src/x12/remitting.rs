@@ -60,7 +60,7 @@ impl Entry {
 /// Two billing systems may have one number for two claims. Each of those is given its own instead.
 fn tell_apart(entries: &mut [Entry]) {
     let number = |Entry { id, payee, advice, .. }: &Entry| {
-        [&id.payer, &id.provider, &payee.id, &advice.account].map(String::clone)
+        [&id.payer, &id.provider, &payee.id, &advice.written_account()].map(String::clone)
     };
     let mut references = BTreeMap::<_, BTreeSet<_>>::new();
     for entry in entries.iter() {
@@ -149,13 +149,14 @@ fn advice(version: &Version, sent: Option<Claim>, decision: Decision) -> Advice 
     }
 }
 
-/// What the billing system calls a claim, if `CLP01` can hold it. Cut short or respelt, it could be another's.
+/// What the billing system calls a claim, if `CLP01` has room for it. Cut short, it could be another's.
 fn account(claim: &crate::Claim) -> Option<String> {
     let reference = claim.reference.as_deref()?;
-    let account = crate::fhir::without_system(reference, &claim.document).unwrap_or(reference);
-    let fits =
-        ledgerline_x12::is_plain(account) && account.len() <= ledgerline_x12::ACCOUNT_CHARACTERS;
-    fits.then(|| account.into())
+    let account = match crate::fhir::without_system(reference, &claim.document) {
+        Some(value) => Some(value).filter(|value| ledgerline_x12::is_plain(value))?,
+        None => reference,
+    };
+    (account.chars().count() <= ledgerline_x12::ACCOUNT_CHARACTERS).then(|| account.into())
 }
 
 /// The ledger's line, and the 837's if that has another code.

@@ -152,7 +152,11 @@ impl Rows {
     ) -> Result<Rows, Problem> {
         let snapshot = match &cursor {
             Some(cursor) => client.snapshot_at(Epoch(cursor.epoch)),
-            None => snapshot_after(client, client.now().date()).await?,
+            // What has just been saved may bear a time that this clock has yet to reach.
+            None => {
+                snapshot_after(client, (client.now() + client.charter().timing().skew()).date())
+                    .await?
+            }
         };
         let cursor = cursor.unwrap_or(Cursor { epoch: snapshot.epoch().0, stage: 0, after: None });
         Ok(Rows { snapshot, cursor, listed: VecDeque::new(), has_refunds })
