@@ -18,13 +18,26 @@ could stay silent in it, and so have later adds pass the one honest replica that
 **Found by an independent check.** A liar that had filled what is remembered of it could repeat one honest peer's name, and each
 repeat had a part asked for: 256 for one message. A name that is too old to keep now counts for nothing.
 
-**Test.** `client::paying`, `voting_attacks::hostile_payers`, and `hostile_readers_that_keep_asking_refuse_no_add_and_leave_three_tenths_of_the_time`.
+**Found by a second.** It found no wrong total, and three more ways to keep a balance from being read.
+
+- A check was sent at most 75 ms before its pause. From further away it always came too late, and no payer had to be hostile. It is now sent a round
+  trip sooner, and the attempt begins early enough to read its records first.
+- An add waited for a key, had its acks split, and had the liar lead view 1. At a round trip of 40 ms that outlasted the pause. It outlasted the finishers
+  too, and so passed for stuck, as in [bug 56](56-reader-splits-its-acks.md). Now view 1's leader has 3 round trips to propose, and a finisher and a pause both last
+  for the longest stall.
+- Reads that waited for stalled adds could use up the part of a call in which it sends. A reader now goes to the pauses after one such read, and tries them to the end of its call.
+
+**Open.** The slowest add takes 2 s at a round trip of 100 ms. A pause that long, and the wait for it, do not fit in a call unless adds wait nearly all the time. And a replica
+knows only its own shard's round trip, so it does not allow for a stall in a wider one. To allow for that everywhere would let any reader hold adds for 72% of the time.
+
+**Test.** `client::paying`, `a_busy_balance_can_be_read_from_far_away`, `voting_attacks::hostile_payers` and `voting_attacks::longest_stalls`. The last two
+tests there are expected to fail.
 
 **Cost.** Beginning a round takes two round trips where it took one, and its headroom leaves out the last few seconds' credits, so an
 account that spends what it has just been paid begins rounds more often. Off the fast path, each voter sends each peer 40 bytes for an add.
 
-Adds can wait for longer than was promised, which is [bug 92](92-open-pauses.md). Under attack, on real processes, a balance took up to 1.8 s to read,
-and an overdraft up to 2.5 s to be denied.
+Adds can wait for longer than was promised, which is [bug 92](92-open-pauses.md). Under attack a balance can take nearly 4 s to read. An overdraft is denied only
+if that is done within 3 s, and otherwise ends as a conflict.
 
 **What failed.** A part that waits for a key was made to give up at the end of its grace, if another shard's finishers were asking for it. That
 ended the first way, but only at a short round trip, and an honest write then starved in

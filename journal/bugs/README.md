@@ -62,7 +62,7 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 
 ## One party stalls the others
 
-- [49. Any member could stop another from paying, or from reading its balance](49-hidden-credits.md)
+- [49. Any member could stop another from paying, or from reading its balance](49-hidden-credits.md) (**open**)
 - [50. A member could stop a shard with small parts that wait for each other](50-parts-that-wait.md)
 - [51. A hospital could stop a shard with parts whose rules are slow to check](51-slow-rules.md)
 - [52. A member could stop a shard with scans](52-scans.md)

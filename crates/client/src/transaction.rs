@@ -86,8 +86,8 @@ impl Transaction {
 
     /// Reads a counter. In a transaction that writes, this conflicts with others' adds.
     ///
-    /// One that only reads a busy counter waits for a short pause in its adds, of which there are
-    /// four a second, and is then run again on what the counter held.
+    /// One that only reads a busy counter waits for a short pause in its adds, which is under a
+    /// second away, and is then run again on what the counter held.
     pub async fn counter(&self, key: impl Into<Key>) -> Result<i128, Error> {
         let key = key.into();
         self.0.client.expect_counter(&key, true)?;

@@ -1,8 +1,6 @@
 //! How a transaction that only reads asks whether what it read still holds, without a vote.
 
 use std::collections::BTreeMap;
-use std::iter;
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -29,40 +27,51 @@ pub struct Check {
 
 /// A time at which a check may have the adds to a counter wait, so that the earlier ones drain.
 ///
-/// Pauses come at fixed times, so any number of readers cost the adds no more than one does.
+/// Pauses come at fixed times, so any number of readers cost the adds no more than one does. Each **cycle**
+/// of 2.5 s has four long ones in its first 900 ms, and later two of 50 ms. That is two fifths of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pause {
     pub begins: Timestamp,
     /// Unless it is long, and its reader is still asking. It usually ends sooner, when the adds that are
     /// in flight have been decided.
     pub ends: Timestamp,
-    /// Whatever its readers do.
+    /// Whatever its readers do, unless replicas are far apart.
+    pub usual_limit: Timestamp,
+    /// However far apart they are.
     pub limit: Timestamp,
+    /// When its cycle began.
+    pub cycle: Timestamp,
 }
+
+/// The times of a cycle, in quarters of the grace.
+const CYCLE: u64 = 50;
+const LONG_PAUSES: [u64; 4] = [0, 5, 10, 15];
+const SHORT_PAUSES: [u64; 2] = [30, 40];
+const LONG_PAUSE: u64 = 5;
+const USUAL_LIMIT: u64 = 18;
+const LIMIT: u64 = 35;
+
+const _: () = assert!(5 * (USUAL_LIMIT + SHORT_PAUSES.len() as u64) <= 2 * CYCLE);
 
 impl Pause {
     /// The first that begins at or after `time`.
     pub fn next(timing: &Timing, time: Timestamp) -> Pause {
-        let (short, period) = (timing.grace() / 4, timing.grace() * 5 / 4);
-        let micros = (period.as_micros() as u64).max(1);
-        let number = time.0.div_ceil(micros);
-        let begins = Timestamp(number.saturating_mul(micros));
-        let (ends, limit) = match number % 8 {
-            0 => (period, 6 * period),
-            4 => (period, 2 * period),
-            _ => (short, short),
+        let unit = (timing.grace().as_micros() as u64 / 4).max(1);
+        let earliest = time.0.div_ceil(unit);
+        let (cycle, offset) = (earliest / CYCLE, earliest % CYCLE);
+        let next = LONG_PAUSES.into_iter().chain(SHORT_PAUSES).find(|it| *it >= offset);
+        let (cycle, begins) = next.map_or((cycle + 1, 0), |begins| (cycle, begins));
+        let at = |offset| {
+            Timestamp(cycle.saturating_mul(CYCLE).saturating_add(offset).saturating_mul(unit))
         };
-        Pause { begins, ends: begins + ends, limit: begins + limit }
+        let [ends, usual_limit, limit] = match LONG_PAUSES.contains(&begins) {
+            true => [USUAL_LIMIT.min(begins + LONG_PAUSE), USUAL_LIMIT, LIMIT].map(at),
+            false => [at(begins + 1); 3],
+        };
+        Pause { begins: at(begins), ends, usual_limit, limit, cycle: at(0) }
     }
 
-    /// The first long one that begins at or after `time`.
-    pub fn next_long(timing: &Timing, time: Timestamp) -> Pause {
-        let after = |it: &Pause| Some(Pause::next(timing, it.begins + Duration::from_micros(1)));
-        let pauses = iter::successors(Some(Pause::next(timing, time)), after);
-        pauses.take(4).find(Pause::is_long).unwrap_or(Pause::next(timing, time))
-    }
-
-    /// One in four is. Its reader can keep it open for an add that is slow to be decided.
+    /// Whether its reader can keep it open for an add that is slow to be decided.
     pub fn is_long(&self) -> bool {
         self.ends < self.limit
     }

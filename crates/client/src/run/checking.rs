@@ -22,11 +22,8 @@ use crate::{Commit, Error};
 const STALE_CHECKS: u32 = 3;
 const STALE_CHECKS_OF_COUNTERS: u32 = 10;
 
-/// After so many, its counters are taken to be busy.
+/// After so many, its counters are taken to be busy. So they are after one that has waited for a stalled add.
 const STALE_CHECKS_BEFORE_PAUSE: u32 = 2;
-
-/// After so many, only a long pause is tried. A short one could make it miss the next.
-const STALE_CHECKS_BEFORE_LONG_PAUSE: u32 = 4;
 
 /// How an attempt took effect.
 pub(crate) enum Effect {
@@ -46,6 +43,11 @@ pub(super) struct Checks {
     confirmed: Option<(u32, Timestamp, ReadWriteSet)>,
     /// The latest attempt went to the vote, which needs the newest version of a counter.
     has_voted: bool,
+    /// The latest attempt, or the next, is timed for a pause or follows one.
+    is_paused: bool,
+    /// How long the last check that waited for no pause took, and the last attempt before its check.
+    round_trip: Duration,
+    ran_for: Duration,
 }
 
 impl Checks {
@@ -74,6 +76,12 @@ fn again() -> Setback {
 }
 
 impl Run<'_> {
+    /// Until when it may begin an attempt, and read. A check leaves no outcome to wait for, and the one
+    /// pause that a hostile payer cannot spoil may be a whole cycle away.
+    pub(super) fn reading_deadline(&self) -> Timestamp {
+        if self.checks.is_paused { self.deadlines.outcome } else { self.deadlines.sending }
+    }
+
     /// The time at which an attempt wants its place, if it turns out to write nothing.
     fn time(&self) -> Timestamp {
         self.client.clock().offset().to_theirs(self.began).max(self.checks.not_before)
@@ -113,12 +121,13 @@ impl Run<'_> {
     }
 
     pub(super) fn note_vote(&mut self) {
-        (self.checks.has_voted, self.checks.confirmed) = (true, None);
+        (self.checks.has_voted, self.checks.is_paused, self.checks.confirmed) = (true, false, None);
     }
 
-    /// How long before a pause its check is sent, which allows for the network and for our clock.
+    /// How long before a pause its check is sent. Our clock may be behind by as much as the way there takes.
     fn notice(&self) -> Duration {
-        self.client.charter().timing().grace() / 4
+        let grace = self.client.charter().timing().grace();
+        grace / 4 + self.checks.round_trip.min(2 * grace)
     }
 
     async fn check(
@@ -126,8 +135,10 @@ impl Run<'_> {
         draft: &Draft,
         busy: Vec<Key>,
     ) -> Result<Result<Cleared, Doubt>, Error> {
-        let (mut deadline, timing) = (self.deadlines.sending, self.client.charter().timing());
-        let mut slots = Some(self.slots_for(draft).await?);
+        let (deadline, timing) = (self.reading_deadline(), self.client.charter().timing());
+        self.checks.ran_for = now().since(self.began);
+        // Waiting for a pause is no load, and says nothing of the load.
+        let slots = if busy.is_empty() { Some(self.slots_for(draft).await?) } else { None };
         in_time(deadline)?;
         // A replica clears no one in an epoch that it has closed.
         let oldest = self.client.now() - timing.close_after() / 2;
@@ -136,17 +147,18 @@ impl Run<'_> {
         if !busy.is_empty() {
             check.at = check.at.max(self.client.now()) + self.notice();
             check = check.reading(busy, timing);
-            // Waiting for a pause is no load, and says nothing of the load.
-            (slots, self.slots) = (None, None);
-            deadline = self.deadlines.outcome;
+            self.slots = None;
         }
         let (after, sent_at) = (self.began_after, Instant::now());
         let start = move |session: &mut Session| session.check(check, after, deadline);
         let Done::Checked(result) = self.client.driver().ask_while_wanted(start).await? else {
             unreachable!("a check ends with its result")
         };
+        if slots.is_some() {
+            self.checks.round_trip = sent_at.elapsed();
+        }
         if result.is_ok() && slots.is_some() {
-            let (limit, took) = (self.client.concurrency(), sent_at.elapsed());
+            let (limit, took) = (self.client.concurrency(), self.checks.round_trip);
             let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
             shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
         }
@@ -176,20 +188,43 @@ impl Run<'_> {
         counters: BTreeMap<Key, Entry>,
         newest: Option<Timestamp>,
     ) -> Setback {
-        let (stale, not_before) =
-            (self.checks.stale + 1, self.time().max(newest.unwrap_or_default()));
-        self.checks = Checks { stale, not_before, ..Checks::default() };
+        let timing = self.client.charter().timing();
+        let has_waited = !counters.is_empty() && self.checks.ran_for > timing.grace();
+        let stale =
+            (self.checks.stale + 1).max(if has_waited { STALE_CHECKS_BEFORE_PAUSE } else { 0 });
+        let not_before = self.time().max(newest.unwrap_or_default());
+        let Checks { round_trip, ran_for, .. } = self.checks;
+        self.checks = Checks { stale, not_before, round_trip, ran_for, ..Checks::default() };
         if !counters.is_empty()
             && (STALE_CHECKS_BEFORE_PAUSE..STALE_CHECKS_OF_COUNTERS).contains(&stale)
         {
-            let earliest = self.client.now() + self.notice() * 3 / 2;
-            let next =
-                if stale < STALE_CHECKS_BEFORE_LONG_PAUSE { Pause::next } else { Pause::next_long };
-            let pause = next(self.client.charter().timing(), earliest);
-            let wait = pause.begins.since(earliest);
-            (self.slots, self.checks.known) = (None, counters);
-            tokio::time::sleep(wait.min(self.deadlines.sending.since(now()))).await;
+            let earliest = self.client.now() + self.notice();
+            let to_run = timing.grace() / 8 + ran_for * 3 / 2;
+            let wait = Pause::next(timing, earliest).begins.since(earliest + to_run);
+            (self.slots, self.checks.known, self.checks.is_paused) = (None, counters, true);
+            tokio::time::sleep(wait.min(self.reading_deadline().since(now()))).await;
         }
         again()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ledgerline_samples::{charter, key};
+
+    use super::*;
+    use crate::{Client, Options};
+
+    #[tokio::test]
+    async fn a_reader_that_a_stalled_add_has_delayed_tries_pauses_until_its_call_ends() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        let mut run =
+            Run::new(&client, &Options { timeout: Duration::from_secs(600), ..Options::default() });
+        run.begin().unwrap();
+        (run.checks.ran_for, run.deadlines.sending) = (Duration::from_secs(1), now());
+        let setback = run.note_stale([("acct/m0/main".into(), Entry::Absent)].into(), None).await;
+        assert_eq!(run.recover(setback, &ReadWriteSet::default()).await, Ok(()));
+        run.begin().unwrap();
+        assert!(run.take_turn(&ReadWriteSet::default()).is_ok());
     }
 }

@@ -117,7 +117,7 @@ impl<'a> Run<'a> {
             breadth,
             at: None,
             counters_as_of: self.counters_as_of(),
-            deadline: self.deadlines.sending,
+            deadline: self.reading_deadline(),
             recall,
             slots: Weak::new(),
             since: self.called_at,
@@ -130,7 +130,7 @@ impl<'a> Run<'a> {
         self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
         self.deadlines.keep(self.client.concurrency().reserve().min(self.most_reserved()));
-        if had_time && self.began >= self.deadlines.sending {
+        if had_time && self.began >= self.reading_deadline() {
             let was_opposed = self.conflicts > 0 && !self.met_outage;
             return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });
         }
@@ -183,7 +183,7 @@ impl<'a> Run<'a> {
 
     /// Makes sure that it is first among this client's transactions at the keys that it updates.
     fn take_turn(&mut self, rw_set: &ReadWriteSet) -> Result<(), Setback> {
-        if now() >= self.deadlines.sending && !self.checks.is_confirmed(self.attempts) {
+        if now() >= self.reading_deadline() && !self.checks.is_confirmed(self.attempts) {
             return Err(Error::from(self.delayed_by).into());
         }
         if self.tickets.is_empty() {

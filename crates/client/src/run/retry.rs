@@ -214,7 +214,8 @@ impl Run<'_> {
     async fn back_off(&self, least: Duration, error: Error) -> Result<(), Error> {
         let most = (BACK_OFF_FIRST * (1 << (self.attempts - 1).min(16))).min(BACK_OFF_LAST);
         let pause = least + most.mul_f64(rand::random());
-        if now() + pause >= self.deadlines.sending && !self.checks.is_confirmed(self.attempts + 1) {
+        if now() + pause >= self.reading_deadline() && !self.checks.is_confirmed(self.attempts + 1)
+        {
             return Err(error);
         }
         // With a key found taken, the next attempt is no race, and only settles the answer.

@@ -47,7 +47,10 @@ pub(super) const URGENT_GRACES: f64 = 0.025;
 /// so before they could have answered would only add to the load.
 pub(super) const PATIENT_ROUND_TRIPS: u32 = 8;
 
-/// The same for one that must outlast the finishing of a transaction. Each vote, ack and confirmation
+/// Of those, how many the leader of view 1 has for its proposal. That waits for no witness.
+pub(super) const PROPOSAL_ROUND_TRIPS: u32 = 3;
+
+/// The least for a timer that must outlast the finishing of a transaction. Each vote, ack and confirmation
 /// in that waits for its witnesses first.
 pub(super) const FINISHING_ROUND_TRIPS: u32 = 2 * PATIENT_ROUND_TRIPS;
 
@@ -75,10 +78,6 @@ pub(crate) const FINISHERS: usize = 256;
 
 /// How long before a pause a reader may ask for it.
 pub(super) const PAUSE_NOTICE_GRACES: u32 = 5;
-
-/// A reader can keep a long pause open for as long as an add may wait for a key, and then for this long and
-/// for [`PATIENT_ROUND_TRIPS`], in which that add is decided even if it takes a change of view.
-pub(super) const DECIDING_GRACES: f64 = 1.5;
 
 /// How far into a pause an add that is stamped before it may still get a commit vote.
 pub(super) const LATE_ADD_GRACES: f64 = 0.25;

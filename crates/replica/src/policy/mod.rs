@@ -38,10 +38,10 @@ use crate::safety::lease::LEASE;
 use crate::safety::vote_rules::{Verdict, Vote};
 pub(crate) use buckets::Work;
 use limits::{
-    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, DECIDING_GRACES, FEW_KEYS, FEW_LOCKS,
-    FINISHER_GRACES, FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES,
-    LATE_VOTE_BYTES_PER_S, LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS,
-    PAUSE_NOTICE_GRACES, READERS_WAIT_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
+    BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
+    FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LATE_VOTE_BYTES_PER_S,
+    LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
+    PROPOSAL_ROUND_TRIPS, READERS_WAIT_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
     UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
 };
 pub(crate) use limits::{
@@ -243,6 +243,11 @@ impl Policy {
         self.outlasting(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
     }
 
+    /// For how long a transaction can stay undecided, while every shard has five working replicas.
+    fn longest_stall(&self) -> Duration {
+        self.longest_wait() + self.round_trip * FINISHING_ROUND_TRIPS
+    }
+
     /// When a `write` that is waiting begins to shut out the parts that are stamped before it. Those that
     /// had read its keys before it came are still on their way for a round trip. To refuse them would split
     /// the votes of some, and those would take longer to get out of its way than all of them do.
@@ -322,6 +327,13 @@ impl Policy {
         wait.max(self.round_trip * FINISHING_ROUND_TRIPS)
     }
 
+    /// The author can have the liar lead view 1. So of that view's time, only a part is given to the proposal,
+    /// and the rest once it `has_come`.
+    pub fn step_of_first_view(&self, least: Duration, has_come: bool) -> Duration {
+        let rest = PATIENT_ROUND_TRIPS - PROPOSAL_ROUND_TRIPS;
+        least.max(self.round_trip * if has_come { rest } else { PROPOSAL_ROUND_TRIPS })
+    }
+
     /// For how long the replica that has this `turn` leaves a transaction that is in no one's way.
     pub fn patience(&self, turn: u32) -> Duration {
         let stagger = self
@@ -361,7 +373,7 @@ impl Policy {
     }
 
     pub fn finisher_life(&self) -> Duration {
-        self.outlasting(self.grace * FINISHER_GRACES)
+        (self.grace * FINISHER_GRACES).max(self.longest_stall())
     }
 
     /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards
@@ -424,9 +436,8 @@ impl Policy {
 
     /// Until when a `pause` goes on for a reader that asks now, and never again.
     pub fn keeps_open(&self, pause: Pause, clock: Timestamp) -> Timestamp {
-        let deciding = self.grace.mul_f64(DECIDING_GRACES) + self.round_trip * PATIENT_ROUND_TRIPS;
-        let latest = pause.begins + self.longest_wait() + deciding;
-        (clock + self.grace).min(latest).clamp(pause.ends, pause.limit)
+        let stalled = pause.cycle + self.longest_stall();
+        (clock + self.grace).clamp(pause.ends, stalled.clamp(pause.usual_limit, pause.limit))
     }
 
     /// Has the adds to a check's counters wait at `pause`, if it may, `until` then or until they

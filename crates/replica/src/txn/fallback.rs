@@ -59,11 +59,13 @@ impl Fallback {
 
     /// How long `view` is given. The transaction holds its keys meanwhile, and its author chooses the
     /// leaders, so what is stretched for slow peers is not doubled as well.
-    fn timeout(&self, cx: &Context, view: View) -> Duration {
-        if view == 0 && self.heard.vouched().count() > 1 {
-            return Duration::ZERO;
+    fn timeout(&self, cx: &Context, stamp: Stamp, ours: ViewState) -> Duration {
+        let least = LONGEST_VIEW_TIMEOUT.min(FIRST_VIEW_TIMEOUT * (1 << ours.view().min(16)));
+        match ours.view() {
+            0 if self.heard.vouched().count() > 1 => Duration::ZERO,
+            1 => cx.policy.step_of_first_view(least, ours.ack(stamp).is_some()),
+            _ => cx.policy.paced(least),
         }
-        cx.policy.paced(LONGEST_VIEW_TIMEOUT.min(FIRST_VIEW_TIMEOUT * (1 << view.min(16))))
     }
 }
 
@@ -304,7 +306,7 @@ impl Transactions {
         }
         let undecided = self.table[&stamp].state.outcome().is_none();
         if undecided && views.reached_by(OVERLAP) >= Some(ours.view()) {
-            let timeout = self.fallbacks[&stamp].timeout(cx, ours.view());
+            let timeout = self.fallbacks[&stamp].timeout(cx, stamp, ours);
             cx.timers.set(stamp, Timer::NextView, cx.now + timeout);
         }
         self.propose_if_leader(cx, header, ours.view());
@@ -373,6 +375,9 @@ impl Transactions {
         cx.events.note(Event::ProposalAcked);
         let next = ViewState::accept(ours, proposal);
         if ours.is_some_and(|ours| ours.view() == view) {
+            if view == 1 {
+                cx.timers.cancel(stamp, Timer::NextView);
+            }
             self.take_view(cx, header, next);
         } else {
             self.enter_view(cx, header, next);

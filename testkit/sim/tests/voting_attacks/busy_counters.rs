@@ -2,6 +2,7 @@
 //! to real time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Doubt};
@@ -9,7 +10,7 @@ use ledgerline_protocol::{
     Check, Draft, Entry, Key, Pause, Reason, Refusal, Request, ShardId, Timestamp, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Setup, Ticket, World, client, ms, raw};
+use ledgerline_sim::{Fate, Setup, Ticket, World, client, ms, raw};
 
 use crate::readers::hold_outcomes;
 use crate::script::*;
@@ -23,18 +24,25 @@ pub fn payment(world: &World, shard: u16, amount: i64) -> Draft {
     draft([], [(payer.as_str(), Write::Add(-amount)), (payee.as_str(), Write::Add(amount))])
 }
 
-/// The next pause that may last for just so long, and that there is time to ask for.
-pub fn next_pause(world: &World, length_ms: u64) -> Pause {
-    let after = |time| Pause::next(world.charter().timing(), time + ms(20));
-    let mut pauses = std::iter::successors(Some(after(world.now())), |it| Some(after(it.begins)));
-    pauses.find(|it| it.ends.since(it.begins) == ms(length_ms)).unwrap()
+fn pauses_after(world: &World, notice: Duration) -> impl Iterator<Item = Pause> {
+    let after = move |time| Pause::next(world.charter().timing(), time + notice);
+    std::iter::successors(Some(after(world.now())), move |it| Some(after(it.begins)))
+}
+
+/// The next pause that lasts for just so long unless it is kept open, and that there is time to ask for.
+/// Of the long ones, it is the first of its cycle.
+pub fn next_pause(world: &mut World, length_ms: u64) -> Pause {
+    let is_apt = |it: &Pause| {
+        it.ends.since(it.begins) == ms(length_ms) && (!it.is_long() || it.begins == it.cycle)
+    };
+    let pause = pauses_after(world, ms(20)).find(is_apt).unwrap();
+    run_to(world, pause.begins - ms(250));
+    pause
 }
 
 /// The next that can be kept open for the longest.
 pub fn longest_pause(world: &World) -> Pause {
-    let after = |time| Pause::next_long(world.charter().timing(), time + ms(100));
-    let mut pauses = std::iter::successors(Some(after(world.now())), |it| Some(after(it.begins)));
-    pauses.find(|it| it.limit.since(it.begins) == ms(1_500)).unwrap()
+    pauses_after(world, ms(100)).find(|it| it.begins == it.cycle).unwrap()
 }
 
 pub fn start_reading(world: &mut World, at: Timestamp, counters: &[Key]) -> Ticket {
@@ -62,7 +70,7 @@ fn a_counter_is_read_while_adds_go_on_and_they_wait_only_for_those_in_flight() {
         world.lie(liar, kind);
         let (pay, counters) = (payment(&world, 0, 1), [balance(&world, 0)]);
         (0..20).for_each(|_| drop(world.run(RIVAL, pay.clone())));
-        let at = next_pause(&world, 50).begins;
+        let at = next_pause(&mut world, 50).begins;
         let reader = start_reading(&mut world, at, &counters);
         let mut payments = Vec::new();
         while world.now() < at + ms(20) {
@@ -87,7 +95,7 @@ fn a_counter_is_read_while_adds_go_on_and_they_wait_only_for_those_in_flight() {
 fn attack_20_a_slow_clock_puts_an_add_before_one_that_was_saved_first() {
     let (mut world, [.., liar]) = one_shard();
     world.lie(liar, LiarKind::Stale);
-    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 50).begins, [balance(&world, 0)]);
     let slow = world.hold_if(|packet| packet.from == client(HONEST));
     run_to(&mut world, at);
     let reader = start_reading(&mut world, at, &counters);
@@ -107,7 +115,7 @@ fn attack_20_a_slow_clock_puts_an_add_before_one_that_was_saved_first() {
 #[test]
 fn attack_20_an_add_slips_in_before_a_counter_that_was_read() {
     let (mut world, _) = one_shard();
-    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 50).begins, [balance(&world, 0)]);
     let reader = start_reading(&mut world, at, &counters);
     assert_eq!(totals(world.wait(reader)), Ok(vec![0]));
     let backdated = world.build_at(RIVAL, &payment(&world, 0, 10), at - ms(1));
@@ -118,7 +126,7 @@ fn attack_20_an_add_slips_in_before_a_counter_that_was_read() {
 #[test]
 fn attack_20_two_shards_counters_are_read_at_different_moments() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let (pause, counters) = (next_pause(&world, 50), [0, 1].map(|it| balance(&world, it)));
+    let (pause, counters) = (next_pause(&mut world, 50), [0, 1].map(|it| balance(&world, it)));
     let slow = world.hold_if(|packet| {
         packet.from == client(HONEST) && seats(1).into_iter().any(|replica| packet.is_to(replica))
     });
@@ -140,7 +148,7 @@ fn attack_20_two_shards_counters_are_read_at_different_moments() {
 #[test]
 fn two_shards_busy_counters_are_read_together() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let (at, counters) = (next_pause(&world, 50).begins, [0, 1].map(|it| balance(&world, it)));
+    let (at, counters) = (next_pause(&mut world, 50).begins, [0, 1].map(|it| balance(&world, it)));
     let reader = start_reading(&mut world, at, &counters);
     while world.done(reader).is_none() {
         for shard in 0..2 {
@@ -159,7 +167,7 @@ fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
     let (mut world, _) = one_shard();
     hold_outcomes(&mut world);
     world.run(RIVAL, payment(&world, 0, 1));
-    let (at, counters) = (next_pause(&world, 50).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 50).begins, [balance(&world, 0)]);
     let reader = start_reading(&mut world, at, &counters);
     assert!(is_stale(world.wait(reader)));
     world.settle();
@@ -168,7 +176,7 @@ fn a_counter_is_not_cleared_past_an_add_that_is_undecided() {
 #[test]
 fn an_add_whose_part_is_withheld_does_not_keep_a_counter_from_being_read() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(20));
     let reader = start_reading(&mut world, pause.begins, &counters);
     let payer = world.account(ATTACKER, ShardId(1));
@@ -182,7 +190,7 @@ fn an_add_whose_part_is_withheld_does_not_keep_a_counter_from_being_read() {
 #[test]
 fn nor_does_one_that_is_hidden_from_two_replicas() {
     let (mut world, [shown @ .., _, _]) = one_shard();
-    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     run_to(&mut world, at - ms(20));
     let reader = start_reading(&mut world, at, &counters);
     let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);
@@ -196,44 +204,46 @@ fn nor_does_one_that_is_hidden_from_two_replicas() {
 fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
     let (mut world, all) = one_shard();
     let (pay, counters) = (payment(&world, 0, 1), vec![balance(&world, 0)]);
-    let start = next_pause(&world, 250).begins;
+    let start = next_pause(&mut world, 250).begins;
     run_to(&mut world, start - ms(20));
-    for tag in 0..100 {
-        let check = Arc::new(Check {
-            at: start + ms(10 * tag),
-            counters: counters.clone(),
-            ..Check::default()
-        });
+    let ask = |world: &mut World, tag| {
+        let (at, counters) = (start + ms(10 * tag), counters.clone());
+        let check = Arc::new(Check { at, counters, ..Check::default() });
         for to in all {
             world.send(raw(HONEST), to, Request::Check { tag, round: 1, check: check.clone() });
         }
-    }
+    };
+    (0..90).for_each(|tag| ask(&mut world, tag));
     run_to(&mut world, start);
-    let pay_once = |_| {
+    let pay_once = |step: u64| {
+        ask(&mut world, 90 + step);
         let payment = world.build_at(RIVAL, &pay, world.now() + ms(5));
         let ticket = world.start_commit(&payment);
         world.run_for(ms(10));
         ticket
     };
-    let payments = Vec::from_iter((0..100).map(pay_once));
+    let payments = Vec::from_iter((0..250).map(pay_once));
     world.run_for(ms(20));
     let has_waited = |ticket: &&Ticket| match world.done(**ticket) {
         Some(Done::Committed { held_up, fast: true, .. }) => *held_up,
         other => panic!("a payment ended in {other:?}"),
     };
-    assert_eq!(payments.iter().filter(has_waited).count(), 40);
+    assert_eq!(payments.iter().filter(has_waited).count(), 100);
     world.settle();
 }
 
-/// How many of 200 adds wait, in 2 s, if readers ask all the time for every pause that may be open.
-fn waits_beside_readers_that_keep_asking() -> usize {
+/// For how many ms of a cycle's 2,500 a new add has to wait, and the longest that one takes, if readers ask all
+/// the time for every pause that may be open. Replicas are so far `apart`, and members are next to them.
+fn waits_beside_readers_that_keep_asking(apart: Duration) -> (usize, Duration) {
     let (mut world, all) = one_shard();
+    world.rule(move |it| if it.peer().is_some() { Fate::Delay(apart / 2) } else { Fate::Pass });
+    world.run_for(ms(2_000));
     let (pay, counters) = (payment(&world, 0, 1), vec![balance(&world, 0)]);
     let start = longest_pause(&world).begins;
     run_to(&mut world, start - ms(10));
-    let mut payments = Vec::new();
-    for step in 0..=200 {
-        for tag in (0..8).filter(|_| step % 5 == 0) {
+    let (mut payments, mut longest) = (Vec::new(), Duration::ZERO);
+    for step in 0..=250 {
+        for tag in (0..10).filter(|_| step % 5 == 0) {
             let (at, counters) = (start + ms(250 * tag), counters.clone());
             let check = Arc::new(Check { at, counters, ..Check::default() });
             for to in all {
@@ -241,29 +251,47 @@ fn waits_beside_readers_that_keep_asking() -> usize {
             }
         }
         let payment = world.build_at(RIVAL, &pay, world.now() + ms(5));
-        payments.extend((step > 0).then(|| world.start_commit(&payment)));
+        payments.extend((step > 0).then(|| (payment.header.ts(), world.start_commit(&payment))));
         world.run_for(ms(10));
+        let oldest = payments.iter().find(|(_, ticket)| world.done(*ticket).is_none());
+        longest = longest.max(oldest.map_or(Duration::ZERO, |(ts, _)| world.now().since(*ts)));
     }
-    let has_waited = |ticket: &&Ticket| match world.done(**ticket) {
-        Some(Done::Committed { held_up, .. }) => *held_up,
+    let has_waited = |(_, ticket): &&(Timestamp, Ticket)| match world.wait(*ticket) {
+        Done::Committed { held_up, .. } => held_up,
         other => panic!("a payment ended in {other:?}"),
     };
     let waited = payments.iter().filter(has_waited).count();
     world.settle();
-    waited
+    (10 * waited, longest)
 }
 
 #[test]
-fn hostile_readers_that_keep_asking_refuse_no_add_and_leave_three_tenths_of_the_time() {
-    let waited = waits_beside_readers_that_keep_asking();
-    assert!(waited <= 140, "{waited} waited");
+fn hostile_readers_that_keep_asking_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
+    for apart in [0, 25] {
+        let (waited, longest) = waits_beside_readers_that_keep_asking(ms(apart));
+        assert!(waited <= 1_000 && longest < ms(950), "{waited} ms, and one for {longest:?}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "bug 92:")]
-fn hostile_readers_that_keep_asking_keep_adds_waiting_for_at_most_two_fifths_of_the_time() {
-    let waited = waits_beside_readers_that_keep_asking();
-    assert!(waited <= 80, "bug 92: {waited} waited");
+fn hostile_readers_that_keep_asking_keep_no_add_waiting_for_over_a_quarter_of_a_second() {
+    let (_, longest) = waits_beside_readers_that_keep_asking(Duration::ZERO);
+    assert!(longest <= ms(260), "bug 92: one waited for {longest:?}");
+}
+
+#[test]
+fn hostile_readers_refuse_no_add_and_leave_a_quarter_of_the_time_however_far_apart_replicas_are() {
+    let (waited, _) = waits_beside_readers_that_keep_asking(ms(100));
+    assert!(waited <= 1_800, "{waited} ms");
+}
+
+#[test]
+#[should_panic(expected = "bug 92:")]
+fn hostile_readers_keep_adds_waiting_for_at_most_two_fifths_of_the_time_where_replicas_are_far_apart()
+ {
+    let (waited, _) = waits_beside_readers_that_keep_asking(ms(70));
+    assert!(waited <= 1_000, "bug 92: {waited} ms");
 }
 
 #[test]
@@ -293,7 +321,7 @@ fn a_reader_cannot_refuse_the_adds_that_it_has_kept_waiting() {
                 world.send(raw(ATTACKER), to, Request::Check { tag, round, check: check.clone() });
             }
         };
-        let begins = next_pause(&world, 250).begins;
+        let begins = next_pause(&mut world, 250).begins;
         run_to(&mut world, begins - ms(20));
         ask(&mut world, 0, 1, begins);
         let held = world.build_at(RIVAL, &pay, begins + ms(10));
@@ -312,7 +340,7 @@ fn a_reader_cannot_refuse_the_adds_that_it_has_kept_waiting() {
 #[test]
 fn only_a_counter_can_be_paused() {
     let (mut world, [a, ..]) = one_shard();
-    let at = next_pause(&world, 50).begins;
+    let at = next_pause(&mut world, 50).begins;
     let check = Arc::new(Check { at, counters: vec![X.into()], ..Check::default() });
     let replies = world.ask(raw(ATTACKER), a, Request::Check { tag: 0, round: 1, check });
     assert_eq!(refusal(&replies), Some(Refusal::Invalid));

@@ -68,7 +68,7 @@ fn a_counter_is_read_beside_a_liar_while_its_payer_talks_to_only_four_replicas()
     world.lie(liar, LiarKind::Stale);
     world
         .drop_if(move |it| it.from == client(RIVAL) && (it.is_to(hidden) || it.is_to(also_hidden)));
-    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     let (mut paid, mut reader) = (0, None);
     while reader.is_none_or(|reader| world.done(reader).is_none()) {
         if reader.is_none() && world.now() + ms(50) >= at {
@@ -87,7 +87,7 @@ fn a_counter_is_read_beside_a_liar_while_its_payer_talks_to_only_four_replicas()
 #[test]
 fn a_stream_of_adds_that_are_stamped_before_the_pause_does_not_outlast_it() {
     let (mut world, all) = one_shard();
-    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(20));
     let reader = start_reading(&mut world, pause.begins, &counters);
     while world.done(reader).is_none() {
@@ -104,7 +104,7 @@ fn a_stream_of_adds_that_are_stamped_before_the_pause_does_not_outlast_it() {
 #[test]
 fn an_add_that_waits_for_a_key_in_another_shard_does_not_outlast_the_pause() {
     let mut world = World::new(Setup { shards: 2, ..Setup::default() });
-    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(20));
     let reader = start_reading(&mut world, pause.begins, &counters);
     let (key, payer) = ("rec/r1/g/x", world.account(ATTACKER, ShardId(0)));
@@ -132,7 +132,7 @@ fn read_at_a_distance(withholds: bool) -> Result<Vec<i128>, Doubt> {
         world.run(HONEST, draft([], [(X, put("learns the distance"))]));
     }
     world.run_for(ms(100));
-    let (pause, counters) = (next_pause(&world, 250), [balance(&world, 0)]);
+    let (pause, counters) = (next_pause(&mut world, 250), [balance(&world, 0)]);
     run_to(&mut world, pause.begins - ms(50));
     let reader = start_reading(&mut world, pause.begins, &counters);
     let payer = world.account(ATTACKER, ShardId(1));
@@ -161,7 +161,7 @@ fn a_liar_that_clears_a_reader_only_once_does_not_let_later_adds_pass_it() {
     world.drop_if(move |it| {
         it.is_to(liar) && matches!(it.request(), Some(Request::Check { round: 0, .. }))
     });
-    let (at, counters) = (next_pause(&world, 250).begins, [balance(&world, 0)]);
+    let (at, counters) = (next_pause(&mut world, 250).begins, [balance(&world, 0)]);
     run_to(&mut world, at - ms(20));
     let reader = start_reading(&mut world, at, &counters);
     let hidden = world.build_at(RIVAL, &payment(&world, 0, 1), at);

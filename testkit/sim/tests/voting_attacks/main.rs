@@ -9,6 +9,7 @@ mod desertion;
 mod distant_calls;
 mod hostile_payers;
 mod hot_keys;
+mod longest_stalls;
 mod missing_parts;
 mod much_read;
 mod overdrawing;
