@@ -10,4 +10,7 @@ rounds no longer gain on the seals, it serves: it then hears what commits, and s
 
 **Test.** `testkit/sim/tests/recovery/slow_pages.rs`, with pages of up to 7 s.
 
+**Found by an independent check.** One peer that answered at once, as a liar can, brought it back: both times were that peer's, while
+the second digest took 2.5 s. A page is now timed until it is vouched for (`and_although_a_liar_answers_at_once`).
+
 **Cost.** On such a link a replica votes while it is some seconds behind. It is not [ready](42-ready-too-soon.md) until it is near.

@@ -77,7 +77,7 @@ struct Replay {
     requests: Vec<PageRequest>,
     /// How long the quickest peer takes to answer, which a liar cannot make longer.
     usual: Duration,
-    /// How long it has lately taken for the page itself to come.
+    /// How long it has lately taken for a page to come and be vouched for, which a liar cannot make shorter.
     transfer: Duration,
     failures: u32,
     retry_at: Timestamp,
@@ -97,9 +97,8 @@ struct PageRequest {
     widened: bool,
     /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
     is_timed: bool,
-    /// Whether 2 peers have shown that they have the page, and how long the first copy took to come.
+    /// Whether 2 peers have shown that they have the page.
     is_under_way: bool,
-    page_took: Option<Duration>,
     /// Each answer's digest, or `None` for a peer that does not have the page.
     answers: Tally<Option<Digest>>,
     pages: BySeat<Option<Page>>,
@@ -431,7 +430,6 @@ impl Syncer {
             widened: false,
             is_timed: false,
             is_under_way: false,
-            page_took: None,
             answers: Tally::default(),
             pages: BySeat::default(),
         }
@@ -459,9 +457,6 @@ impl Syncer {
         if !request.widened {
             self.catch_up.delays.note(peer.seat, cx.now.since(request.sent_at));
         }
-        if page.is_some() {
-            request.page_took.get_or_insert(cx.now.since(request.sent_at));
-        }
         request.answers.insert(peer.seat, digest);
         request.pages[peer.seat] = page;
         request.is_under_way |= request.answers.by(|answer| *answer).agreed_by(VOUCH).is_some();
@@ -474,7 +469,7 @@ impl Syncer {
             let is_late = cx.now >= replay.deadline(&request);
             if let Some(page) = self.take_vouched_page(cx, replay, &mut request) {
                 replay.failures = 0;
-                replay.note_transfer(request.page_took.unwrap_or_default());
+                replay.note_transfer(cx.now.since(request.sent_at));
                 if continues_our_chain(cx, &page) {
                     store_page(cx, replay, request.query, page);
                     continue;
@@ -483,7 +478,8 @@ impl Syncer {
             let have_answered = request.answers.len() >= sources_of(&request.query.selection);
             if request.is_over(is_late) {
                 has_failed = true;
-                if is_late && request.is_under_way && request.page_took.is_none() {
+                let has_no_page = Seat::all().all(|seat| request.pages[seat].is_none());
+                if is_late && request.is_under_way && has_no_page {
                     replay.note_transfer(cx.now.since(request.sent_at));
                 }
             } else if !request.widened && (have_answered || is_late) {

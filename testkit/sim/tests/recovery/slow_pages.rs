@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Draft, Peer, Phase, Write};
+use ledgerline_protocol::{Digest, Draft, Peer, Phase, Write};
 use ledgerline_sim::{Fate, Setup, World, ms};
 
 use crate::script::*;
@@ -10,13 +10,20 @@ use crate::script::*;
 /// A replica misses 15 s of writes of `bytes` each, and is started while small writes go on. Returns
 /// each phase that it enters in the next 2 minutes, with how many closed epochs it then lacks.
 fn phases_of_a_return(bytes: usize, page_takes: Duration) -> Vec<(Phase, u64)> {
-    phases_beside(bytes, page_takes, page_takes)
+    phases_beside(bytes, page_takes, page_takes, |_| ())
 }
 
-fn phases_beside(bytes: usize, page_takes: Duration, digest_takes: Duration) -> Vec<(Phase, u64)> {
+fn phases_beside(
+    bytes: usize,
+    page_takes: Duration,
+    digest_takes: Duration,
+    prepare: impl FnOnce(&mut World),
+) -> Vec<(Phase, u64)> {
     let mut world = World::new(Setup::default());
-    let [_, returning, ..] = cast();
+    prepare(&mut world);
+    let ([l, returning, ..], is_prompt) = (cast(), world.is_faulty(cast()[0]));
     world.rule(move |packet| match packet.peer() {
+        _ if is_prompt && packet.is_from(l) => Fate::Pass,
         Some(Peer::Page { page: Some(_), .. }) => Fate::Delay(page_takes),
         Some(Peer::Page { .. }) => Fate::Delay(digest_takes),
         _ => Fate::Pass,
@@ -60,8 +67,26 @@ fn a_replica_catches_up_although_each_page_takes_a_second() {
 #[test]
 fn and_although_its_link_passes_digests_quickly_and_pages_slowly() {
     for page_takes in [ms(1_400), ms(3_000), ms(7_000)] {
-        let phases = phases_beside(1, page_takes, ms(1));
+        let phases = phases_beside(1, page_takes, ms(1), |_| ());
         let first = phases.iter().position(|(phase, _)| *phase == Phase::Serving);
         assert_eq!(first, Some(phases.len() - 1), "{page_takes:?}: {phases:?}");
+    }
+}
+
+/// Its answers, true or false, must not pass for how long a page takes.
+#[test]
+fn and_although_a_liar_answers_at_once() {
+    for (page_takes, is_true) in
+        [1_100, 2_500].into_iter().flat_map(|it| [(ms(it), true), (ms(it), false)])
+    {
+        let phases = phases_beside(1, page_takes, page_takes, |world| {
+            world.corrupt(cast()[0]);
+            rewrite_peer_from(world, cast()[0], move |peer| match peer {
+                Peer::Page { digest, .. } if !is_true => *digest = Digest::default(),
+                _ => {}
+            });
+        });
+        let first = phases.iter().position(|(phase, _)| *phase == Phase::Serving);
+        assert_eq!(first, Some(phases.len() - 1), "{page_takes:?}, {is_true}: {phases:?}");
     }
 }
