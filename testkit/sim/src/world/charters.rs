@@ -104,12 +104,15 @@ impl World {
 
     /// Stops a replica, and starts the successor that `chain` names. That happens by itself when
     /// its peers are done with it. Half of them get the old disk, as when a key is only rotated.
+    /// The MACs in its store are then another key's.
     pub fn seat(&mut self, replica: ReplicaId, chain: &Arc<Charter>) {
         self.note(|| format!("{replica} is replaced"));
         self.crash(replica);
         self.node_mut(replica).rekey(chain);
         if self.dice.chance(0.5) {
             self.wipe(replica);
+        } else {
+            self.damage_store(replica);
         }
         self.start(replica);
     }
