@@ -2,10 +2,10 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Timestamp,
+    Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Submission, Timestamp,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Rule, Setup, World, ms, raw};
+use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -111,6 +111,57 @@ fn a_retired_key_finds_out_an_old_disk_that_it_has_witnessed() {
     world.start(r);
     world.run_until(|world| world.count(r, Event::FoundStale) == 1);
     world.settle();
+}
+
+/// R has as few witnesses as will do, and one peer does not answer when it starts. At last the liar falls silent.
+#[test]
+fn a_disk_of_any_age_is_fenced_past_its_lost_votes_at_any_moment_of_a_rotation() {
+    let mut lost_votes = 0;
+    for seed in 0..150 {
+        let ((mut world, [l, r, honest @ ..], begins), mut dice) = (rotating(), Dice::new(seed));
+        let any_time = |dice: &mut Dice| {
+            let longest = dice.pick(&[ms(5), ms(100), ms(1_500), ms(5_000)]);
+            dice.up_to(longest)
+        };
+        deny_positions(&mut world, l);
+        let mut rules = Vec::from_iter(dice.chance(0.3).then(|| stop_seals(&mut world)));
+        rules.extend(dice.chance(0.3).then(|| stop_hand_overs(&mut world)));
+        rules.push(drop_positions(&mut world, r, &[dice.pick(&honest), dice.pick(&honest)]));
+        let (early, late) = (any_time(&mut dice), any_time(&mut dice));
+        run_to(&mut world, begins + late - early);
+        let (image, lost_for) = (world.disk_image(r), any_time(&mut dice));
+        let mut headers = Vec::new();
+        for number in 0..5 {
+            let Submission { header, mut parts } =
+                world.put(AUTHOR, &format!("rec/r0/g/{number}"), "");
+            let prepare = Request::Prepare { header: header.clone(), part: parts.remove(0).1 };
+            for to in cast().into_iter().filter(|it| *it == r || dice.chance(0.6)) {
+                world.send(raw(AUTHOR), to, prepare.clone());
+            }
+            world.run_for(lost_for / 5);
+            headers.push(header);
+        }
+        headers.retain(|header| world.vote(r, header).is_some());
+        lost_votes += headers.len();
+
+        world.roll_back(r, &image);
+        world.run_for(any_time(&mut dice));
+        let silent = dice.pick(&honest);
+        rules.push(world.drop_if(move |it| it.is_from(silent) && it.is_to(r)));
+        world.start(r);
+        world.run_for(ms(3_000));
+        rules.into_iter().for_each(|rule| world.lift(rule));
+        world.run_until(|world| world.phase(r) != Some(Phase::Starting));
+        let fence = world.health(r).fence;
+        assert!(headers.iter().all(|header| header.ts() <= fence), "seed {seed}");
+
+        await_successor(&mut world, Phase::Serving);
+        world.take_over(l);
+        world.settle();
+        world.crash(dice.pick(&honest));
+        save(&mut world, KEY, "by four");
+    }
+    assert!(lost_votes > 200, "{lost_votes}");
 }
 
 #[test]
