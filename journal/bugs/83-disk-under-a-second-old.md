@@ -28,6 +28,10 @@ just then could vote again. And its own clock and the liar's could together put 
 **Test.** `a_disk_that_has_lost_less_than_a_second_is_found_out`, and the four after it, in `testkit/sim/tests/recovery/starting.rs`.
 The random simulator puts disks back by any time up to 2 s, where it had spared the last 1.6 s.
 
+**Found by an independent check.** Nothing wrong. It put back disks of any age around a rotation, beside a liar, in 3,000 runs with
+skewed clocks and lost packets, and left `a_disk_of_any_age_is_fenced_past_its_lost_votes_at_any_moment_of_a_rotation`. With four
+replicas, a round trip of 70 ms and 2% of packets lost, the slowest of 100 commits took 2.3 s.
+
 **Cost.** A rejoin takes a second longer. In the simulator at a round trip of 70 ms, beside a silent liar, a record that is read 200 times a second
 takes just over one update a second, where it took two: 57% of them are saved, where 96% were, and [bug 64](64-much-read-record.md) is worse by that. A write that hostile readers
 queue before takes 1.5 s, where it took 1.0.

@@ -199,7 +199,8 @@ impl Read {
 
     fn start(&mut self, context: &mut Context) {
         let (asked, full) = match (self.breadth, &self.query.target) {
-            (Breadth::Narrow, _) => (self.vouchers(), 1),
+            (Breadth::Narrow, _) if self.is_of_a_seal() => (VOUCH_SEALED, 1),
+            (Breadth::Narrow, _) => (VOUCH, 1),
             // Only the answers themselves show which of them is the newest.
             (Breadth::Wide, Target::Key(_) | Target::Turn { .. }) => (REPLICAS, REPLICAS),
             _ => (REPLICAS, 1),
@@ -217,11 +218,6 @@ impl Read {
 
     pub fn is_of_a_seal(&self) -> bool {
         self.query.at.is_some() || self.is_of_feed()
-    }
-
-    /// Two could be the liar and a store that has lost a row. A vote or a check follows any other read.
-    fn vouchers(&self) -> usize {
-        if self.is_of_a_seal() { VOUCH_SEALED } else { VOUCH }
     }
 
     /// A feed's page takes longer than other reads, costs more to ask for twice, and is in no hurry.
@@ -312,8 +308,9 @@ impl Read {
 
     /// The digest of the answer to accept, once enough has been heard.
     fn choose(&self) -> Option<Digest> {
-        let digests = || self.exchanges.iter().filter_map(|exchange| exchange.digest);
-        let candidates = || digests().filter(|digest| self.support(*digest) >= self.vouchers());
+        // Two could be the liar and a store that has lost a row. A vote or a check follows any other read.
+        let will_do = |it: &Digest| !self.is_of_a_seal() || self.support(*it) >= VOUCH_SEALED;
+        let candidates = || vouched(self.exchanges.map(|exchange| exchange.digest)).filter(will_do);
         let best = candidates().max_by_key(|digest| self.support(*digest))?;
         let heard_enough = self.replies() >= RESPONSIVE
             || (self.timeouts >= 1 && self.replies() >= OVERLAP)
