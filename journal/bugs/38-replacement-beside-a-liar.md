@@ -15,3 +15,6 @@ The second way went with [the ties](37-ties.md).
 
 **Test.** `four_count_a_successors_vote_on_its_very_first_moment` and
 `a_tie_of_the_successors_time_does_not_keep_the_old_keys_time_from_its_seal`, in `testkit/sim/tests/replacing.rs`.
+
+**Found by an independent check.** Nothing wrong, in 1,500 runs with rivals dated on and around the change and sent to some replicas.
+It left `no_tangle_around_a_change_of_keys_stops_the_seals_beside_a_liar`.

@@ -10,3 +10,6 @@ outage, until each lasted 10 s. A transaction whose next leaders were the liar a
 their time.
 
 **Test.** `what_was_in_flight_is_decided_soon_after_a_fourth_replica_is_back`, in `testkit/sim/tests/recovery/view_timers.rs`.
+
+**Found by an independent check.** Nothing wrong. Over 150 outages of up to 30 s, with the liar's view changes sent only to some, the
+last key was free after at most 4.2 s, or 5.6 s at a round trip of 70 ms.

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Subject, Submission, Target, Timestamp, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Rule, Setup, World, ms, raw, replica};
+use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw, replica};
 
 const KEY: &str = "rec/r0/g/x";
 
@@ -456,4 +456,31 @@ fn a_replica_that_slept_through_a_replacement_starts_on_the_successors_word() {
     world.start(away);
     assert!(world.run_within(ms(3_000), |world| world.phase(away) == Some(Phase::Serving)));
     world.settle();
+}
+
+/// Rivals on two keys, dated on and around the change, each sent to some replicas at some moment.
+#[test]
+fn no_tangle_around_a_change_of_keys_stops_the_seals_beside_a_liar() {
+    for seed in 0..100 {
+        let (mut world, mut dice) = (World::new(Setup::default()), Dice::new(seed));
+        cast(0).into_iter().for_each(|it| world.set_clock(it, -(dice.within(0..=240) as i64)));
+        world.run_for(ms(1_000));
+        let begins = replace_beside_a_liar_that_seems_well(&mut world);
+        run_to(&mut world, begins - ms(300));
+        let rivals = [(); 6].map(|()| {
+            let keys = dice.pick(&[&[KEY][..], &["rec/r0/g/y"], &[KEY, "rec/r0/g/y"]]);
+            let after_us = dice.pick(&[-100_000, -1, 0, 1, 100_000, 900_000, 2_000_000]);
+            deletion(&mut world, keys, Timestamp(begins.0.saturating_add_signed(after_us)))
+        });
+        for _ in 0..80 {
+            let Submission { header, parts } = &rivals[dice.index(rivals.len())];
+            let prepare = Request::Prepare { header: header.clone(), part: parts[0].1.clone() };
+            for to in cast(0).into_iter().filter(|_| dice.chance(0.3)) {
+                world.send(raw(COLLUDER), to, prepare.clone());
+            }
+            world.run_for(dice.up_to(ms(100)));
+        }
+        let last = rivals.iter().map(|it| &it.header).max_by_key(|it| it.ts()).unwrap();
+        assert_goes_on(&mut world, last);
+    }
 }
