@@ -76,3 +76,14 @@ These were changed, and are as strict as they were. A planted bug still fails ea
 `a_replica_that_is_killed_paused_or_cut_off_misses_votes_and_nothing_is_lost` failed once on a busy machine, and is unchanged. The benchmark
 had stopped counting events when the load ended, before the replica had caught up. It now counts them until all has been sealed:
 `what_a_replica_makes_up_for_after_the_load_is_counted`.
+
+## After votes came to wait for witnesses
+
+[Bug 83](83-disk-under-a-second-old.md) added a round trip to every vote and ack, and many scripts were given that much longer. An independent
+check read each, and found no bound on a promise changed. But four attacks then missed their moment, and passed with their defences taken out.
+
+| test | why | now |
+|---|---|---|
+| `nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is` | The liar showed a vote that had not yet left | It waits for it |
+| `attack_47` | The flood's own votes had the round trip measured again | It also ends its pause just before an epoch closes |
+| The two in which a liar aborts a write among readers | The write was saved in time even without its reservation | They stay. `so_does_one_that_is_aborted_in_its_queue_or_while_it_waits_at_another_replica` stages just that abort |

@@ -521,14 +521,24 @@ fn attack_46_urgent_decoys_keep_what_was_once_stuck_from_being_tried_again() {
 /// The answers that renew the leases are on their way when the replicas are paused.
 #[test]
 fn attack_47_a_pause_passes_for_a_round_trip_and_a_crowd_deserts_as_it_ends() {
+    desert_after_a_pause(false, 10);
+    // Each vote has a round trip measured. So here there are few, and their epoch closes at once.
+    desert_after_a_pause(true, 1);
+}
+
+fn desert_after_a_pause(ends_just_before_a_close: bool, floods: u32) {
     let mut world = with_a_crowd(1);
     let answers = world.hold_if(|packet| matches!(packet.peer(), Some(Peer::Witnessed(_))));
     world.run_for(ms(300));
     seats(0).into_iter().for_each(|replica| world.pause(replica));
     world.run_for(ms(60_000));
+    if ends_just_before_a_close {
+        let second = world.charter().end_of(world.charter().epoch_of(world.now() + ms(100)));
+        world.run_for(second.since(world.now() + ms(90)));
+    }
     world.lift(answers);
     seats(0).into_iter().for_each(|replica| world.resume(replica));
-    for _ in 0..10 {
+    for _ in 0..floods {
         world.run_for(ms(50));
         let ts = oldest_open(&world);
         flood(&mut world, &seats(0), &draft([(Y, Absent)], []), 1, ts);

@@ -253,6 +253,35 @@ fn a_write_that_is_aborted_just_as_its_turn_comes_keeps_its_place() {
     world.settle();
 }
 
+/// The same while it still waits for the reader, or where it is prepared and the reader is elsewhere.
+#[test]
+fn so_does_one_that_is_aborted_in_its_queue_or_while_it_waits_at_another_replica() {
+    for holders in [4, 1] {
+        let (mut world, [reached @ .., lacker, liar]) = one_shard();
+        world.take_over(liar);
+        hold_finishers(&mut world);
+        let read = draft([(X, Absent)], []);
+        let reader = world.build(ATTACKER, &read);
+        world.prepare(&reader, reached.into_iter().take(holders));
+        let write = world.put(HONEST, X, "genuine");
+        world.prepare(&write, reached);
+        world.run_for(world.charter().timing().grace());
+
+        world.ask(raw(ATTACKER), lacker, inquire(&write.header));
+        let justification = world.justification(&write.header, ShardId(0), Abort);
+        let log = Request::Log { header: write.header.clone(), justification };
+        seats(0).into_iter().for_each(|to| world.send(raw(HONEST), to, log.clone()));
+        world.run_for(ms(5));
+        assert_eq!(world.decide(&write.header), Abort);
+        assert!(world.now() < write.header.ts() + ms(400), "its wait has run out by itself");
+
+        let next_reader = world.build(ATTACKER, &read);
+        world.prepare(&next_reader, reached);
+        assert_eq!(reached.map(|it| world.vote(it, &next_reader.header)), [Some(Abort); 4]);
+        world.settle();
+    }
+}
+
 /// An honest replica has been away, but is sent its part all the same. The author is so far off that
 /// its `Log` arrives after the grace. No member is hostile, no key is contended and no message is lost.
 #[test]
@@ -332,7 +361,8 @@ fn abort_by_way_of_the_one_replica(shown_by: Address, one_way: Duration) {
     world.prepare(&write, holders);
     let (header, stamp) = (&write.header, write.header.stamp());
     world.run_for((header.ts() + world.charter().timing().grace()).since(world.now()));
-    world.ask(liar, lacker, inquire(header));
+    world.send(liar, lacker, inquire(header));
+    world.run_until(|world| world.vote(lacker, header) == Some(Abort));
 
     let justification = world.justification(header, ShardId(0), Abort);
     world.send(shown_by, lacker, Request::Log { header: header.clone(), justification });
@@ -340,10 +370,13 @@ fn abort_by_way_of_the_one_replica(shown_by: Address, one_way: Duration) {
     for to in holders {
         world.send(liar, to, Peer::Ack { header: header.clone(), signed: signed.clone() });
     }
-    world.run_for(ms(2));
+    // For the one replica's finisher, whenever that begins.
     let vote = Statement::Vote { stamp, decision: Abort };
-    let (signed, macs) = (world.sign(liar, vote), world.macs(liar, header, vote));
-    world.send(liar, lacker, Reply::Signed { signed, reason: None, macs });
+    for _ in 0..10 {
+        world.run_for(ms(2));
+        let (signed, macs) = (world.sign(liar, vote), world.macs(liar, header, vote));
+        world.send(liar, lacker, Reply::Signed { signed, reason: None, macs });
+    }
     world.run_until(|world| world.outcome(header).is_some());
     assert_eq!(world.outcome(header), Some(Commit));
 }
