@@ -308,3 +308,14 @@ fn calls_at_a_distant_record_are_batched_unless_that_is_turned_off() {
         assert_eq!(number(&report, "batched_share"), 0.0);
     }
 }
+
+#[test]
+#[ignore = "it is timed"]
+fn distant_clients_do_not_take_the_slow_path_for_an_overload() {
+    let flags =
+        "--shards 1 --members 10 --rate 1000 --seconds 16 --traffic even --round-trip-ms 70";
+    for trouble in ["--liars slow", "--faults lose-each"] {
+        let report = clean_run(&tempdir().unwrap(), &format!("{flags} {trouble}"));
+        assert!(number(&report, "saved_share") >= 0.995, "{report}");
+    }
+}

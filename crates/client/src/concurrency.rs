@@ -29,6 +29,10 @@ const QUEUEING: Duration = Duration::from_millis(100);
 const DISTANCE_DRIFT: u32 = 200;
 const FARTHEST: Duration = Duration::from_millis(300);
 
+/// No kind of [`Trip`] is longer than another by more than this, so one that is first made in an overload
+/// is not taken for distance.
+const LONGER_AT_MOST: u32 = 4;
+
 /// A limit starts here, and grows to this much more than twice what is in use.
 const HEADROOM: f64 = 8.0;
 
@@ -97,6 +101,14 @@ impl Scope {
     }
 }
 
+/// What was waited for. Each kind takes its own number of hops among the replicas, and so has its own distance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Trip {
+    Check,
+    Votes,
+    Confirmations,
+}
+
 /// Given out in order of admission.
 type Ticket = u64;
 
@@ -121,7 +133,7 @@ struct Gate {
     served_at: Option<Instant>,
     /// When a round trip last missed the target.
     slow_at: Option<Instant>,
-    distance: Option<(Duration, Instant)>,
+    distances: BTreeMap<Trip, (Duration, Instant)>,
 }
 
 struct Waiter {
@@ -150,8 +162,8 @@ impl ConcurrencyLimit {
     }
 
     /// Notes a round trip that no other transaction held up.
-    pub fn observe(&self, scope: Scope, took: Duration) {
-        self.lock().observe(scope, took, Instant::now());
+    pub fn observe(&self, scope: Scope, trip: Trip, took: Duration) {
+        self.lock().observe(scope, trip, took, Instant::now());
     }
 
     /// Notes how long an attempt was under way, however it ended. Even one that waited for a key, and so
@@ -242,8 +254,8 @@ impl State {
         reserve.saturating_sub((now - as_of) / RESERVE_FADES_BY)
     }
 
-    fn observe(&mut self, scope: Scope, took: Duration, now: Instant) {
-        let queued = self.gate(scope).observe(took, now);
+    fn observe(&mut self, scope: Scope, trip: Trip, took: Duration, now: Instant) {
+        let queued = self.gate(scope).observe(trip, took, now);
         if scope == Scope::Whole {
             self.raise_reserve(queued * RESERVED_ROUND_TRIPS, now);
         }
@@ -335,8 +347,8 @@ fn is_recent(time: Option<Instant>, now: Instant) -> bool {
 
 impl Default for Gate {
     fn default() -> Gate {
-        let (in_use, lines, shed_at, served_at, slow_at, distance) = Default::default();
-        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, served_at, slow_at, distance }
+        let (in_use, lines, shed_at, served_at, slow_at, distances) = Default::default();
+        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, served_at, slow_at, distances }
     }
 }
 
@@ -387,10 +399,13 @@ impl Gate {
     }
 
     /// Says how much of the round trip was spent in queues.
-    fn observe(&mut self, took: Duration, now: Instant) -> Duration {
-        let (distance, as_of) = self.distance.unwrap_or((took, now));
-        let distance = (distance + (now - as_of) / DISTANCE_DRIFT).min(took).min(FARTHEST);
-        self.distance = Some((distance, now));
+    fn observe(&mut self, trip: Trip, took: Duration, now: Instant) -> Duration {
+        let drifted =
+            |(distance, as_of): &(Duration, Instant)| *distance + (now - *as_of) / DISTANCE_DRIFT;
+        let by_any = self.distances.values().map(|it| drifted(it) * LONGER_AT_MOST);
+        let bounds = by_any.chain(self.distances.get(&trip).map(drifted));
+        let distance = bounds.fold(took.min(FARTHEST), Duration::min);
+        self.distances.insert(trip, (distance, now));
         let slack = (1.0 - (took - distance).div_duration_f64(QUEUEING)).max(-1.0);
         if slack < 0.0 {
             // Only the part of a limit that is in use has been put to the test.
@@ -430,7 +445,7 @@ mod tests {
     fn overloaded(now: Instant) -> (State, Ticket) {
         let mut state = State::new(2);
         for took in [ms(1), Duration::MAX] {
-            state.gates.iter_mut().for_each(|shard| _ = shard.observe(took, now));
+            state.gates.iter_mut().for_each(|shard| _ = shard.observe(Trip::Votes, took, now));
         }
         let ticket = state.join(NEW, &[A], now).unwrap();
         (state, ticket)
@@ -506,8 +521,8 @@ mod tests {
         for (calls, limit) in [(20, HEADROOM), (40, 1.0)] {
             let (mut state, now) = (State::new(1), Instant::now());
             let _turns = Vec::from_iter((0..calls).map(|_| state.join(NEW, &[A], now)));
-            state.observe(A, ms(1), now);
-            (0..20).for_each(|_| state.observe(A, ms(900), now));
+            state.observe(A, Trip::Votes, ms(1), now);
+            (0..20).for_each(|_| state.observe(A, Trip::Votes, ms(900), now));
             assert_eq!(state.gate(A).limit, limit);
         }
     }
@@ -561,7 +576,7 @@ mod tests {
     fn settles_at(shard: &mut Gate, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
         for _ in 0..10_000 {
             shard.in_use = (shard.limit as usize).min(2_000);
-            shard.observe(ms(round_trip_ms(shard.in_use as u64)), Instant::now());
+            shard.observe(Trip::Votes, ms(round_trip_ms(shard.in_use as u64)), Instant::now());
         }
         shard.limit as u64
     }
@@ -577,11 +592,21 @@ mod tests {
         }
     }
 
+    /// With replicas 70 ms apart, and then with replicas that are close and overloaded.
+    #[test]
+    fn the_hops_of_another_kind_of_trip_are_no_queue_unless_they_are_far_too_long() {
+        for (check_ms, rises) in [(35, true), (1, false)] {
+            let shard = &mut Gate::default();
+            shard.observe(Trip::Check, ms(check_ms), Instant::now());
+            assert_eq!(settles_at(shard, |_| 140) > 2_000, rises);
+        }
+    }
+
     #[test]
     fn the_time_kept_for_an_outcome_follows_the_queues_and_not_the_distance() {
         let (mut state, now) = (State::new(1), Instant::now());
         let mut reserve_after = |took| {
-            state.observe(Scope::Whole, ms(took), now);
+            state.observe(Scope::Whole, Trip::Votes, ms(took), now);
             state.reserve(now).as_millis()
         };
         assert_eq!([250, 350, 250, 9_000].map(&mut reserve_after), [0, 800, 800, 2_500]);
@@ -591,7 +616,7 @@ mod tests {
     #[test]
     fn a_limit_that_is_not_used_does_not_grow() {
         let shard = &mut Gate::default();
-        (0..1_000).for_each(|_| _ = shard.observe(ms(1), Instant::now()));
+        (0..1_000).for_each(|_| _ = shard.observe(Trip::Votes, ms(1), Instant::now()));
         assert_eq!(shard.limit, HEADROOM);
     }
 }

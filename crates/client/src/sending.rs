@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use ledgerline_commit::{Done, Session};
 use ledgerline_protocol::{Draft, Reason, Refusal, ShardId, Submission, Timestamp, Version};
 
-use crate::concurrency::{Scope, Slots};
+use crate::concurrency::{Scope, Slots, Trip};
 use crate::driver::in_time;
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Outage};
@@ -82,21 +82,26 @@ impl Client {
         took: Duration,
     ) {
         use Reason::{Abandoned, Closed, Throttled};
-        let observe = |(shard, took)| self.concurrency().observe(Scope::Shard(shard), took);
-        if !matches!(done, Ok(Done::Committed { held_up: false, .. })) {
-            self.concurrency().observe_outcome(took);
+        let limit = self.concurrency();
+        if !matches!(done, Ok(Done::Committed { held_up: false, fast: true, .. })) {
+            limit.observe_outcome(took);
         }
         match done {
-            Ok(Done::Committed { waits, held_up, .. }) => {
-                waits.iter().copied().for_each(observe);
+            Ok(Done::Committed { waits, held_up, fast, after_votes, .. }) => {
+                let trip = if *fast { Trip::Votes } else { Trip::Confirmations };
+                for (shard, took) in waits {
+                    limit.observe(Scope::Shard(*shard), trip, *took);
+                }
                 // Only this is timed by the caller, whose thread may be further behind than the
-                // driver's. A commit is allowed two round trips.
+                // driver's. The votes take two round trips, and a liar chooses how many follow.
                 if !held_up {
-                    self.concurrency().observe(Scope::Whole, took / 2);
+                    limit.observe(Scope::Whole, Trip::Votes, took.saturating_sub(*after_votes) / 2);
                 }
             }
             Ok(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => {
-                submission.header.shards().for_each(|shard| observe((shard, Duration::MAX)));
+                for shard in submission.header.shards() {
+                    limit.observe(Scope::Shard(shard), Trip::Votes, Duration::MAX);
+                }
             }
             _ => {}
         }

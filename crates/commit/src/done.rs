@@ -18,8 +18,11 @@ pub enum Done {
         fast: bool,
         /// It waited for another transaction or for an outage, so its time says nothing of the load.
         held_up: bool,
-        /// How long it waited for each shard, where only that shard's load explains it.
+        /// How long it waited for each shard, where only that shard's load explains it: for its votes if it
+        /// was `fast`, and else for its confirmations.
         waits: Vec<(ShardId, Duration)>,
+        /// How long it went on once every shard had given four votes.
+        after_votes: Duration,
     },
     /// It certainly has no effect, and never will.
     Aborted {

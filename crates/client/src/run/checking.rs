@@ -11,7 +11,7 @@ use ledgerline_commit::{Cleared, Done, Doubt, Session};
 use ledgerline_protocol::{Check, Draft, Entry, Key, Pause, Timestamp};
 
 use super::Run;
-use crate::concurrency::Scope;
+use crate::concurrency::{Scope, Trip};
 use crate::driver::{in_time, now};
 use crate::read_write_set::ReadWriteSet;
 use crate::setback::{Setback, Source};
@@ -158,9 +158,10 @@ impl Run<'_> {
             self.checks.round_trip = sent_at.elapsed();
         }
         if result.is_ok() && slots.is_some() {
-            let (limit, took) = (self.client.concurrency(), self.checks.round_trip);
+            // It takes two round trips, unless all that it read is sealed.
+            let (limit, took) = (self.client.concurrency(), self.checks.round_trip / 2);
             let shards = draft.shards(self.client.charter())?.into_iter().map(Scope::Shard);
-            shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, took));
+            shards.chain([Scope::Whole]).for_each(|scope| limit.observe(scope, Trip::Check, took));
         }
         Ok(result)
     }

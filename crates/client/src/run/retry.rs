@@ -293,7 +293,7 @@ mod tests {
     use ledgerline_samples::{charter, key, payment};
 
     use super::*;
-    use crate::concurrency::Scope;
+    use crate::concurrency::{Scope, Trip};
     use crate::{Client, Options};
 
     #[tokio::test]
@@ -349,8 +349,8 @@ mod tests {
     #[should_panic(expected = "bug 78:")]
     async fn a_call_of_three_seconds_outlasts_a_stall_that_follows_another() {
         let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
-        client.concurrency().observe(Scope::Whole, Duration::from_millis(1));
-        client.concurrency().observe(Scope::Whole, Duration::from_millis(900));
+        client.concurrency().observe(Scope::Whole, Trip::Votes, Duration::from_millis(1));
+        client.concurrency().observe(Scope::Whole, Trip::Votes, Duration::from_millis(900));
         let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
         let mut run = Run::new(&client, &options);
         _ = run.begin();

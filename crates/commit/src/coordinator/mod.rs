@@ -401,19 +401,19 @@ impl Coordinator {
         let was_blocked =
             self.participants.iter().any(|participant| participant.obstructed() >= VOUCH);
         let held_up = !is_direct || met_outage || was_blocked;
+        let votes = || self.participants.iter().filter_map(|it| self.wait_for_votes(it));
         // A confirmation waits for no other transaction, as a vote may. It takes twice a vote's hops.
         let waits = match self.logged_at {
-            Some(at) if is_direct && !met_outage => {
+            Some(at) if is_direct && !fast && !met_outage => {
                 vec![(self.header.log_shard(), self.decided_at.since(at) / 2)]
             }
-            _ if held_up => Vec::new(),
-            _ => self
-                .participants
-                .iter()
-                .filter_map(|participant| self.wait_for_votes(participant))
-                .collect(),
+            _ if held_up || !fast => Vec::new(),
+            _ => votes().collect(),
         };
-        Done::Committed { proof, fast, held_up, waits }
+        let voted_at = self.started.zip(votes().map(|(_, wait)| wait).max());
+        let after_votes =
+            voted_at.map_or(Duration::ZERO, |(at, wait)| context.now.since(at + wait));
+        Done::Committed { proof, fast, held_up, waits, after_votes }
     }
 
     /// The last two votes do not count: one may be a liar's, and one held up by its accomplice.

@@ -248,3 +248,21 @@ fn replicas_that_are_late_with_one_vote_are_not_taken_for_absent_while_they_answ
         assert_eq!(probed.is_empty(), answers_others);
     }
 }
+
+/// The liar can send its vote at any moment, even just after the log shard has been asked.
+#[test]
+fn a_late_sixth_vote_changes_neither_the_waits_nor_the_time_that_the_votes_took() {
+    let mut script = Script::author();
+    script.run(140);
+    script.commits(0, &ALL);
+    script.commits(1, &ALL[..5]);
+    let mut later = 0;
+    while script.logged().is_none() {
+        script.run(1);
+        later += 1;
+    }
+    script.commits(1, &ALL[5..]);
+    assert_eq!(waits(&mut script), [0, 1].map(|shard| (ShardId(shard), ms(140))));
+    let [Done::Committed { after_votes, .. }] = script.done[..] else { panic!("not saved") };
+    assert_eq!(after_votes, ms(later));
+}
