@@ -9,6 +9,8 @@ the time where replicas are close, and at most 1.5 s and 80%. It must have the r
 a shard's replicas are within 25 ms of each other. Further apart it is at most 72%.
 
 **Cost.** One add can wait for 900 ms, or 1.75 s far apart. Pauses are up to 750 ms apart, where they were 250, so a busy balance takes longer to read.
+With `--shards 1 --rate 300 --traffic balance`, one run each on a busy machine, all 105 reads succeeded. The slowest took 0.9 s, 2.4 s beside a silent liar, and 3.6 s
+if the round trip was 70 ms as well. There was no control.
 
 **Open: the 250 ms.** No reader can keep it, if its total is that of all adds up to some stamp, no clock is trusted, and it has no say in other shards.
 
