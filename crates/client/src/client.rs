@@ -62,7 +62,7 @@ impl Client {
         let concurrency = ConcurrencyLimit::new(charter.shards().len());
         let chain = Arc::new(SharedChain::new(charter));
         let clock = Arc::default();
-        let driver = Handle::spawn(&chain, &clock, key)?;
+        let driver = Handle::spawn(&chain, &clock, &concurrency, key)?;
         Ok(Client(Arc::new(Shared {
             chain,
             currency: Currency::default(),

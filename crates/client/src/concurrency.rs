@@ -6,6 +6,9 @@
 //! sent meets queues that are short enough for it to finish. One that replicas keep waiting for a key
 //! is no load on them, so it gives up its slots.
 //!
+//! Slots lapse, so they alone would let work into a shard that answers none of it. Nothing is admitted to
+//! a shard that is [behind](ledgerline_commit::Session::behind), and its limit then begins again at 1.
+//!
 //! A limit follows its round trips. Each that is quicker than the target adds up to one slot,
 //! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
 
@@ -126,6 +129,8 @@ struct Gate {
     floor: f64,
     limit: f64,
     in_use: usize,
+    /// Since when its shard has been behind. It admits no one meanwhile.
+    shut_at: Option<Instant>,
     /// One for each rank.
     lines: [Line<Waiter>; 2],
     shed_at: Option<Instant>,
@@ -159,6 +164,11 @@ impl ConcurrencyLimit {
             priority: Priority { rank, ticket: None }.into(),
             has_waited_for_key: false.into(),
         })
+    }
+
+    /// Admits nothing to a shard for as long as it `is_behind`, and then begins again with one slot.
+    pub fn note_behind(&self, shard: ShardId, is_behind: bool) {
+        self.lock().note_behind(Scope::Shard(shard), is_behind, Instant::now());
     }
 
     /// Notes a round trip that no other transaction held up.
@@ -201,21 +211,37 @@ impl Slots {
         let give_up = tokio::time::Instant::now() + patience;
         let mut priority = self.priority.lock().await;
         let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
-        let joined = self.limit.lock().join(*priority, &scopes, Instant::now());
-        let ticket = match joined {
-            Ok(ticket) => ticket,
-            Err(mut turn) => loop {
-                // If all that holds a slot is stuck, no one else will move the line.
-                let look_again = give_up.min(tokio::time::Instant::now() + SLOT_LASTS);
-                match tokio::time::timeout_at(look_again, &mut turn).await {
-                    Ok(Ok(ticket)) => break ticket,
-                    Err(_) if look_again < give_up => self.limit.lock().lapse(Instant::now()),
-                    _ => return Err(Outage::Overloaded),
-                }
-            },
+        loop {
+            if let Some(ticket) = self.stand_in_line(*priority, &scopes, give_up).await {
+                *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
+                return Ok(());
+            }
+            // A call that was given much time is not refused with most of it unused.
+            if tokio::time::Instant::now() + patience / 2 >= give_up {
+                return Err(Outage::Overloaded);
+            }
+        }
+    }
+
+    async fn stand_in_line(
+        &self,
+        priority: Priority,
+        scopes: &[Scope],
+        give_up: tokio::time::Instant,
+    ) -> Option<Ticket> {
+        let mut turn = match self.limit.lock().join(priority, scopes, Instant::now()) {
+            Ok(ticket) => return Some(ticket),
+            Err(turn) => turn,
         };
-        *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
-        Ok(())
+        loop {
+            // If all that holds a slot is stuck, no one else will move the line.
+            let look_again = give_up.min(tokio::time::Instant::now() + SLOT_LASTS);
+            match tokio::time::timeout_at(look_again, &mut turn).await {
+                Ok(ticket) => return ticket.ok(),
+                Err(_) if look_again < give_up => self.limit.lock().lapse(Instant::now()),
+                Err(_) => return None,
+            }
+        }
     }
 
     /// Gives its slots to others, since it has to wait for a key. It asks again for any that it goes
@@ -259,6 +285,17 @@ impl State {
         if scope == Scope::Whole {
             self.raise_reserve(queued * RESERVED_ROUND_TRIPS, now);
         }
+    }
+
+    fn note_behind(&mut self, scope: Scope, is_behind: bool, now: Instant) {
+        let gate = self.gate(scope);
+        // If the first probe was answered at once, it was not the load that had kept the replicas silent.
+        let shut_at = std::mem::replace(&mut gate.shut_at, is_behind.then_some(now));
+        let distance = gate.distances.values().map(|(distance, _)| *distance).min();
+        if shut_at.is_some_and(|at| now - at > distance.unwrap_or(FARTHEST) + QUEUEING) {
+            gate.limit = gate.floor;
+        }
+        self.move_lines(scope, now);
     }
 
     fn raise_reserve(&mut self, needed: Duration, now: Instant) {
@@ -348,19 +385,24 @@ fn is_recent(time: Option<Instant>, now: Instant) -> bool {
 impl Default for Gate {
     fn default() -> Gate {
         let (in_use, lines, shed_at, served_at, slow_at, distances) = Default::default();
-        Gate { floor: 1.0, limit: HEADROOM, in_use, lines, shed_at, served_at, slow_at, distances }
+        Gate { floor: 1.0, limit: HEADROOM, shut_at: None, in_use, lines, shed_at, served_at, slow_at, distances }
     }
 }
 
 impl Gate {
     /// Work that has begun may go over the limit, by as much again.
     fn room(&self, rank: Rank) -> f64 {
-        if rank == Rank::Begun { 2.0 * self.limit } else { self.limit }
+        match rank {
+            _ if self.shut_at.is_some() => 0.0,
+            Rank::Begun => 2.0 * self.limit,
+            Rank::New => self.limit,
+        }
     }
 
     /// From 1 on, an attempt of this rank must wait.
     fn load(&self, rank: Rank) -> f64 {
-        (self.in_use + self.lines[rank as usize].len()) as f64 / self.room(rank)
+        let wanted = (self.in_use + self.lines[rank as usize].len()) as f64;
+        if self.shut_at.is_some() { f64::INFINITY } else { wanted / self.room(rank) }
     }
 
     /// Sheds the new work that has waited too long, and takes the next attempt that there is room for.

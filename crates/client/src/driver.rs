@@ -1,6 +1,6 @@
 //! The one task behind a client, which joins its session to its connections and the clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use ledgerline_commit::{Done, Goal, ReadError, Session};
 use ledgerline_protocol::quorum::VOUCH;
 use ledgerline_protocol::{
-    Address, Message, ReplicaId, Request, SecretKey, Tag, Timestamp, Verifier,
+    Address, Message, ReplicaId, Request, SecretKey, ShardId, Tag, Timestamp, Verifier,
 };
 use ledgerline_transport::{Cadence, Endpoint, Event, Rejection};
 use tokio::io::Interest;
@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::chain::SharedChain;
 use crate::clock::{Clock, wall_clock};
-use crate::concurrency::Slots;
+use crate::concurrency::{ConcurrencyLimit, Slots};
 use crate::{Error, Outage};
 
 /// Callers wait their turn beyond this many commands, which is also the most in one step.
@@ -76,9 +76,10 @@ impl Handle {
     pub fn spawn(
         chain: &Arc<SharedChain>,
         clock: &Arc<Clock>,
+        limit: &ConcurrencyLimit,
         key: &SecretKey,
     ) -> Result<Handle, Error> {
-        let driver = Driver::new(chain, clock, key)?;
+        let driver = Driver::new(chain, clock, limit, key)?;
         let (commands, queue) = mpsc::channel(QUEUED_COMMANDS);
         let (verifications, last_tag) = (driver.verifications.clone(), driver.last_tag.clone());
         tokio::spawn(driver.run(queue));
@@ -197,6 +198,9 @@ struct Driver {
     verifier: Verifier,
     cadence: Cadence,
     waiters: HashMap<Tag, Waiter>,
+    limit: ConcurrencyLimit,
+    /// The shards that the limit has been told are behind.
+    behind: BTreeSet<ShardId>,
     /// Why each replica that is not connected turned us away, if it did.
     rejections: BTreeMap<ReplicaId, Rejection>,
     events: Vec<Event>,
@@ -205,7 +209,7 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(chain: &Arc<SharedChain>, clock: &Arc<Clock>, key: &SecretKey) -> Result<Driver, Error> {
+    fn new(chain: &Arc<SharedChain>, clock: &Arc<Clock>, limit: &ConcurrencyLimit, key: &SecretKey) -> Result<Driver, Error> {
         let charter = chain.newest();
         let endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
@@ -221,6 +225,8 @@ impl Driver {
             verifier: Verifier::new(charter.clone(), rand::random()),
             cadence: Cadence::new(LONGEST_ROUND),
             waiters: HashMap::default(),
+            limit: limit.clone(),
+            behind: BTreeSet::new(),
             rejections: BTreeMap::new(),
             events: Vec::new(),
             verifications: Arc::default(),
@@ -339,6 +345,10 @@ impl Driver {
         }
         let slots_of = |tag| std::mem::take(&mut self.waiters.get_mut(tag)?.slots).upgrade();
         step.held.iter().filter_map(slots_of).for_each(|slots| slots.make_way());
+        let before = std::mem::replace(&mut self.behind, self.session.behind().collect());
+        for shard in before.symmetric_difference(&self.behind) {
+            self.limit.note_behind(*shard, self.behind.contains(shard));
+        }
         self.verifications.store(self.verifier.verifications(), Ordering::Relaxed);
         step.done
     }
@@ -405,7 +415,7 @@ mod tests {
     async fn assert_makes_way(start: fn(&mut Session) -> Tag, kept: fn(Tag) -> Reply) {
         let (chain, limit) =
             (Arc::new(SharedChain::new(charter().clone())), ConcurrencyLimit::new(2));
-        let mut driver = Driver::new(&chain, &Arc::default(), &key("m0")).unwrap();
+        let mut driver = Driver::new(&chain, &Arc::default(), &limit, &key("m0")).unwrap();
         let attempts = [(); 9].map(|()| limit.slots(Rank::New));
         for slots in &attempts[..8] {
             slots.cover(&[ShardId(0)], LONG).await.unwrap();

@@ -15,6 +15,7 @@
 //! | `lookup` | headers, seals and health |
 //! | `follower` | fetching the links of the charter's chain that replicas have and we lack |
 //! | `peer_scores` | what experience says of each replica; it affects speed, and never safety |
+//! | `sounding` | finding out when a shard that fell behind has caught up |
 
 mod announcements;
 mod check;
@@ -28,6 +29,7 @@ mod quiet_reads;
 mod read;
 mod session;
 mod shard_tally;
+mod sounding;
 
 pub use coordinator::Goal;
 pub use done::{Cleared, Done, Doubt, ReadError};

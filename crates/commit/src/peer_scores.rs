@@ -7,10 +7,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Timestamp};
+use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+
+use crate::sounding::{self, OVERDUE_AFTER, Sounding};
+
+/// The tag of a probe of which only the fact of a reply matters. No task has it, nor one of those that
+/// soundings count up from here.
+const PROBE: Tag = 0;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -48,6 +54,10 @@ const PROBES_IGNORED: u8 = 5;
 /// A shard is probed only for this long after someone needed it, so that idleness costs nothing.
 const INTEREST: Duration = Duration::from_secs(2);
 
+/// How soon a shard that keeps falling behind must answer a probe, beyond the network's round trip.
+/// One that takes longer over a tick is close to losing its lease, and would do so under new work.
+const PROMPT: Duration = Duration::from_millis(200);
+
 /// For how long a replica's word is put last after it was shown to have made a bad MAC.
 const GARBLER_SUSPECTED: Duration = Duration::from_secs(60);
 
@@ -82,6 +92,8 @@ impl RoundTrip {
 struct Score {
     /// Its connection is down, or it says that it is not serving.
     out: bool,
+    /// When its connection was made, if it is up. What was sent before then may never have reached it.
+    connected_at: Timestamp,
     /// Since it let a request time out: how many probes it has been sent.
     probes: Option<u8>,
     heard_at: Timestamp,
@@ -118,9 +130,15 @@ struct Shard {
     shuffled_for: Option<Timestamp>,
     needed_at: Timestamp,
     unreachable_at: Option<Timestamp>,
+    /// When it was last taken to be behind.
+    caught_up_at: Timestamp,
 }
 
 impl Shard {
+    fn has_quorum(&self) -> bool {
+        self.seats.iter().filter(|seat| !seat.is_gone()).count() >= OVERLAP
+    }
+
     fn is_in_doubt(&self) -> bool {
         self.seats.iter().filter(|seat| !seat.is_in_doubt()).count() < RESPONSIVE
     }
@@ -130,6 +148,8 @@ pub(crate) struct PeerScores {
     shards: Vec<Shard>,
     /// When each shard that is in doubt is next probed.
     probes: BTreeMap<ShardId, Timestamp>,
+    behind: BTreeMap<ShardId, Sounding>,
+    last_probe: Tag,
     /// The network's own round trip: the least of the recent ones, without the queueing.
     floor: Option<Duration>,
     /// For a replica and a shard, the last of that shard's replicas to say that its MAC was bad.
@@ -152,11 +172,14 @@ impl PeerScores {
                     shuffled,
                     shuffled_for,
                     needed_at,
-                    unreachable_at
+                    unreachable_at,
+                    caught_up_at: Timestamp::default(),
                 };
                 charter.shards().len()
             ],
             probes: BTreeMap::new(),
+            behind: BTreeMap::new(),
+            last_probe: PROBE,
             floor: None,
             complaints: BTreeMap::new(),
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -175,11 +198,17 @@ impl PeerScores {
         &mut self.shard_mut(replica.shard).seats[replica.seat.index()]
     }
 
-    pub fn connected(&mut self, replica: ReplicaId, up: bool) {
-        self.score(replica).out = !up;
+    pub fn connected(&mut self, replica: ReplicaId, up: bool, now: Timestamp) {
+        let score = self.score(replica);
+        (score.out, score.connected_at) = (!up, if up { now } else { Timestamp::NEVER });
     }
 
     pub fn heard(&mut self, replica: ReplicaId, reply: &Reply, now: Timestamp) {
+        if let Some(sounding) = self.behind.get_mut(&replica.shard)
+            && let Some(Subject::Tag(tag)) = reply.subject()
+        {
+            sounding.heard(replica.seat, tag);
+        }
         let score = self.score(replica);
         (score.probes, score.heard_at) = (None, now);
         score.out = match reply {
@@ -198,11 +227,34 @@ impl PeerScores {
         self.need(replica.shard, now);
     }
 
+    /// Notes the replicas, in order, that are `silent` about a request which is overdue. A shard is
+    /// behind if the rest of it are no quorum, which one liar cannot bring about.
+    pub fn ignored(&mut self, mut silent: Vec<ReplicaId>, asked_at: Timestamp, now: Timestamp) {
+        silent.retain(|replica| self.score(*replica).connected_at < asked_at);
+        let shards = silent.chunk_by(|one, other| one.shard == other.shard);
+        for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
+            // The first time, it may only have been an outage, after which nothing should be held up.
+            let is_relapse = now.since(self.shard(silent[0].shard).caught_up_at) < sounding::LONGEST;
+            let prompt = if is_relapse { PROMPT + 2 * self.one_way_delay() } else { OVERDUE_AFTER };
+            self.behind.entry(silent[0].shard).or_insert_with(|| Sounding::new(prompt, now));
+        }
+    }
+
+    /// But for those that seem to have lost their quorum, which is an outage and no overload.
+    pub fn behind(&self) -> impl Iterator<Item = ShardId> {
+        self.behind.keys().copied().filter(|shard| self.shard(*shard).has_quorum())
+    }
+
+    /// Whether what we have asked of `replica` may still be waiting there, in a shard that is behind.
+    pub fn is_behind(&self, replica: ReplicaId) -> bool {
+        self.behind.get(&replica.shard).is_some_and(|sounding| sounding.awaits(replica.seat))
+    }
+
     /// Whether `shard` seems to have the quorum that progress needs.
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.need(shard, now);
         let shard = self.shard_mut(shard);
-        let reachable = shard.seats.iter().filter(|seat| !seat.is_gone()).count() >= OVERLAP;
+        let reachable = shard.has_quorum();
         if !reachable {
             shard.unreachable_at = Some(now);
         }
@@ -228,12 +280,26 @@ impl PeerScores {
     }
 
     pub fn next_probe(&self) -> Timestamp {
-        self.probes.values().copied().min().unwrap_or(Timestamp::NEVER)
+        let soundings = self.behind.values().map(Sounding::next_probe_at);
+        self.probes.values().copied().chain(soundings).min().unwrap_or(Timestamp::NEVER)
     }
 
-    /// The replicas to ask for a sign of life now.
-    pub fn probe(&mut self, now: Timestamp) -> Vec<ReplicaId> {
+    fn sound(&mut self, now: Timestamp) -> Vec<(ReplicaId, Tag)> {
         let mut probed = Vec::new();
+        for (shard, _) in self.behind.extract_if(.., |_, sounding| sounding.is_over(now)) {
+            self.shards[usize::from(shard.0)].caught_up_at = now;
+        }
+        for (shard, sounding) in self.behind.iter_mut().filter(|it| now >= it.1.next_probe_at()) {
+            self.last_probe += 1;
+            sounding.probed(self.last_probe, now);
+            probed.extend(shard.replicas().map(|replica| (replica, self.last_probe)));
+        }
+        probed
+    }
+
+    /// The replicas to ask for a sign of life now, each with the tag to use.
+    pub fn probe(&mut self, now: Timestamp) -> Vec<(ReplicaId, Tag)> {
+        let mut probed = self.sound(now);
         self.probes.retain(|id, due| {
             let shard = &mut self.shards[usize::from(id.0)];
             if now < *due {
@@ -245,7 +311,8 @@ impl PeerScores {
             for (replica, score) in id.replicas().zip(&mut shard.seats) {
                 if score.is_in_doubt() {
                     score.probes = Some(score.probes.unwrap_or(0).saturating_add(1));
-                    probed.push(replica);
+                    // The probe of a sounding stands for all of these.
+                    probed.extend((!self.behind.contains_key(id)).then_some((replica, PROBE)));
                 }
             }
             *due = now + PROBE_INTERVAL;

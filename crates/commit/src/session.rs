@@ -20,10 +20,8 @@ use crate::lookup::{Lookup, Question};
 use crate::peer_scores::PeerScores;
 use crate::quiet_reads::QuietReads;
 use crate::read::Read;
+use crate::sounding::OVERDUE_AFTER;
 use crate::{Breadth, Done, Doubt, Goal, ReadError};
-
-/// The tag of probes. No task has it, since only the fact of a reply matters.
-const PROBE: Tag = 0;
 
 /// The replies that one replica may have queued for one task: more than an honest one sends.
 const REPLIES_PER_TASK: usize = 8;
@@ -76,6 +74,23 @@ impl Machine {
         }
     }
 
+    /// When it first asked, if a long silence would show that replicas are behind.
+    fn asked_at(&self) -> Option<Timestamp> {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.asked_at(),
+            Machine::Read(read) => read.asked_at(),
+            Machine::Check(_) | Machine::Lookup(_) => None,
+        }
+    }
+
+    fn silent(&self) -> Vec<ReplicaId> {
+        match self {
+            Machine::Coordinator(coordinator) => coordinator.silent(),
+            Machine::Read(read) => read.silent(),
+            Machine::Check(_) | Machine::Lookup(_) => Vec::new(),
+        }
+    }
+
     fn expire(&self) -> Done {
         match self {
             Machine::Coordinator(coordinator) => {
@@ -102,6 +117,8 @@ struct Task {
     deadline: Timestamp,
     /// Its entry in the session's timers.
     wake: Timestamp,
+    /// Whether the scores have been told who had not answered it in time.
+    was_overdue: bool,
 }
 
 /// All that one party has in flight: its commits, its reads, and the transactions that it finishes.
@@ -296,7 +313,8 @@ impl Session {
     }
 
     fn start(&mut self, tag: Tag, machine: Machine, deadline: Timestamp) -> Tag {
-        self.tasks.insert(tag, Task { machine, deadline, wake: Timestamp::NEVER });
+        let task = Task { machine, deadline, wake: Timestamp::NEVER, was_overdue: false };
+        self.tasks.insert(tag, task);
         self.stirred.push(tag);
         tag
     }
@@ -386,7 +404,7 @@ impl Session {
     /// A hint from the transport, which saves waiting to find out.
     pub fn connected(&mut self, replica: ReplicaId, up: bool) {
         if self.charter.has_shard(replica.shard) {
-            self.scores.connected(replica, up);
+            self.scores.connected(replica, up, self.last_step);
         }
     }
 
@@ -396,6 +414,12 @@ impl Session {
     /// Asking has the doubtful replicas probed for a while, so it can change [`Self::next_wake`].
     pub fn reachable(&mut self, shard: ShardId, now: Timestamp) -> bool {
         self.charter.has_shard(shard) && self.scores.reachable(shard, now)
+    }
+
+    /// The shards that are *behind*: they have their quorum, but have left a request of ours unanswered
+    /// for a second, and have answered no probe promptly since. New work would only wait there too.
+    pub fn behind(&self) -> impl Iterator<Item = ShardId> {
+        self.scores.behind()
     }
 
     /// The timestamp for a new transaction, of which `attempt` earlier ones were overtaken.
@@ -473,8 +497,8 @@ impl Session {
                 None => {}
             }
         }
-        for replica in context.scores.probe(now) {
-            context.send(replica, Request::Health { tag: PROBE });
+        for (replica, tag) in context.scores.probe(now) {
+            context.send(replica, Request::Health { tag });
         }
         step.done.iter().for_each(|(tag, _)| self.remove(*tag));
         step
@@ -487,17 +511,27 @@ impl Task {
         !matches!(self.machine, Machine::Coordinator(_))
     }
 
+    fn overdue_at(&self) -> Option<Timestamp> {
+        self.machine.asked_at().filter(|_| !self.was_overdue).map(|at| at + OVERDUE_AFTER)
+    }
+
     fn advance(
         &mut self,
         tag: Tag,
         timers: &mut BTreeSet<(Timestamp, Tag)>,
         context: &mut Context,
     ) -> Option<Done> {
+        let overdue = self.overdue_at().filter(|at| context.now >= *at);
+        if let Some(at) = overdue {
+            self.was_overdue = true;
+            context.scores.ignored(self.machine.silent(), at - OVERDUE_AFTER, context.now);
+        }
         let done = self.machine.advance(context);
         if done.is_some() || context.now >= self.deadline {
             return done.or_else(|| Some(self.machine.expire()));
         }
         let wake = self.machine.next_wake(context.now).min(self.deadline);
+        let wake = self.overdue_at().map_or(wake, |at| at.min(wake));
         if wake != self.wake {
             timers.remove(&(self.wake, tag));
             timers.insert((wake, tag));

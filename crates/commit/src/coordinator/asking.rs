@@ -20,6 +20,17 @@ const THOROUGH_RETRY: u32 = 2;
 const GRACE_MARGIN: Duration = Duration::from_millis(2);
 
 impl Coordinator {
+    /// When the replicas could first have acted on it.
+    pub fn asked_at(&self) -> Option<Timestamp> {
+        self.started
+    }
+
+    /// The replicas that have yet to say anything about it.
+    pub fn silent(&self) -> Vec<ReplicaId> {
+        let seats = self.header.replicas().zip(self.participants.iter().flat_map(|it| &it.seats));
+        seats.filter(|(_, heard)| !heard.has_replied).map(|(replica, _)| replica).collect()
+    }
+
     pub(super) fn start(&mut self, context: &mut Context) {
         self.started = Some(context.now.max(self.due));
         for participant in &self.participants {

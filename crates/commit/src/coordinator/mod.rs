@@ -90,6 +90,7 @@ fn believed(said: [Option<Reason>; REPLICAS]) -> impl Iterator<Item = Reason> {
 /// What a replica has said without signing it.
 #[derive(Clone, Copy, Default)]
 struct Heard {
+    has_replied: bool,
     voted_at: Option<Timestamp>,
     reason: Option<Reason>,
     /// Its latest refusal before it voted.
@@ -194,6 +195,7 @@ impl Coordinator {
             }
         }
         let heard = &mut participant.seats[from.seat.index()];
+        heard.has_replied = true;
         match reply {
             Reply::Signed { signed, reason, macs } => {
                 self.hear(place, from, signed, reason, macs, context)
@@ -303,7 +305,7 @@ impl Coordinator {
             Some(_) if self.goal == Goal::Outcome => {
                 return Some(self.committed(None, context));
             }
-            _ if context.now >= self.retry_at => self.retry(context),
+            _ if context.now >= self.retry_at => context.repeat(|context| self.retry(context)),
             _ => {}
         }
         None

@@ -26,6 +26,9 @@ impl<S: Store> Replica<S> {
         }
         self.prefetcher.exchange(&mut self.cx, &mut inbox);
         self.cx.effects.expect(inbox.len());
+        if !self.messages.is_empty() {
+            self.keep_leases(&mut inbox);
+        }
         let mut room = BATCH_SIGNATURES;
         for (from, message) in &inbox {
             if let Message::Request(request) = message
@@ -43,6 +46,25 @@ impl<S: Store> Replica<S> {
         drop(arrived);
         self.cx.end_shift(&self.messages);
         self.inbox = inbox;
+    }
+
+    /// Takes each peer's latest position, and its latest answer to ours, before all that has been put off.
+    /// A replica that lost its lease over a backlog could sign nothing that would clear it.
+    fn keep_leases(&mut self, inbox: &mut Vec<(Address, Message)>) {
+        let kinds: [fn(&Peer) -> bool; 2] = [
+            |it| matches!(it, Peer::Position(_)),
+            |it| matches!(it, Peer::Witnessed(_) | Peer::Seconded(_)),
+        ];
+        for peer in self.cx.me.peers() {
+            for is_of_kind in kinds {
+                let latest = inbox.iter().rposition(|(from, message)| {
+                    *from == peer.into() && matches!(message, Message::Peer(it) if is_of_kind(it))
+                });
+                if let Some((from, message)) = latest.map(|place| inbox.remove(place)) {
+                    self.meter_forgeries(from, message);
+                }
+            }
+        }
     }
 
     /// Of the messages that were put off. Whoever loses its key loses all that it has delivered, and the

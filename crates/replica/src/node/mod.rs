@@ -5,6 +5,7 @@ mod heartbeat;
 mod replay;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledgerline_protocol::{Address, Charter, Health, Message, Phase, Position, Timestamp};
 
@@ -26,6 +27,8 @@ pub struct Replica<S> {
     messages: Rota<(Address, Message)>,
     /// The versions of the charter that admitted the members, and the replicas, whose messages wait there.
     admitted_by: [u32; 2],
+    /// By the stopwatch.
+    last_tick_ended: Duration,
     next_beat: Timestamp,
     unwitnessed: Unwitnessed,
     lifecycle: Lifecycle,
@@ -43,6 +46,7 @@ impl<S: Store> Replica<S> {
             prefetcher: Prefetcher::default(),
             messages: Rota::default(),
             admitted_by: [0; 2],
+            last_tick_ended: Duration::ZERO,
             next_beat: Timestamp::default(),
             unwitnessed: Unwitnessed::default(),
             lifecycle: Lifecycle::new(seed),
@@ -75,6 +79,7 @@ impl<S: Store> Replica<S> {
     pub fn step(&mut self, now: Timestamp) -> Result<Effects, StoreError> {
         self.cx.begin_tick(now);
         let (messages, position) = (self.inbox.len(), self.cx.gate.hard_state().position);
+        self.messages.make_up_for((self.cx.stopwatch)().saturating_sub(self.last_tick_ended));
         self.handle_inbox();
         self.cx.screened = Screened::default();
         self.beat();
@@ -98,6 +103,7 @@ impl<S: Store> Replica<S> {
         }
         self.reads.answer_released(&mut self.cx, &mut self.txns);
         self.guard_statements(position);
+        self.last_tick_ended = (self.cx.stopwatch)();
         self.end_tick()
     }
 

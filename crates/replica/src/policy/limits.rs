@@ -116,6 +116,9 @@ pub(crate) const SPARE_PART_BYTES: usize = 16 << 10;
 pub(super) const SHIFT: Duration = Duration::from_millis(50);
 pub(super) const IN_ORDER: Duration = Duration::from_millis(25);
 
+/// What a slow driver can stretch the shift for messages to. It is a heartbeat.
+pub(super) const LONGEST_SHIFT: Duration = Duration::from_millis(200);
+
 /// A party that has had nothing waiting goes before all others for so long.
 pub(super) const HEAD_START: Duration = Duration::from_millis(5);
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ledgerline_protocol::Party;
 
-use super::limits::{HEAD_START, IN_ORDER, LONGEST_JOB, SHIFT};
+use super::limits::{HEAD_START, IN_ORDER, LONGEST_JOB, LONGEST_SHIFT, SHIFT};
 
 /// Says how much time has really passed, since any moment. It decides only what is put off.
 pub type Stopwatch = Box<dyn FnMut() -> Duration + Send>;
@@ -82,12 +82,14 @@ pub(crate) struct Rota<T> {
     began: Option<Duration>,
     /// Whose job is being done, and since when.
     serving: Option<(Party, Duration)>,
+    /// How much longer than usual the coming shift is.
+    overtime: Duration,
 }
 
 impl<T> Default for Rota<T> {
     fn default() -> Self {
-        let (replicas, members, shifts, began, serving) = Default::default();
-        Rota { replicas, members, shifts, began, serving }
+        let (replicas, members, shifts, began, serving, overtime) = Default::default();
+        Rota { replicas, members, shifts, began, serving, overtime }
     }
 }
 
@@ -95,6 +97,14 @@ impl<T> Rota<T> {
     /// Whether nothing has been put off.
     pub fn is_empty(&self) -> bool {
         self.replicas.jobs.is_empty() && self.members.jobs.is_empty()
+    }
+
+    /// Has the coming shift last as long as the driver was `away`, if jobs were waiting meanwhile.
+    /// Otherwise the more it had to read and write, the less of the time would go to acting on it.
+    pub fn make_up_for(&mut self, away: Duration) {
+        if !self.is_empty() {
+            self.overtime = away.min(LONGEST_SHIFT).saturating_sub(SHIFT);
+        }
     }
 
     fn queue_of(&mut self, party: Party) -> &mut Queue<T> {
@@ -132,14 +142,15 @@ impl<T> Rota<T> {
     fn take_turn(&mut self, time: Duration, run: Duration) -> Option<T> {
         let mut queues = [&mut self.replicas, &mut self.members];
         queues.sort_by_key(|queue| queue.share);
-        let mut open = queues.into_iter().filter(|queue| run < SHIFT || queue.share < SHIFT / 2);
+        let shift = SHIFT + self.overtime;
+        let mut open = queues.into_iter().filter(|queue| run < shift || queue.share < shift / 2);
         let (party, job) = open.find_map(Queue::pop)?;
         self.serving = Some((party, time));
         Some(job)
     }
 
     fn end_shift(&mut self) {
-        (self.shifts, self.began) = (self.shifts + 1, None);
+        (self.shifts, self.began, self.overtime) = (self.shifts + 1, None, Duration::ZERO);
         for queue in [&mut self.replicas, &mut self.members] {
             queue.share = Duration::ZERO;
             if queue.jobs.is_empty() {
