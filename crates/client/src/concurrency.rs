@@ -385,7 +385,17 @@ fn is_recent(time: Option<Instant>, now: Instant) -> bool {
 impl Default for Gate {
     fn default() -> Gate {
         let (in_use, lines, shed_at, served_at, slow_at, distances) = Default::default();
-        Gate { floor: 1.0, limit: HEADROOM, shut_at: None, in_use, lines, shed_at, served_at, slow_at, distances }
+        Gate {
+            floor: 1.0,
+            limit: HEADROOM,
+            shut_at: None,
+            in_use,
+            lines,
+            shed_at,
+            served_at,
+            slow_at,
+            distances,
+        }
     }
 }
 
@@ -612,6 +622,40 @@ mod tests {
         }
         state.release(holder, start + ms(2_500));
         assert!(first_attempt.try_recv().is_ok(), "it was shed, and 25 retries got slots");
+    }
+
+    #[test]
+    fn a_shard_that_is_behind_gets_nothing_as_slots_lapse_and_then_one_at_a_time() {
+        let (mut state, start) = (State::new(2), Instant::now());
+        state.join(NEW, &[A], start).unwrap();
+        state.note_behind(A, true, start + SLOT_LASTS);
+        let mut turns = line(&mut state, 2, start + 3 * SLOT_LASTS);
+        assert!(state.join(NEW, &[B], start + 3 * SLOT_LASTS).is_ok());
+        state.note_behind(A, false, start + 4 * SLOT_LASTS);
+        assert!(turns[0].try_recv().is_ok());
+        assert_eq!(turns[1].try_recv(), Err(Empty));
+    }
+
+    #[test]
+    fn a_shard_that_answers_its_first_probe_at_once_keeps_its_limit() {
+        let (mut state, now) = (State::new(1), Instant::now());
+        state.observe(A, Trip::Votes, ms(70), now);
+        state.note_behind(A, true, now);
+        state.note_behind(A, false, now + ms(80));
+        assert_eq!(state.gate(A).limit, HEADROOM);
+    }
+
+    #[tokio::test]
+    async fn a_call_with_much_time_left_stands_in_line_again_when_it_is_shed() {
+        let limit = ConcurrencyLimit::new(1);
+        limit.note_behind(ShardId(0), true);
+        let slots = limit.slots(Rank::New);
+        let mut covered = Box::pin(slots.cover(&[ShardId(0)], Duration::from_secs(600)));
+        assert!(futures::poll!(&mut covered).is_pending());
+        limit.lock().move_lines(A, Instant::now() + LONG_WAIT);
+        assert!(futures::poll!(&mut covered).is_pending());
+        limit.note_behind(ShardId(0), false);
+        assert_eq!(covered.await, Ok(()));
     }
 
     /// The limit after many round trips, with a caller that would use every slot.

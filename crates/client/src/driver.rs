@@ -209,7 +209,12 @@ struct Driver {
 }
 
 impl Driver {
-    fn new(chain: &Arc<SharedChain>, clock: &Arc<Clock>, limit: &ConcurrencyLimit, key: &SecretKey) -> Result<Driver, Error> {
+    fn new(
+        chain: &Arc<SharedChain>,
+        clock: &Arc<Clock>,
+        limit: &ConcurrencyLimit,
+        key: &SecretKey,
+    ) -> Result<Driver, Error> {
         let charter = chain.newest();
         let endpoint =
             Endpoint::new(charter.clone(), key).map_err(|error| Error::Setup(error.to_string()))?;
@@ -435,6 +440,21 @@ mod tests {
             assert!(seat > 0 || !attempts[0].has_waited_for_key());
         }
         assert!(poll!(&mut next).is_ready() && attempts[0].has_waited_for_key());
+    }
+
+    #[tokio::test]
+    async fn nothing_is_admitted_to_a_shard_that_has_left_a_read_unanswered_for_a_second() {
+        let (chain, limit) =
+            (Arc::new(SharedChain::new(charter().clone())), ConcurrencyLimit::new(2));
+        let mut driver = Driver::new(&chain, &Arc::default(), &limit, &key("m0")).unwrap();
+        let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+        driver.session.read(query, Breadth::Wide, now() + LONG);
+        driver.session.step(now() - Duration::from_secs(1), &mut driver.verifier);
+        driver.step(&mut mpsc::channel(1).1, &mut Vec::new());
+        for (shard, is_admitted) in [(0, false), (1, true)] {
+            let (slots, shards) = (limit.slots(Rank::New), [ShardId(shard)]);
+            assert_eq!(poll!(Box::pin(slots.cover(&shards, LONG))).is_ready(), is_admitted);
+        }
     }
 
     #[tokio::test]

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{OVERLAP, REPLICAS, RESPONSIVE};
-use ledgerline_protocol::{Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp};
+use ledgerline_protocol::{
+    Charter, Phase, Refusal, ReplicaId, Reply, Seat, ShardId, Subject, Tag, Timestamp,
+};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
@@ -234,7 +236,8 @@ impl PeerScores {
         let shards = silent.chunk_by(|one, other| one.shard == other.shard);
         for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
             // The first time, it may only have been an outage, after which nothing should be held up.
-            let is_relapse = now.since(self.shard(silent[0].shard).caught_up_at) < sounding::LONGEST;
+            let is_relapse =
+                now.since(self.shard(silent[0].shard).caught_up_at) < sounding::LONGEST;
             let prompt = if is_relapse { PROMPT + 2 * self.one_way_delay() } else { OVERDUE_AFTER };
             self.behind.entry(silent[0].shard).or_insert_with(|| Sounding::new(prompt, now));
         }

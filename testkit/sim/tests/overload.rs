@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Header, Kind, MemberId, Peer, Query, Refusal, Reply, Request, ShardId,
-    TableTerms, Target, Write,
+    Decision, Draft, Header, Kind, MemberId, Peer, Phase, Query, Refusal, Reply, Request, ShardId,
+    Stamp, TableTerms, Target, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Hardware, Setup, World, ms, raw, replica};
@@ -51,6 +51,23 @@ fn a_replica_whose_ticks_are_long_applies_as_fast_as_it_votes() {
         assert!(ours + 2 >= theirs, "it has applied {ours}, and its peers {theirs}");
     }
     assert_eq!(world.count(slow, Event::CaughtUp), 0);
+    world.settle();
+}
+
+/// Each of the four that are left needs all the others as witnesses.
+#[test]
+fn a_backlog_of_a_peers_messages_costs_neither_of_them_its_lease() {
+    let hardware = Hardware { job: ms(5), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let (slow, eager) = (replica(0, 0), replica(0, 1));
+    world.corrupt(eager);
+    [4, 5].into_iter().for_each(|seat| world.crash(replica(0, seat)));
+    let fetch = Peer::Fetch { stamp: Stamp::default(), with_part: false };
+    for _ in 0..2_000 {
+        (0..100).for_each(|_| world.send(eager, slow, fetch.clone()));
+        world.run_for(ms(1));
+    }
+    assert_eq!([slow, eager].map(|it| world.phase(it)), [Some(Phase::Serving); 2]);
     world.settle();
 }
 

@@ -17,6 +17,7 @@ mod random_batches;
 mod random_calls;
 mod reading;
 mod sealed;
+mod starving;
 
 use std::time::{Duration, Instant};
 

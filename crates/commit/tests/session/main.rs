@@ -10,3 +10,4 @@ mod reaching;
 mod reading;
 mod relaying;
 mod script;
+mod sounding;

@@ -227,6 +227,17 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_gets_as_much_time_as_the_driver_took_up_to_a_heartbeat() {
+        let mut rota = Rota::default();
+        let mut done_after = |away_ms, arrived| {
+            rota.make_up_for(Duration::from_millis(away_ms));
+            shift(&mut rota, vec![(member(0), 1); arrived]).len()
+        };
+        assert_eq!(done_after(100, 1_000), 50, "it had only been idle");
+        assert_eq!([150, 5, 9_000].map(|away_ms| done_after(away_ms, 0)), [150, 50, 200]);
+    }
+
+    #[test]
     fn a_newcomer_has_no_longer_a_head_start_for_coming_after_many_others() {
         let (mut rota, honest) = (Rota::default(), (member(500), 1));
         shift(&mut rota, vec![(member(0), 10); 100]);

@@ -1,0 +1,145 @@
+//! Telling when a shard is behind, and what is kept from it meanwhile.
+
+use ledgerline_commit::{Breadth, Goal};
+use ledgerline_protocol::{Query, Refusal, Reply, Request, ShardId, Subject, Tag, Target};
+use ledgerline_samples::replica;
+
+use crate::script::*;
+
+fn behind(script: &Script) -> Vec<u16> {
+    script.session.behind().map(|shard| shard.0).collect()
+}
+
+fn latest_probe(script: &Script) -> Tag {
+    let tag = |request: &Request| match request {
+        Request::Health { tag } => Some(*tag),
+        _ => None,
+    };
+    script.sent.iter().rev().find_map(|(to, it)| tag(it).filter(|_| to.shard.0 == 0)).unwrap()
+}
+
+/// Any answer will do.
+fn answer(script: &mut Script, seats: &[u64], tag: Tag) {
+    script.say(0, seats, |_| Reply::Refused {
+        subject: Subject::Tag(tag),
+        refusal: Refusal::Throttled,
+    });
+    script.step();
+}
+
+/// For so many tenths of a second, shard 0 works through a backlog of answers that are of no use.
+fn lag(script: &mut Script, tenths: u64) {
+    for _ in 0..tenths {
+        answer(script, &ALL, Tag::MAX);
+        script.run(100);
+    }
+}
+
+/// Shard 1 votes, and shard 0 says nothing of it.
+fn fall_behind(script: &mut Script) {
+    script.commits(1, &ALL);
+    lag(script, 9);
+    assert_eq!(behind(script), []);
+    lag(script, 1);
+    assert_eq!(behind(script), [0]);
+}
+
+#[test]
+fn a_shard_that_is_behind_is_sent_one_probe_a_second_and_nothing_again() {
+    for mut script in [Script::author(), Script::finisher(Goal::Outcome)] {
+        fall_behind(&mut script);
+        script.clear();
+        lag(&mut script, 30);
+        assert_eq!(script.asked(0, |it| matches!(it, Request::Health { .. })), ALL.repeat(3));
+        assert_eq!(script.asked(0, |_| true), ALL.repeat(3));
+        assert_eq!(script.asked(1, is_inquire)[..6], ALL);
+    }
+}
+
+#[test]
+fn it_has_caught_up_once_four_answer_the_latest_probe_and_is_then_asked_again() {
+    let mut script = Script::author();
+    fall_behind(&mut script);
+    let first = latest_probe(&script);
+    lag(&mut script, 19);
+    let second = latest_probe(&script);
+    answer(&mut script, &ALL, first);
+    answer(&mut script, &[0, 1, 2, 2], second);
+    assert_eq!(behind(&script), [0]);
+    answer(&mut script, &[3], second);
+    assert_eq!(behind(&script), []);
+    script.clear();
+    script.run(1_000);
+    assert_eq!(script.asked(0, is_prepare)[..6], ALL);
+}
+
+#[test]
+fn one_that_falls_behind_again_must_answer_promptly_but_is_not_shunned_for_ever() {
+    for is_prompt in [true, false] {
+        let mut script = Script::author();
+        fall_behind(&mut script);
+        let probe = latest_probe(&script);
+        answer(&mut script, &ALL, probe);
+        script.commit_another();
+        fall_behind(&mut script);
+        for _ in 0..10 {
+            let probe = latest_probe(&script);
+            script.run(300);
+            answer(&mut script, &ALL, probe);
+            script.run(200);
+            assert_eq!(behind(&script), [0]);
+        }
+        if is_prompt {
+            let probe = latest_probe(&script);
+            script.run(150);
+            answer(&mut script, &FOUR, probe);
+        } else {
+            lag(&mut script, 30);
+        }
+        assert_eq!(behind(&script), []);
+    }
+}
+
+#[test]
+fn neither_a_liar_beside_an_outage_nor_a_wait_for_a_key_puts_a_shard_behind() {
+    let mut script = Script::author();
+    let id = script.header.id();
+    script.commits(1, &FOUR);
+    script.say(0, &FOUR, |_| Reply::Blocked { id, by: None });
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    let tag = script.session.read(query, Breadth::Wide, script.deadline());
+    script.step();
+    script.say(0, &[0, 1], |_| Reply::Parked { tag });
+    for _ in 0..40 {
+        lag(&mut script, 1);
+        assert_eq!(behind(&script), []);
+    }
+}
+
+#[test]
+fn a_read_that_is_ignored_puts_its_shard_behind_and_is_not_sent_again() {
+    let mut script = Script::idle();
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    script.session.read(query, Breadth::Narrow, script.deadline());
+    script.step();
+    lag(&mut script, 10);
+    script.clear();
+    lag(&mut script, 30);
+    assert_eq!(script.asked(0, |it| matches!(it, Request::Read { .. })), []);
+    assert_eq!(behind(&script), [0]);
+}
+
+#[test]
+fn a_shard_that_has_been_restarted_or_has_stopped_is_not_behind() {
+    let mut restarted = Script::author();
+    restarted.run(500);
+    for up in [false, true] {
+        ALL.into_iter().for_each(|seat| restarted.session.connected(replica(0, seat), up));
+    }
+    restarted.run(500);
+    assert_eq!(behind(&restarted), [1]);
+
+    let mut stopped = Script::author();
+    stopped.run(1_500);
+    assert!(!stopped.session.reachable(ShardId(0), stopped.now) && behind(&stopped).is_empty());
+}
