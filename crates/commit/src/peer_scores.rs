@@ -239,7 +239,9 @@ impl PeerScores {
             let is_relapse =
                 now.since(self.shard(silent[0].shard).caught_up_at) < sounding::LONGEST;
             let prompt = if is_relapse { PROMPT + 2 * self.one_way_delay() } else { OVERDUE_AFTER };
-            self.behind.entry(silent[0].shard).or_insert_with(|| Sounding::new(prompt, now));
+            self.behind
+                .entry(silent[0].shard)
+                .or_insert_with(|| Sounding::new(silent, prompt, now));
         }
     }
 

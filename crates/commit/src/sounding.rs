@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::OVERLAP;
-use ledgerline_protocol::{Seat, Tag, Tally, Timestamp};
+use ledgerline_protocol::{ReplicaId, Seat, Tag, Tally, Timestamp};
 
 /// A replica that says nothing for so long about a request has most likely yet to get to it.
 pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(1);
@@ -27,8 +27,11 @@ pub(crate) struct Sounding {
 }
 
 impl Sounding {
-    pub fn new(prompt: Duration, now: Timestamp) -> Sounding {
-        let (probe, answered, answered_before) = Default::default();
+    /// All but the `silent` have answered the request that it begins with.
+    pub fn new(silent: &[ReplicaId], prompt: Duration, now: Timestamp) -> Sounding {
+        let rest = Seat::all().filter(|seat| silent.iter().all(|it| it.seat != *seat));
+        let (answered, (probe, answered_before)) =
+            (rest.map(|it| (it, ())).collect(), Default::default());
         Sounding { prompt, ends_at: now + LONGEST, probe, answered, answered_before }
     }
 
