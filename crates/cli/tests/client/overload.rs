@@ -40,7 +40,8 @@ async fn transactions_that_are_slow_in_their_closures_do_not_shut_each_other_out
     join_all((0..CALLS).map(call)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
 }
 
-/// While the replicas are frozen, the first calls fill the limit and the rest stand in line.
+/// While the replicas are frozen, the first calls fill the limit and the rest stand in line. Those
+/// that have little time are shed.
 #[tokio::test]
 async fn what_is_sent_to_a_slow_shard_is_finished_and_what_is_shed_has_no_effect() {
     let cluster = start(1);
@@ -49,21 +50,23 @@ async fn what_is_sent_to_a_slow_shard_is_finished_and_what_is_shed_has_no_effect
     let replicas = Vec::from_iter((0..6).map(|seat| replica(0, seat)));
     replicas.iter().for_each(|replica| cluster.pause(*replica).unwrap());
 
-    let thawed = Cell::new(false);
-    let call = async |number| {
-        let options = Options { timeout: Duration::from_secs(120), ..patient() };
-        let result = write(client, options, |it| it.put(key(number), "written")).await;
-        if result.is_err() && !thawed.replace(true) {
-            replicas.iter().for_each(|replica| cluster.resume(*replica).unwrap());
-        }
-        result
+    let call = async |number, timeout| {
+        let options = Options { timeout, ..patient() };
+        write(client, options, |it| it.put(key(number), "written")).await
     };
-    let results = join_all((0..200).map(call)).await;
-    assert!(results.iter().any(Result::is_ok) && results.iter().any(Result::is_err));
-    for (number, result) in results.into_iter().enumerate() {
-        let shed = Error::Unavailable(Outage::Overloaded);
-        assert!(result.as_ref().err().is_none_or(|error| *error == shed), "{result:?}");
-        assert_eq!(read(client, &key(number)).await.is_some(), result.is_ok());
+    let brief = async {
+        let results = join_all((100..200).map(|it| call(it, Duration::from_secs(1)))).await;
+        // Longer than the line is given, and than it takes the shard to be behind.
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        replicas.iter().for_each(|replica| cluster.resume(*replica).unwrap());
+        results
+    };
+    let patient = join_all((0..100).map(|it| call(it, Duration::from_secs(120))));
+    let (patient, brief) = futures::join!(patient, brief);
+    for (number, result) in patient.into_iter().chain(brief).enumerate() {
+        let shed = (number >= 100).then_some(Error::Unavailable(Outage::Overloaded));
+        assert_eq!(result.err(), shed, "call {number}");
+        assert_eq!(read(client, &key(number)).await.is_some(), shed.is_none());
     }
 }
 
