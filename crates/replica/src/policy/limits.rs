@@ -29,6 +29,11 @@ pub(super) const LOCK_TIME_PER_COMMIT: Duration = Duration::from_micros(100);
 pub(super) const WAIT_GRACES: u32 = 2;
 pub(super) const LONGEST_WAIT_GRACES: u32 = 4;
 
+/// It is stretched only so far that a write which waits in vain is still saved in this time. To be aborted
+/// and to commit, both on the slow path, takes it so many round trips.
+pub(super) const WRITE_GRACES: u32 = 10;
+pub(super) const RETRY_ROUND_TRIPS: u32 = 14;
+
 /// How long after its `ts` a write that is waiting still lets earlier parts in, in round trips to our
 /// peers. But it is at most this share of the grace.
 pub(super) const UNDER_WAY_ROUND_TRIPS: f64 = 1.5;

@@ -41,8 +41,9 @@ use limits::{
     BACKLOG_UNIT_BYTES, CHANGE_WORK_BYTES, DEAR_BYTES, FEW_KEYS, FEW_LOCKS, FINISHER_GRACES,
     FINISHING_ROUND_TRIPS, IDLE_GRACES, IDLE_STAGGER, LATE_ADD_GRACES, LATE_VOTE_BYTES_PER_S,
     LOCKS_MET, LONGEST_WAIT_GRACES, NEW_TERMS_BYTES, PATIENT_ROUND_TRIPS, PAUSE_NOTICE_GRACES,
-    PROPOSAL_ROUND_TRIPS, READERS_WAIT_GRACES, SHARED_ROOM_BYTES, UNDER_WAY_GRACES,
-    UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER, WAIT_GRACES,
+    PROPOSAL_ROUND_TRIPS, READERS_WAIT_GRACES, RETRY_ROUND_TRIPS, SHARED_ROOM_BYTES,
+    UNDER_WAY_GRACES, UNDER_WAY_ROUND_TRIPS, URGENT_GRACES, URGENT_ROUND_TRIPS, URGENT_STAGGER,
+    WAIT_GRACES, WRITE_GRACES,
 };
 pub(crate) use limits::{
     FEW_STEPS, FINISHERS, PASSING_WORK_BYTES, POSITION_GAP, POSITIONS_AT_ONCE, SHIFTS_WAITED,
@@ -240,7 +241,10 @@ impl Policy {
     }
 
     fn longest_wait(&self) -> Duration {
-        self.outlasting(self.grace * WAIT_GRACES).min(self.grace * LONGEST_WAIT_GRACES)
+        let to_spare =
+            (self.grace * WRITE_GRACES).saturating_sub(self.round_trip * RETRY_ROUND_TRIPS);
+        let wait = to_spare.min(self.round_trip * FINISHING_ROUND_TRIPS);
+        wait.clamp(self.grace * WAIT_GRACES, self.grace * LONGEST_WAIT_GRACES)
     }
 
     /// For how long a transaction can stay undecided, while every shard has five working replicas.
