@@ -20,7 +20,10 @@ at 70 ms, these failed:
 stalls. Two a second leave next to no time over, in whatever order the line is served. On real processes, at 80 ms and on a machine with three times the work
 that it had cores for, the gain was small: 72% of all calls were saved beside a liar, against 65%, and 72% against 68% with stallers too.
 
-**Test.** `voting_attacks::distant_calls`. The one with a liar and stallers is expected to fail.
+The fix for [bug 83](83-disk-under-a-second-old.md) then doubled the hops, and so halved the updates that such a record can take. Beside a silent liar, 68% of them are saved
+over six simulated runs, and 57% in the test's, where 96% were. Its readers are still saved: 99.6%, and 96% beside stallers. On real processes 11 of 25 updates were saved, against 24.
+
+**Test.** `voting_attacks::distant_calls`. The one with a liar and stallers is expected to fail, and so is the one that counts the updates beside a liar alone.
 
 **Cost.** More readers get in, so updates wait for longer: beside a liar and stallers 20 of 106 failed, where 16 had. Where a round trip is over 50 ms, a part that waits for one key holds
 its others for longer.

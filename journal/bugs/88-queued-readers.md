@@ -14,5 +14,10 @@ long as its next attempt could. That attempt failed too, the reservation lapsed,
 
 **Cost.** An honest reader that queued behind a write which gives up must try again. In the open test of bug 64, 97% of the readers are saved, where 98% were.
 
+**Open.** The fix for [bug 83](83-disk-under-a-second-old.md) doubled the hops. A write that waits in vain, and is aborted and then committed on the slow
+path, takes 14 round trips beyond its wait. So the wait now shrinks again with distance. Of 144 simulated writes, the slowest took 1.97 s at a round trip of
+100 ms. At 120 ms five took about 2.5 s, and at 150 ms they took up to 3 s. `nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms` is expected to fail.
+To end a part's wait after 400 ms if a write waited behind it helped at 70 ms, but made the writes slower at 100 ms.
+
 **What failed.** Barring only the readers that would go on waiting still starved the write at 150 ms. Finishing a reader early if it got in past a waiting write gained
 next to nothing, and failed more honest readers.

@@ -105,14 +105,12 @@ Those that are **open**, in whole or in part, are among [the known issues](../..
 
 ## Found while the others were being fixed
 
-- [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md) (**open**)
+- [83. A disk that is under a second old passed as current](83-disk-under-a-second-old.md)
 - [84. A liar beside an altered row could mislead a copier](84-misled-copier.md)
-- [83. A disk that is under a second old passes as current](83-disk-under-a-second-old.md)
-- [84. A liar beside an altered row can mislead a copier](84-misled-copier.md) (**open**)
 - [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md)
 - [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
 - [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md)
-- [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md)
+- [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md) (**open**)
 - [89. A transaction that scanned a range and wrote in it was kept out by its own reservation](89-own-reservation.md)
 - [90. One call could keep a whole queue of batched calls from being sent](90-batch-that-was-never-sent.md)
 - [91. `backup check` passed a backup that its replica would throw away](91-backup-that-checks.md)

@@ -4,9 +4,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ledgerline_commit::Done;
 use ledgerline_protocol::Decision::Commit;
 use ledgerline_protocol::{
-    Check, Draft, Finding, Peer, Phase, ReplicaId, Reply, Request, Version, Write,
+    Check, Draft, Finding, Peer, Phase, Position, ReplicaId, Reply, Request, Statement, Version,
+    Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Packet, Setup, World, ms, raw};
@@ -183,6 +185,50 @@ fn a_vote_is_repeated_at_once_only_if_it_has_been_witnessed() {
         world.send(raw(AUTHOR), r, Request::Inquire { header: submission.header });
         world.run_for(ms(20));
         assert_eq!(!world.held(words).is_empty(), is_witnessed);
+    }
+}
+
+/// Members still reach it, and ask all the time for a vote that it may not send.
+#[test]
+fn a_replica_without_witnesses_holds_back_no_more_than_a_second_of_statements() {
+    let mut world = World::new(Setup::default());
+    let [_, r, ..] = cast();
+    stop_seals(&mut world);
+    let unheard = drop_positions(&mut world, r, &cast());
+    let submission = world.put(AUTHOR, KEY, "saved");
+    world.prepare(&submission, [r]);
+    let is_vote = |it: &Packet| it.statement().is_some_and(|it| it.vote_kind().is_some());
+    let words = world.hold_if(move |it| it.is_from(r) && it.is_to(raw(OTHER)) && is_vote(it));
+    for _ in 0..500 {
+        world.send(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
+        world.run_for(ms(10));
+    }
+    assert!(world.held(words).is_empty());
+    world.lift(unheard);
+    world.run_for(ms(500));
+    assert!((1..=100).contains(&world.held(words).len()), "{}", world.held(words).len());
+}
+
+/// It witnesses nothing, and sends each peer ten times the positions that it may. Another replica is down.
+#[test]
+fn a_liar_that_floods_positions_delays_no_commit() {
+    let mut world = World::new(Setup::default());
+    let [l, r, a, b, c, d] = cast();
+    world.take_over(l);
+    world.crash(d);
+    let (started, mut sequence) = (world.now(), 0);
+    for write in 0..40 {
+        let submission = world.put(AUTHOR, &format!("{KEY}{write}"), "saved");
+        let ticket = world.start_commit(&submission);
+        for _ in 0..250 {
+            sequence += 1;
+            let signed = world.sign(l, Statement::Position(Position { started, sequence }));
+            for to in [r, a, b, c] {
+                world.send(l, to, Peer::Position(signed.clone()));
+            }
+            world.run_for(Duration::from_micros(200));
+        }
+        assert!(matches!(world.done(ticket), Some(Done::Committed { .. })), "write {write}");
     }
 }
 

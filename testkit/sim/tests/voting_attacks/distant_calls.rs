@@ -239,6 +239,16 @@ fn readers_that_wait_for_each_other_keep_a_distant_write_out_for_under_two_secon
     }
 }
 
+#[test]
+#[should_panic(expected = "bug 88:")]
+fn nor_do_they_keep_it_out_for_longer_at_a_round_trip_of_150_ms() {
+    let mut world = world_in(Weather { latency: ms(60), jitter: ms(30), ..Weather::default() });
+    world.lie(seats(0)[5], LiarKind::Silent);
+    let slowest = [(); 24].map(|()| write_among_queued_readers(&mut world)).into_iter().max();
+    assert!(slowest < Some(ms(3_500)), "{slowest:?} is worse than the known bug");
+    assert!(slowest < Some(ms(2_000)), "bug 88: a write took {slowest:?}");
+}
+
 /// A record is read 200 times a second, and updated twice, beside a liar. So many more readers a second desert.
 fn much_read(deserters: u16) -> [f64; 2] {
     let mut world = distant_world();
@@ -261,6 +271,15 @@ fn the_updates_of_a_much_read_record_fail_few_of_its_distant_readers() {
     let [readers, _] = much_read(0);
     // If an update turns away the readers that are under way, it is about 0.85.
     assert!(readers >= 0.95, "{readers} were saved");
+}
+
+/// While statements did not wait for witnesses, 0.96 were.
+#[test]
+#[should_panic(expected = "bug 64:")]
+fn two_updates_a_second_of_a_much_read_record_are_saved_at_a_distance() {
+    let [_, updates] = much_read(0);
+    assert!(updates >= 0.5, "{updates} is worse than the known bug");
+    assert!(updates >= 0.95, "bug 64: {updates} were saved");
 }
 
 #[test]

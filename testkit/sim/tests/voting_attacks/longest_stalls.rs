@@ -85,7 +85,9 @@ fn beside_the_slowest_add(round_trips_ms: [u64; 2]) -> (Result<Vec<i128>, Doubt>
     let reader = start_reading(&mut world, at, &counters);
     let mut write = world.build_at(RIVAL, &draft([], [(Y, put(""))]), at + ms(1));
     let mut attempt = world.start_commit(&write);
-    let longest_wait = ms((16 * round_trips_ms[1]).clamp(400, 700));
+    // The network adds 2 ms to each round trip.
+    let to_spare = 2_000 - 14 * (round_trips_ms[1] + 2);
+    let longest_wait = ms((16 * round_trips_ms[1]).min(to_spare).clamp(400, 700));
     let add = add_behind_stalls(&mut world, at, longest_wait - ms(10));
     split_acks(&mut world, &add);
 
