@@ -22,12 +22,12 @@ The numbers are those of [the list](../../docs/promise-list.md#where-the-documen
 |---|---|---|
 | 1 | Ties, and a vote of 3 to 2 at five replicas | **Fixed:** [37](37-ties.md) |
 | | Four replicas wait at 3 to 1, beside a rival that another shard's outage has stranded | **No fix:** [two histories](../../docs/threat-model.md#an-outage-in-another-shard) look the same to them, and end differently. B7 excludes it, since a shard has lost its quorum. `four_still_wait_beside_a_rival_that_another_shard_has_stranded` |
-| 2 | Stallers on a much-read record | In part **fixed:** [56](56-reader-splits-its-acks.md), [86](86-overdrawn-writer.md), [88](88-queued-readers.md), [96](96-stock-of-appeals.md). The rest is **open:** [64](64-much-read-record.md), [65](65-stallers-on-skewed-keys.md) |
+| 2 | Stallers on a much-read record | In part **fixed:** [56](56-reader-splits-its-acks.md), [86](86-overdrawn-writer.md), [96](96-stock-of-appeals.md). The rest is **open:** [64](64-much-read-record.md), [65](65-stallers-on-skewed-keys.md), and at over 100 ms [88](88-queued-readers.md) |
 | 3 | A damaged disk or a crash beside a liar | **Fixed:** [42](42-ready-too-soon.md), [37](37-ties.md) |
-| 4 | Unknowns and refusals beside a quorum | **Fixed:** [66](66-shed-after-outage.md). ROW78 |
+| 4 | Unknowns and refusals beside a quorum | **Fixed:** [66](66-shed-after-outage.md), [95](95-overload-that-feeds-itself.md). The rest is **open:** [78](78-refused-after-a-stall.md) |
 | | A starved client overruns its time | **No fix:** a thread that is not run can neither return nor hear an outcome. `outcome` settles it afterwards |
 | | Seals at any speed, large parts, greedy readers, lock time | See [below](#what-the-threat-model-does-not-promise) |
-| 5 | Any member can keep a counter from being read | **Fixed:** [49](49-hidden-credits.md). ROW92 |
+| 5 | Any member can keep a counter from being read | **Fixed** where replicas are within 70 ms, and **open** beyond: [49](49-hidden-credits.md). What that costs the adds is **open** too: [92](92-open-pauses.md) |
 | 6 | The waiver can reverse a commit | **Fixed:** it is gone, with [the ties](37-ties.md) |
 | 7 | Three lost disks stop a shard | **No fix:** a commit may have just 4 voters. If three lose their disks and the fourth lies, no one can know of it, so going on could reverse it. It is beyond the faults allowed. Reloading from backups was **fixed:** [15](15-lost-shard.md) |
 | 8 | A transaction that only reads has no proof | **No promise:** B1 is about writes, and one who asks gets a proof |
@@ -36,8 +36,10 @@ The numbers are those of [the list](../../docs/promise-list.md#where-the-documen
 | | A batched call sees the writes before it | **No promise:** a batch is one transaction of one member, and is asked for. Nothing is reported until it is saved (D13). `a_call_that_fails_writes_nothing_and_its_failure_is_checked_with_the_batch` |
 | 10 | Every touched shard sees transfers, and consulted fields | Regional accounts were **fixed:** [13](13-regional-accounts.md). The rest is **no promise:** a charter is refused if either would take anything out of its region (B9) |
 | 11 | 60,000 a second, and 20 TB | **Limit,** and **not shown** for this version |
-| 12 | A disk that is under a second old | ROW12 |
-| 13 | Refunds in an 835, and secondary claims | ROW13 |
+| 12 | A disk that is under a second old, or a stale one with a wrong clock | **Fixed:** [83](83-disk-under-a-second-old.md). With two bad disks at once beside a liar, which is beyond the faults allowed, there is [**no fix**](../../docs/threat-model.md#two-bad-disks-beside-a-liar) |
+| 13 | A partial refund is in no 835 | **No promise:** D61 is about what the insurer paid, and a refund is the hospital's payment. A later void's reversal includes it |
+| | A secondary FHIR Claim is priced as if it were the first | **Fixed:** [20](20-secondary-fhir-claim.md), [21](21-secondary-837.md) |
+| | Replicas do not enforce what other plans have left | **Limit:** no member sees another's rulings (D56), so the amounts are the hospital's word. The insurer checks them when it rules |
 
 ## What the threat model does not promise
 
@@ -70,8 +72,8 @@ From [its page](../../docs/promises.md#what-it-has-found).
 | One contended call in a thousand ended as unknown | **Fixed:** an author [withdraws](../../docs/protocol.md#3-voting) a part that waits, and [66](66-shed-after-outage.md). `an_author_that_is_kept_waiting_gets_an_abort_before_its_deadline` |
 | `NoQuorum` beside five replicas, once | Two causes were **fixed:** a refused snapshot, before 213b7f9, and [62](62-lookup-marks-replicas-out.md). That run's record is gone, so which it was is **not shown** |
 | A commit that ended as unknown, once | **Fixed** before 213b7f9. `attack_31` |
-| A shard that stands still for just under a second | ROW78 |
-| A restart ends a snapshot early | **Fixed:** [67](67-old-addresses.md). ROW101 |
+| A shard that stands still for just under a second | **Open:** [78](78-refused-after-a-stall.md) |
+| A restart ends a snapshot early | **Fixed:** [67](67-old-addresses.md), [101](101-copies-end-snapshots.md) |
 
 ## What the journal left open
 
@@ -87,8 +89,8 @@ From [its page](../../docs/promises.md#what-it-has-found).
 | 3, 4 | Passing over, trust, strikes and slow votes | Those mechanisms are gone |
 | 4 | One member fills the room for parked reads | **Fixed:** [97](97-all-the-lines.md) |
 | 4 | A key that is retired before it was admitted stops | **Fixed:** [85](85-lost-disks-in-a-rotation.md). No key is replaced until its predecessor's time is sealed, which admits it |
-| 4 | Members' background reads go ahead of a peer's pages | ROWQUEUE |
-| 4 | Any 2 peers vouch for a page | **Fixed:** [84](84-misled-copier.md) |
+| 4 | Members' background reads go ahead of a peer's pages | **Fixed:** [103](103-members-ahead-of-pages.md) |
+| 4 | Any 2 peers vouch for a page | **Fixed:** [84](84-misled-copier.md). That the same two could mislead a client is [98](98-altered-rows.md), of which one case is **open** |
 | 5 | A liar slows an audit; a key is wrongly called taken; a liar floods a client | **Fixed:** [75](75-slow-audit.md), [6](06-free-key-called-taken.md), [53](53-unasked-replies.md) |
 | 6 | Spilled transactions come back; a dead shard takes the finishers; a listing does not fit | **Fixed** by the seventh reading, and [45](45-held-up-seals.md) |
 | 7 | A very busy client loses the saving of batches beside garbled MACs | **Limit:** beyond 2,000 a second its signatures are verified singly, each root once |
@@ -114,7 +116,7 @@ From [its page](../../docs/promises.md#what-it-has-found).
 | [Unknown outcomes](../unknown-outcomes.md) | A starved thread, or one that stops just after sending | Row 4 |
 | | Brief calls are shed for 10 s after one slow commit | **Fixed:** [66](66-shed-after-outage.md) |
 | | Second rounds under load | **Limit:** with [six votes](37-ties.md) they are usual beside a liar |
-| [Long overloads](../long-overload.md) | Lost packets and overload put the seals behind; a sudden overload takes 10 s to clear | ROWOVERLOAD |
+| [Long overloads](../long-overload.md) | Lost packets and overload put the seals behind; a sudden overload takes 10 s to clear | That an overload fed itself was **fixed:** [95](95-overload-that-feeds-itself.md). How fast a backlog clears is a **limit.** Neither run has been repeated across machines |
 | [Batches](../batches.md) | Only one client's calls are merged; culprits keep batches small; all wait for a slow closure | **Limit:** each costs only time (D13). `a_call_that_conflicts_for_ever_on_a_key_of_its_own_lets_the_others_through` |
 | | A batch that meets a lost quorum is unknown to all its calls | **No fix:** it is one transaction, which that shard may have committed. B7 excludes it. `an_unknown_outcome_reaches_each_call_at_its_own_deadline_and_the_batch_goes_on` |
 
@@ -125,17 +127,39 @@ From [its page](../../docs/promises.md#what-it-has-found).
 | A replica said that it served for 6 s after its disk had been full, and then exited | **No promise:** it did serve. Its votes are in the log, and a failure of the store shows at its next write or flush, after which nothing leaves. `a_full_disk_stops_a_replica_cleanly_and_it_comes_back_once_there_is_room` |
 | A function of 3.1 s failed as "too few replicas" | The blame was **fixed:** `a_function_that_uses_up_its_time_does_not_blame_the_replicas`. It is still not sent, since it might end as unknown (D18) |
 | `outcome` took over its time to say "expired" | **Fixed:** `an_outcome_that_has_expired_is_called_so_within_the_timeout` |
-| A liar's `Outcome` cost its receiver 30 messages | **Fixed:** [59](59-work-for-no-one.md). ROWOUTCOME |
-| [386 calls refused](../../docs/testing.md#half-an-hour-under-attack) in a long run, and [4,135 unknown](../../docs/fleet.md#faults-by-turns-and-a-power-cut) on the fleet | ROWFLEET |
+| A liar's `Outcome` cost its receiver 30 messages | **Fixed:** [59](59-work-for-no-one.md). `a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_makes_up` |
+| [386 calls refused](../../docs/testing.md#half-an-hour-under-attack) in a long run, and [4,135 unknown](../../docs/fleet.md#faults-by-turns-and-a-power-cut) on the fleet | **Not shown:** neither record was kept. The first looks like [66](66-shed-after-outage.md). The second run had [ties](37-ties.md), a backlog like that of [95](95-overload-that-feeds-itself.md), and a power cut, in which unknowns are allowed |
 | An offer that a killed run left open misleads the benchmark's audit | **No promise:** the ledger is right, and the audit errs towards alarm. [The fleet's page](../../docs/fleet.md#running-on-much-data) says to begin again |
 
 ## What no one had examined
 
 | what | verdict |
 |---|---|
-| The server's three stages side by side | ROWPIPE |
-| A liar that slows a copy | ROWCOPY |
-| A silent partition on real sockets | ROWSILENT |
-| A forked Python process under load | ROWFORK |
+| The server's three stages side by side | Nothing leaves before it is synced. See [below](#the-three-stages) |
+| A liar that slows a copy | **Fixed:** [94](94-liar-slows-a-copy.md) |
+| A silent partition on real sockets | An independent check made such cuts, one-way ones too, and found no lost write and no wrong answer |
+| A forked Python process under load | Nothing was wrong. `test_forks_in_the_middle_of_calls_disturb_neither_side` |
 | The service units under systemd | `systemd-analyze verify` passes them. They have not been run since [bug 77](77-service-unit.md), so that is **not shown** |
 | The console, as an attacker | Read, and not tried in a browser. What members write becomes only text nodes, the one link is a `data:` download, and its policy allows no other origin and no inline script |
+
+### The three stages
+
+Side by side, three things differ from [one thread](../free-running-stages.md).
+
+| | why it is safe |
+|---|---|
+| A tick's immediate messages leave before its sync | They bind no one. A tick that signs nothing is not synced on one thread either, and the simulator always sends them first |
+| The voter is a tick ahead of the log, and may write to the store | The store takes only what is sealed, and a spill, which no start reads. To a crash the two ticks are one. The log takes them in order, and prunes only after a sync |
+| A stage fails while the others run | Only `Effects::persist` gives out what can be signed, so a failed sync sends nothing. The log's error is reported before the voter's, and ends the process |
+
+A change of the charter, a step back of the clock and a stop each join the stages first, and what had been read is judged again.
+
+A copy of the server was then made to run side by side always, and to join and part about once a second. One shard ran beside a liar at 150 calls
+a second, through power cuts that lost unsynced writes, kills, and full, frozen and old disks. Every call was recorded and judged.
+
+| run | faults | saved | lost or wrong | on time |
+|---|---|---|---|---|
+| One sync in ten held back by 25 ms, on cores shared with two compilers | 17 | 13,043 | none | 21 calls on keys of their own were shed |
+| The same seed, without either | 21 | 20,275 | none | all |
+
+No test in the project strikes a replica while its stages are apart, since that takes a load which a small machine cannot offer.
