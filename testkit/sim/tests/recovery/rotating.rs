@@ -2,7 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Submission, Timestamp,
+    Decision, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Submission,
+    Timestamp,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
@@ -312,6 +313,34 @@ fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     world.start(lost);
     world.lift(hand_overs);
     assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
+}
+
+/// No one lies. A write of the old time has three votes, and the fourth replica then prepares a rival in the new time.
+fn serves_after_a_tie_across_a_rotation(has_rival: bool) -> bool {
+    let (mut world, [one, other, rotated, a, b, objector], begins) = rotating();
+    let finishers = stop_finishers(&mut world);
+    run_to(&mut world, begins - ms(50));
+    let tied = world.put(AUTHOR, KEY, "tied");
+    world.prepare(&tied, [rotated, a, b]);
+    run_to(&mut world, begins + ms(50));
+    let rival = world.put(OTHER, KEY, "rival");
+    if has_rival {
+        world.prepare(&rival, [objector]);
+        assert_eq!(world.vote(objector, &rival.header), Some(Decision::Commit));
+    }
+    for replica in [one, other] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    world.lift(finishers);
+    world.run_within(ms(60_000), all_serve)
+}
+
+#[test]
+#[should_panic(expected = "bug 85:")]
+fn a_shard_survives_two_lost_disks_while_rivals_are_undecided_on_both_sides_of_a_rotation() {
+    assert!(serves_after_a_tie_across_a_rotation(false));
+    assert!(serves_after_a_tie_across_a_rotation(true), "bug 85: the shard has stopped for good");
 }
 
 /// No one lies. Each replica is the first to return in turn.
