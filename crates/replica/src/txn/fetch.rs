@@ -23,9 +23,13 @@ const LONGEST_RETRY: Duration = Duration::from_millis(500);
 const UNVOUCHED_FETCHES: usize = 8_192;
 const UNVOUCHED_ATTEMPTS: u32 = 6;
 
+/// While there are more fetches than this, we ask only once for what only a part has cited.
+const FEW_FETCHES: usize = 256;
+
 #[derive(Default)]
 pub(super) struct Fetch {
     attempts: u32,
+    is_only_cited: bool,
     outcomes: Tally<Decision>,
     pub part: Option<Arc<Part>>,
 }
@@ -35,9 +39,19 @@ impl Transactions {
     pub fn fetch(&mut self, cx: &mut Context, stamp: Stamp) {
         let committed = self.load(cx, stamp).is_some_and(|known| known.lacks_committed_part());
         let has_room = committed || self.fetches.len() < UNVOUCHED_FETCHES;
-        if has_room && !self.fetches.contains_key(&stamp) {
+        if let Some(fetch) = self.fetches.get_mut(&stamp) {
+            fetch.is_only_cited = false;
+        } else if has_room {
             self.fetches.insert(stamp, Box::default());
             self.fetch_again(cx, stamp);
+        }
+    }
+
+    /// The same for the writer of a version that a part has read. A crowd can make up thousands a second.
+    pub(super) fn fetch_cited(&mut self, cx: &mut Context, writer: Stamp) {
+        if !self.fetches.contains_key(&writer) {
+            self.fetch(cx, writer);
+            self.fetches.entry(writer).and_modify(|fetch| fetch.is_only_cited = true);
         }
     }
 
@@ -45,6 +59,7 @@ impl Transactions {
         let known = self.table.get(&stamp);
         let needs_outcome = known.is_none_or(|known| known.state.outcome().is_none());
         let committed = known.is_some_and(|known| known.lacks_committed_part());
+        let are_many = self.fetches.len() > FEW_FETCHES;
         let Some(fetch) = self.fetches.get_mut(&stamp) else { return };
         if !committed && (!needs_outcome || fetch.attempts >= UNVOUCHED_ATTEMPTS) {
             self.fetches.remove(&stamp);
@@ -53,7 +68,8 @@ impl Transactions {
         // One peer at a time is asked for the part, which may be large.
         let needs_part = fetch.part.is_none() && known.is_none_or(|known| known.part.is_none());
         let turn = (stamp.id.leader(0).index() + fetch.attempts as usize) % (REPLICAS - 1);
-        for (number, peer) in cx.me.peers().enumerate() {
+        let only_listens = are_many && fetch.is_only_cited && !committed;
+        for (number, peer) in cx.me.peers().enumerate().filter(|_| !only_listens) {
             let with_part = needs_part && number == turn;
             if needs_outcome || with_part {
                 cx.effects.tell(peer, Peer::Fetch { stamp, with_part });

@@ -310,7 +310,7 @@ impl Transactions {
                 self.waiters.insert((writer, stamp));
                 cx.timers.set(stamp, Timer::Vote, cx.now + VERSION_PATIENCE);
                 let before = self.restored_bytes();
-                self.fetch(cx, writer);
+                self.fetch_cited(cx, writer);
                 let restored_bytes = self.restored_bytes() - before;
                 cx.policy.spend(author, Work::Checking, restored_bytes, cx.now);
             }

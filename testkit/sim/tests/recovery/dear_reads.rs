@@ -106,13 +106,7 @@ fn a_liar_that_is_asked_for_writers_cannot_have_all_those_that_it_makes_up_fetch
     let draft = Draft { reads, ..Draft::default() };
     let headers = Vec::from_iter((0..4).map(|_| split(&mut world, AUTHOR, &draft)));
 
-    let fetches = Rc::new(Cell::new(0));
-    let counted = fetches.clone();
-    world.drop_if(move |packet| {
-        let is_fetch = packet.is_from(b) && matches!(packet.peer(), Some(Peer::Fetch { .. }));
-        counted.update(|count| count + usize::from(is_fetch));
-        false
-    });
+    let fetches = count_fetches(&mut world, b);
     let appeals = Vec::from_iter(headers.iter().map(|header| world.appeal(header, SHARD)));
     let show = |world: &mut World| {
         for _ in 0..5 {

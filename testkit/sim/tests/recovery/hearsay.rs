@@ -1,12 +1,12 @@
 //! True or plausible things that one party says again and again, so that a replica works for nothing.
 
-use std::cell::Cell;
-use std::rc::Rc;
+use std::time::Duration;
 
 use ledgerline_protocol::{
-    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, Message, Peer,
-    Reply, Request, ShardId, Statement, Submission, Write,
+    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId, Message, Peer,
+    Reply, Request, ShardId, Stamp, Statement, Submission, TransactionId, Version, Write,
 };
+use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
 
 use crate::script::*;
@@ -122,14 +122,9 @@ fn a_liar_cannot_have_its_peers_ack_every_transaction_that_was_decided_without()
 #[test]
 fn a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_makes_up() {
     let mut world = World::new(Setup::default());
-    let ([liar, victim, ..], fetches) = (cast(), Rc::new(Cell::new(0)));
+    let [liar, victim, ..] = cast();
     world.corrupt(liar);
-    let counted = fetches.clone();
-    world.drop_if(move |packet| {
-        let is_fetch = packet.is_from(victim) && matches!(packet.peer(), Some(Peer::Fetch { .. }));
-        counted.update(|count| count + usize::from(is_fetch));
-        false
-    });
+    let fetches = count_fetches(&mut world, victim);
     for number in 0..900_u32 {
         let (ts, parts) = (world.now(), vec![(SHARD, Digest::default())]);
         let shared = Hasher::new("made up").with(&number).finish();
@@ -144,4 +139,25 @@ fn a_liar_cannot_have_a_peer_ask_all_the_others_about_every_outcome_that_it_make
     world.run_for(ms(1_000));
     assert!((1..10_000).contains(&fetches.get()), "{} questions", fetches.get());
     world.settle();
+}
+
+#[test]
+fn a_crowd_cannot_have_a_replica_ask_again_and_again_for_every_version_that_it_makes_up() {
+    let mut world = World::new(Setup { members: 102, ..Setup::default() });
+    let victim = cast()[1];
+    stop_finishers(&mut world);
+    world.run_for(ms(100));
+    let fetches = count_fetches(&mut world, victim);
+    for number in 0..2_000_u16 {
+        let id = TransactionId(Hasher::new("made up").with(&number).finish());
+        let version = Version::Written(Stamp { ts: world.now() - ms(50), id });
+        let draft = Draft { reads: [(KEY.into(), version)].into(), ..Draft::default() };
+        let author = MemberId(number % 102);
+        let Submission { header, mut parts } = world.build_at(author, &draft, world.now());
+        world.send(raw(author), victim, Request::Prepare { header, part: parts.remove(0).1 });
+        world.run_for(Duration::from_micros(200));
+    }
+    world.run_for(ms(1_000));
+    assert_eq!(world.count(victim, Event::Behind), 2_000);
+    assert!((10_000..20_000).contains(&fetches.get()), "{} questions", fetches.get());
 }

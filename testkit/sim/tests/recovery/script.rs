@@ -1,5 +1,7 @@
 //! The cast, and the moves that the scripts share. All of it is about the first shard.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use ledgerline_commit::Done;
@@ -167,6 +169,18 @@ pub fn value_at(world: &mut World, replica: ReplicaId, key: &str) -> Option<Stri
         Reply::Answer { .. } => Some("absent".into()),
         _ => None,
     }
+}
+
+/// The questions about outcomes and parts that a replica asks from now on.
+pub fn count_fetches(world: &mut World, by: ReplicaId) -> Rc<Cell<usize>> {
+    let fetches = Rc::new(Cell::new(0));
+    let counted = fetches.clone();
+    world.drop_if(move |packet| {
+        let is_fetch = packet.is_from(by) && matches!(packet.peer(), Some(Peer::Fetch { .. }));
+        counted.update(|count| count + usize::from(is_fetch));
+        false
+    });
+    fetches
 }
 
 /// Has a corrupted replica change what it tells its peers.
