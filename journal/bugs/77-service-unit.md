@@ -14,4 +14,8 @@ that lies.
 **Found by an independent check.** On a new machine, `backup restore` as root made `/var/lib/ledgerline` with mode 700, and so would `--found` under a
 strict umask. systemd gives the service's user only the folder below, which it then could not reach. A restore now leaves the
 folders above its own alone, and the package makes that one: `a_restore_does_not_lock_others_out_of_the_folders_above_its_own`.
-`systemd-analyze verify` finds nothing in either unit. Neither has been started under systemd.
+`systemd-analyze verify` finds nothing in either unit. Neither has been started under systemd since they were changed.
+
+**Found by a second check.** `time-sync.target` waits for nothing unless a service that waits for the clock is enabled, and the guide now enables one.
+The runbook for a lost shard did not say what to do with the service's one folder and charter. The unit's command was also run by hand, as another user
+and with all else read-only, through a backup, a restart, a new disk with and without a restore, and a deleted store.
