@@ -13,3 +13,6 @@ frame, and is now refused if it is larger than a page.
 **Test.** `a_liars_long_path_or_long_list_of_awaited_replicas_is_not_decoded`, and
 `a_liar_cannot_have_a_peer_hold_a_query_with_keys_of_megabytes`. The two in `cli/tests/hostile_wire/long_paths.rs` send the
 gigabytes to a real replica.
+
+**Tried by an independent check.** With seals held up, a liar sent 2,000 acks and as many confirmations a second, for made-up transactions and
+with paths of just 32. Its peers grew for 80 s, until they began to spill, and then stayed at about 710 MiB. No honest call took over 0.2 s.

@@ -28,6 +28,11 @@ what an appealed part had read could name 256 made-up writers, and each was fetc
 Only the latest that a peer names is now fetched on its word alone:
 `a_liar_that_is_asked_for_writers_cannot_have_all_those_that_it_makes_up_fetched`.
 
+A crowd could do the same with versions that its parts claimed to have read, at 30 questions each. That paused an honest member for 0.6 and 2.1 s,
+against 0.14 s with versions too old to ask for. A replica that has many fetches under way now asks only once for these, and the pause is 0.25 to 0.4 s:
+`a_crowd_cannot_have_a_replica_ask_again_and_again_for_every_version_that_it_makes_up`. The cost is that, under such an attack, a lost
+question about a true version is not repeated until 0.6 s have passed and it is cited again.
+
 ## In decoding
 
 **How it showed.** Eight members left frames of 260,000 empty keys one byte short on 28 connections each, and then sent the last bytes.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId, Message, Peer,
-    Reply, Request, ShardId, Stamp, Statement, Submission, TransactionId, Version, Write,
+    Certificate, Decision, Digest, Draft, Evidence, Hasher, Header, Justification, MemberId,
+    Message, Peer, Reply, Request, ShardId, Stamp, Statement, Submission, TransactionId, Version,
+    Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Setup, World, ms, raw};
