@@ -148,9 +148,10 @@ impl Bill {
     async fn submit(&self, transaction: &Transaction) -> Result<Billed, Error> {
         let (noted, is_there) =
             try_join!(self.named(transaction, self.name), exists(transaction, self.id()))?;
-        // The note of its entry has been lost.
-        if is_there && self.entry.has_made(&Version::read(transaction, self.id().clone()).await?) {
-            return Ok(repeat_of(self.id().clone()));
+        if is_there
+            && let Some(noted) = self.note_in(&Version::read(transaction, self.id().clone()).await?)
+        {
+            return self.repeat_unnoted(transaction, noted).await;
         }
         let aliases = self.aliases.iter().map(|alias| self.id().numbered(alias.id()));
         let others = try_join_all(aliases.map(async |id| exists(transaction, &id).await)).await?;
@@ -158,7 +159,7 @@ impl Bill {
             return Err(Error::IdentifierReused);
         }
         let mark = self.entry.mark(Unused { identifier: true, ..Unused::default() });
-        let submit = Submit { mark: Some(mark.to_text()), ..self.submit.clone() };
+        let submit = Submit { mark: Some(mark.to_text(self.edition)), ..self.submit.clone() };
         try_join!(
             submit.run(transaction),
             Note::Claim(self.name).keep(transaction, Pointer::to(self.id())),
@@ -171,9 +172,8 @@ impl Bill {
 
     async fn replace(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
         let story = self.earlier(transaction, ids).await?;
-        // The note of its entry has been lost.
-        if let Some(own) = story.versions.iter().find(|it| self.entry.has_made(it)) {
-            return Ok(repeat_of(own.id.clone()));
+        if let Some(noted) = story.versions.iter().find_map(|it| self.note_in(it)) {
+            return self.repeat_unnoted(transaction, noted).await;
         }
         let (owner, trail) =
             try_join!(self.owner(transaction, &story), Trail::read(transaction, &story))?;
@@ -208,8 +208,11 @@ impl Bill {
             }
             _ => self.id().numbered(self.entry.known.name.id()),
         };
-        let with =
-            Submit { claim: claim.clone(), mark: Some(mark.to_text()), ..self.submit.clone() };
+        let with = Submit {
+            claim: claim.clone(),
+            mark: Some(mark.to_text(self.edition)),
+            ..self.submit.clone()
+        };
         Correct { replaces: latest.id.id, with }.run(transaction).await?;
         Ok(Billed { claim, effect: Effect::Corrected })
     }
@@ -226,11 +229,11 @@ impl Bill {
 
     /// Whether a void may only report that a version has been replaced, as a FHIR server's export does.
     fn reports_a_correction(&self, story: &Story, trail: &Trail) -> bool {
-        let named = |it: &Version| it.claim.record.reference == self.submit.reference;
-        story.versions.iter().rposition(named).is_some_and(|place| {
-            self.bills_as(&story.versions[place])
-                && self.entry.comes_with_correction_of(place, trail)
-        })
+        let references =
+            story.versions.iter().filter_map(|it| it.claim.record.reference.as_deref());
+        let names = Vec::from_iter(references.map(Name::of).chain(self.aliases.iter().copied()));
+        let place = story.versions.iter().rposition(|it| self.bills_as(it));
+        place.is_some_and(|place| self.entry.comes_with_correction_of(place, trail, &names))
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {
@@ -243,7 +246,7 @@ impl Bill {
             return Ok(repeat_of(claim));
         }
         let trail = Trail::read(transaction, &story).await?;
-        if self.entry.is_superseded(&self.entry.mark(Unused::default()), &trail, false)
+        if self.entry.is_superseded(&self.entry.earliest_mark(Unused::default()), &trail, false)
             || self.reports_a_correction(&story, &trail)
         {
             return Err(Error::Superseded);
@@ -294,6 +297,21 @@ impl Bill {
             }
         }
         Ok(repeat_of(claim))
+    }
+
+    /// What was noted of its entry, if that made `version`.
+    fn note_in(&self, version: &Version) -> Option<Noted> {
+        Some((Pointer::to(&version.id), self.entry.edition_in(version)?))
+    }
+
+    /// The answer to an entry whose note has been lost, which this puts back.
+    async fn repeat_unnoted(
+        &self,
+        transaction: &Transaction,
+        noted: Noted,
+    ) -> Result<Billed, Error> {
+        Note::Entry(self.entry.known.name).keep(transaction, noted).await?;
+        self.repeat(transaction, noted).await
     }
 
     /// The version that this is, if a gateway served it and at most its status has been changed.

@@ -36,6 +36,8 @@ pub struct Delivery {
     /// The `CLM01` or identifier of each entry in turn, and the turn of the last void of each.
     accounts: Vec<Name>,
     voids: BTreeMap<Name, usize>,
+    /// The Claims in it that say that they replace the claim of each name.
+    corrections: BTreeMap<Name, Vec<Name>>,
     /// The sets of an 837, or FHIR's Claims, in order.
     parts: Vec<Name>,
     arrivals: OnceLock<BTreeMap<Name, Micros>>,
@@ -51,6 +53,10 @@ impl Delivery {
         for name in [known.name, known.seat] {
             self.places.entry(name).or_insert((place, made));
         }
+    }
+
+    pub(crate) fn add_correction(&mut self, known: Known, of: Name) {
+        self.corrections.entry(of).or_default().push(known.name);
     }
 
     fn place_of(&self, entry: &Known) -> Option<(usize, Made)> {
@@ -130,7 +136,10 @@ impl Tally {
         if is_original {
             return Known { name: content, seat: content, rank };
         }
-        let name = Name::of_all(&("name", content, count(content)));
+        let name = match count(content) {
+            0 => content,
+            before => Name::of_all(&("name", content, before)),
+        };
         Known { name, seat: Name::of_all(&("seat", content, rank)), rank }
     }
 }
@@ -197,11 +206,16 @@ pub(crate) struct Mark {
 }
 
 impl Mark {
-    pub fn to_text(self) -> String {
-        hex::encode(borsh::to_vec(&self).expect("encoding into memory cannot fail"))
+    /// A record has it with its entry's `edition`.
+    pub fn to_text(self, edition: Name) -> String {
+        hex::encode(borsh::to_vec(&(self, edition)).expect("encoding into memory cannot fail"))
     }
 
     fn of(version: &Version) -> Option<Mark> {
+        Some(Mark::with_edition(version)?.0)
+    }
+
+    fn with_edition(version: &Version) -> Option<(Mark, Name)> {
         borsh::from_slice(&hex::decode(version.claim.record.mark.as_ref()?).ok()?).ok()
     }
 
@@ -249,7 +263,7 @@ impl Entry {
         let part = match self.arrival {
             Arrival::InSet(set) => set,
             Arrival::Alone { identifier, .. } if unused.identifier => identifier,
-            Arrival::Alone { content, .. } => content,
+            Arrival::Alone { .. } => self.known.name,
         };
         let mark = Mark { entry: self.known, made: self.made, arrived: self.arrival_of(part) };
         match self.arrival {
@@ -258,16 +272,14 @@ impl Entry {
         }
     }
 
-    /// Its mark if it is the mended form of a correction with the same charges. That is likely and not
-    /// certain, so it can refuse this entry, and is never left on the claim to let an older one in.
+    /// Its mark if it is a copy of an entry with the same content, or the mended form of a correction
+    /// with the same charges. That is likely and not certain, so it can refuse this entry, and is never
+    /// left on the claim to let an older one in.
     pub fn earliest_mark(&self, unused: Unused) -> Mark {
-        match (self.arrival, unused) {
-            (
-                Arrival::Alone { charges: Some(charges), .. },
-                Unused { identifier: false, id: false, charges: true },
-            ) => self.no_later_than(charges, self.mark(unused)),
-            _ => self.mark(unused),
-        }
+        let mark = self.mark(unused);
+        let Arrival::Alone { content, charges, .. } = self.arrival else { return mark };
+        let charges = charges.filter(|_| unused.charges && !unused.identifier && !unused.id);
+        charges.into_iter().chain([content]).fold(mark, |mark, it| self.no_later_than(it, mark))
     }
 
     fn arrival_of(&self, part: Name) -> Micros {
@@ -278,17 +290,22 @@ impl Entry {
         Mark { arrived: mark.arrived.min(self.arrival_of(part)), ..mark }
     }
 
-    pub fn has_made(&self, version: &Version) -> bool {
-        Mark::of(version).is_some_and(|mark| mark.entry.name == self.known.name)
+    /// Which edition of it made `version`, if any did.
+    pub fn edition_in(&self, version: &Version) -> Option<Name> {
+        let (mark, edition) = Mark::with_edition(version)?;
+        (mark.entry.name == self.known.name).then_some(edition)
     }
 
-    /// Whether it is a Claim whose file has the correction of the version at `place`, and not that version.
-    pub fn comes_with_correction_of(&self, place: usize, trail: &Trail) -> bool {
-        let is_here = |place: usize| {
-            let mark = trail.makers.get(place).copied().flatten();
-            mark.is_some_and(|mark| self.delivery.place_of(&mark.entry).is_some())
-        };
-        matches!(self.arrival, Arrival::Alone { .. }) && is_here(place + 1) && !is_here(place)
+    /// Whether it is a Claim whose file lacks the version at `place`, and has a later correction. One that
+    /// is not saved yet is known by naming the claim by one of its `names`.
+    pub fn comes_with_correction_of(&self, place: usize, trail: &Trail, names: &[Name]) -> bool {
+        let is_here = |mark: &Mark| self.delivery.place_of(&mark.entry).is_some();
+        let (earlier, later) = trail.makers.split_at(place + 1);
+        let is_new = |name: &Name| earlier.iter().flatten().all(|it| it.entry.name != *name);
+        let mut named = names.iter().filter_map(|it| self.delivery.corrections.get(it)).flatten();
+        matches!(self.arrival, Arrival::Alone { .. })
+            && !earlier[place].iter().any(is_here)
+            && (later.iter().flatten().any(is_here) || named.any(is_new))
     }
 
     /// What tells this `export` of it from another. An original that comes twice in one file has two.

@@ -231,3 +231,38 @@ fn fhir_a_claim_that_is_cancelled_beside_its_correction_does_not_void_that() {
     assert_eq!(desk.submit("fhir", format!("{old}\n{new}")).len(), 2);
     assert_eq!(desk.latest(&claim)["stage"], "voided");
 }
+
+/// A server exports the older one first, and the correction may have kept its identifier.
+#[test]
+fn fhir_a_claim_that_is_cancelled_beside_its_correction_voids_nothing_in_either_order() {
+    let desk = Desk::open();
+    let cases = [("A", "A2", true), ("B", "B", true), ("C", "C", false)];
+    let stands = cases.map(|(name, next, is_first)| {
+        let (mut old, new) = (resource(name, 1000), replacing(name, resource(next, 500)));
+        let claim = desk.bill("fhir", &old);
+        old["status"] = "cancelled".into();
+        for _ in 0..2 {
+            desk.submit(
+                "fhir",
+                if is_first { format!("{old}{new}") } else { format!("{new}{old}") },
+            );
+        }
+        let latest = desk.latest(&claim);
+        latest["stage"] == "submitted" && latest["billed_cents"] == 50_000
+    });
+    assert_eq!(stands, [true; 3]);
+}
+
+#[test]
+fn fhir_an_export_with_two_cancelled_versions_voids_nothing_until_the_last_is_cancelled_too() {
+    let desk = Desk::open();
+    let [a, b, c] = [("A", 1000), ("B", 900), ("C", 500)].map(|(name, it)| resource(name, it));
+    let mut all = [a, replacing("A", b), replacing("B", c)];
+    let claim = desk.bill("fhir", format!("{}{}", all[0], all[1]));
+    for (count, stage) in [(2, "submitted"), (2, "submitted"), (3, "voided")] {
+        all[..count].iter_mut().for_each(|it| it["status"] = "cancelled".into());
+        desk.submit("fhir", String::from_iter(all.iter().map(Value::to_string)));
+        let latest = desk.latest(&claim);
+        assert_eq!((&latest["stage"], &latest["billed_cents"]), (&json!(stage), &json!(50_000)));
+    }
+}

@@ -5,11 +5,11 @@ use std::fs;
 
 use ledgerline_client::Transaction;
 use ledgerline_harbor::{ClaimId, Inquire, Record};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::common::exchange::{save, write};
 use crate::common::{eventually, replica};
-use crate::desk::{Desk, file, scan};
+use crate::desk::{Desk, file, replacing, resource, scan};
 
 /// The lines of an export that are of these tables, once it has `sign` in it.
 fn exported(desk: &Desk, tables: &[&str], sign: &str) -> Vec<String> {
@@ -101,4 +101,30 @@ async fn a_file_whose_notes_were_lost_undoes_no_correction_and_voids_no_later_cl
     let again = results(&new, &text(&mended));
     let [same, not] = ["repeated", "rejected"];
     assert_eq!(again, [same, same, same, not, same, not, same]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_back_is_not_said_to_be_saved_because_its_notes_were_lost() {
+    let correction = |version: &str, dollars| {
+        let mut claim = replacing("A", resource("A", dollars));
+        claim["meta"] = json!({ "versionId": version });
+        claim.to_string()
+    };
+    let text = resource("A", 1000).to_string() + &correction("2", 500) + &correction("3", 1100);
+    let (old, new) = (Desk::open(), Desk::open());
+    copy_claim(&old.submit("fhir", &text)[0]["claim"], &old, &new).await;
+    for desk in [old, new] {
+        assert_eq!(desk.submit("fhir", correction("4", 500)), [Value::Null; 0], "$1,100 stands");
+        assert_eq!(desk.submit("fhir", correction("2", 500))[0]["result"], "repeated");
+    }
+}
+
+#[test]
+fn a_claim_that_is_billed_anew_after_its_void_is_refused_although_its_notes_were_lost() {
+    let (old, original) = (Desk::open(), scan("A", 1, "", 1000));
+    let claim = old.bill("x12", file("B1", &[&original]));
+    let new = loaded_with(&exported(&old, &["claim", "status"], "status/"));
+    new.said(&format!("claim void {claim} --as m7"));
+    assert_eq!(results(&new, &file("B2", &[&original])), ["rejected"]);
+    assert_eq!(results(&new, &file("B1", &[&original])), ["repeated"]);
 }

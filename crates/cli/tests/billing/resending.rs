@@ -477,3 +477,18 @@ fn fhir_a_correction_that_is_mended_and_sent_alone_is_known_by_its_id() {
         assert_eq!(words(&desk.submit("fhir", correction(id, dollars))), ["corrected"]);
     }
 }
+
+#[test]
+fn fhir_a_correction_that_was_passed_over_does_not_undo_a_later_change_back() {
+    let desk = Desk::open();
+    let [low, high, mut old] = [500, 1100, 700].map(|it| replacing("A", resource("A", it)));
+    old["item"][0]["productOrService"] = json!({ "coding": [{ "code": "scan" }] });
+    desk.submit("fhir", format!("{}{low}", resource("A", 1000)));
+    assert!(desk.submit("fhir", &old).is_empty());
+    let results = desk.submit("fhir", format!("{low}{high}{low}"));
+    assert_eq!(words(&results), ["repeated", "corrected", "corrected"]);
+    desk.settle(results[2]["claim"].as_str().unwrap());
+    desk.list(json!({ "procedures": { "scan": "73721" } }));
+    let late = desk.submit("fhir", &old);
+    assert_eq!(desk.balance(), 50_000, "{late:?}");
+}

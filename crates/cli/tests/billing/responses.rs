@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use ledgerline_cluster::Plan;
 use ledgerline_harbor::{ClaimId, Line, Submit};
 use serde_json::{Value, json};
 
@@ -206,4 +207,20 @@ async fn no_document_takes_its_insurer_long_to_read() {
         times.push(began.elapsed());
     }
     assert!(times.iter().all(|it| *it < Duration::from_secs(3)), "{times:?}");
+}
+
+/// A gateway whose clock is behind sees just this: a claim that bears a later time than its search does.
+#[test]
+fn a_search_finds_a_claim_whose_time_is_ahead_of_the_gateways_by_less_than_the_skew() {
+    let mut plan = Plan::default();
+    plan.timing.skew_ms = 5_000;
+    let desk = Desk::open_under(&plan);
+    let (gateway, began) = (desk.gateway("m0"), Instant::now());
+    std::thread::scope(|scope| {
+        let search = scope.spawn(|| gateway.get("/fhir/Claim"));
+        std::thread::sleep(Duration::from_millis(2 * u64::from(plan.timing.epoch_ms)));
+        desk.bill("fhir", resource("A", 100));
+        let (ahead, found) = (began.elapsed(), search.join().unwrap());
+        assert!(found["total"] == 1 || ahead > plan.timing.skew(), "{ahead:?}: {found}");
+    });
 }

@@ -238,3 +238,38 @@ fn a_response_to_a_bill_with_other_items_says_nothing_of_what_is_left() {
     claim["item"].as_array_mut().unwrap().pop();
     assert_eq!(desk.submit("fhir", claim), [Value::Null; 0], "the visit's $50 would be paid");
 }
+
+/// In each, the first plan has left $200 of the scan.
+#[test]
+fn an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says() {
+    let desk = Desk::open();
+    let discounted = &[("eligible", 1850), ("discount", 850), ("benefit", 800)][..];
+    let totals = adjudication(&[("eligible", 2000), ("benefit", 900)]);
+    let responses = [
+        json!({ "item": items(&[discounted, &[("eligible", 100), ("benefit", 100)]]) }),
+        // The visit is the patient's to pay, and this plan denies it too.
+        json!({ "item": items(&[discounted, &[("eligible", 150), ("benefit", 0)]]) }),
+        // The payment is less what an earlier claim was overpaid by.
+        json!({
+            "item": items(&[&[("benefit", 800), ("CO", 850)], &[("CO", 150)]]),
+            "payment": { "amount": { "value": 500 }, "adjustment": { "value": 300 } },
+        }),
+        json!({ "item": items(&[&[("benefit", 800), ("PR", 200)], &[("benefit", 100), ("CO", 50)]]), "total": totals }),
+        json!({ "total": totals, "adjudication": adjudication(&[("memberliability", 200)]) }),
+        json!({ "item": items(&[discounted, &[("benefit", 100)]]) }),
+        // A deductible for the whole stay, which is of no one item.
+        json!({
+            "item": items(&[&[("eligible", 1000), ("benefit", 1000)], &[("benefit", 0), ("PR", 0)]]),
+            "adjudication": adjudication(&[("PR", 200)]),
+        }),
+    ];
+    let owed = |(response, number): (Value, u8)| {
+        let claim = desk.bill("fhir", after(&format!("A{number}"), response));
+        if number == 2 {
+            desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
+        }
+        desk.settle(&claim);
+        desk.latest(&claim)["payment"]["cents"].clone()
+    };
+    assert_eq!(Vec::from_iter(responses.into_iter().zip(1..).map(owed)), [20_000; 7]);
+}

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use super::Flaw;
 use super::bill::{ENTRIES, map};
 use super::bundle::Entries;
-use super::resource::{REPLACING, Reference, name_of};
+use super::resource::{REPLACING, Reference, Resource, name_of};
 use crate::delivery::{Arrival, Entry, Known, Made, Tally};
 use crate::notes::{Name, Note};
 use crate::{Bill, Bills, Delivery, Directory, Error, Operation};
@@ -178,6 +178,7 @@ fn enter(
     let is_original = !is_void && !replaces_another(claim);
     let mut said = beside.completed(claim);
     beside.detach(&mut said);
+    let prior = if is_void { Vec::new() } else { Resource::prior_of(&said) };
     // A void says little else by which it could be told from an earlier one that was rejected.
     let edition = is_void.then(|| format!("{} {}", claim["id"], claim["meta"]));
     let content = Name::of_all(&(&own, content_of(said), edition));
@@ -185,11 +186,15 @@ fn enter(
     let known = tally.next(content, account, is_original);
     let identifier = Name::of_all(&(&own, is_original));
     delivery.add_entry(known, made(claim), account, is_void);
+    prior.iter().for_each(|name| delivery.add_correction(known, Name::of(name)));
     if !is_void {
         delivery.add_part(identifier);
     }
     if !is_original {
         delivery.add_part(content);
+    }
+    if known.name != content {
+        delivery.add_part(known.name);
     }
     let id = claim["id"].as_str().map(|id| Name::of_all(&("id", &own, id)));
     let charges = Some(Name::of_all(&("charges", &own, charges_of(claim))));

@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::Flaw;
-use super::resource::{Concept, Money, Reference, Resource, cents};
+use super::resource::{self, Concept, Money, Reference, Resource, cents};
 use super::response::GROUPS;
 use crate::Cents;
 
@@ -81,12 +81,14 @@ pub(super) fn remainder(
         let paid = response.paid().ok_or(Flaw::Secondary)?;
         unpaid = unpaid.saturating_sub(paid);
         let most = billed.saturating_sub(paid + response.written_off());
-        let left = response.patients_share().map_or(most, |share| share.min(most));
+        let left = response.patients_share(claim).map_or(most, |share| share.min(most));
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
         }
-        let lines = claim.item.iter().map(|item| response.share_of(item.sequence.get()));
+        let lines =
+            claim.item.iter().map(|it| response.item_for(it).and_then(|it| it.share(claim)));
+        let lines = lines.map(|share| share.map_or(0, capped));
         remainder = Some(Remainder { cents: capped(left.min(unpaid)), lines: lines.collect() });
     }
     Ok(remainder)
@@ -142,12 +144,15 @@ fn eligible(entries: &[Adjudication]) -> Option<u64> {
     sum(entries, |category| category.has("eligible"))
 }
 
-/// What is in X12's group for the patient, or is called their liability, or else what is eligible
-/// and is not the plan's to pay.
-fn liability(entries: &[Adjudication]) -> Option<u64> {
+/// What is in X12's group for the patient, or is called their liability.
+fn stated(entries: &[Adjudication]) -> Option<u64> {
     sum(entries, |category| category.code_in(GROUPS).as_deref() == Some("PR"))
         .or_else(|| sum(entries, |category| category.has("memberliability")))
-        .or_else(|| Some(eligible(entries)?.saturating_sub(benefit(entries)?)))
+}
+
+/// That, or else what is eligible and is not the plan's to pay.
+fn liability(entries: &[Adjudication]) -> Option<u64> {
+    stated(entries).or_else(|| Some(eligible(entries)?.saturating_sub(benefit(entries)?)))
 }
 
 fn cost_sharing(entries: &[Adjudication]) -> Option<u64> {
@@ -162,6 +167,25 @@ fn patients_share(entries: &[Adjudication]) -> Option<u64> {
 fn written_off(entries: &[Adjudication]) -> Option<u64> {
     let grouped = sum(entries, |it| it.code_in(GROUPS).is_some_and(|group| group != "PR"));
     grouped.max(sum(entries, |category| category.has("discount")))
+}
+
+fn charge(item: &resource::Item) -> u64 {
+    item.billed().map_or(0, u64::from)
+}
+
+impl Item {
+    /// What it has neither paid nor written off of its charge.
+    fn unexplained(&self, claim: &Resource) -> u64 {
+        let billed = claim.item.iter().find(|it| it.sequence.get() == self.item_sequence);
+        let explained = [benefit, written_off].map(|it| it(&self.adjudication).unwrap_or(0));
+        billed.map_or(0, charge).saturating_sub(explained.iter().sum())
+    }
+
+    /// What is `eligible` may still have the write-off in it.
+    fn share(&self, claim: &Resource) -> Option<u64> {
+        let most = written_off(&self.adjudication).map_or(u64::MAX, |_| self.unexplained(claim));
+        patients_share(&self.adjudication).map(|share| share.min(most))
+    }
 }
 
 impl Response {
@@ -205,7 +229,8 @@ impl Response {
     /// The most that it says that the plan pays.
     fn paid(&self) -> Option<u64> {
         let payment = self.payment.as_ref().and_then(|it| cents(it.amount.value)).map(u64::from);
-        payment.max(self.of_whole(benefit)).max(self.of_all_items(benefit))
+        let paid = payment.max(self.of_whole(benefit)).max(self.of_all_items(benefit));
+        paid.and(paid.max(self.of_some_items(benefit)))
     }
 
     /// What it says that neither the plan nor the patient owes.
@@ -213,17 +238,35 @@ impl Response {
         self.of_whole(written_off).max(self.of_some_items(written_off)).unwrap_or(0)
     }
 
-    fn patients_share(&self) -> Option<u64> {
+    fn patients_share(&self, claim: &Resource) -> Option<u64> {
+        // It may be the sum of the items' shares, or be beside them.
+        if let Some(whole) = self.of_whole(stated) {
+            return Some(whole.max(self.of_some_items(stated).unwrap_or(0)));
+        }
+        let added = self.add_item.iter().map(|it| patients_share(&it.adjudication));
+        let shares = self.item.iter().map(|it| it.share(claim)).chain(added);
+        let by_item = shares.flatten().reduce(|sum, next| sum + next);
+        if self.of_all_items(liability).is_some() {
+            return by_item;
+        }
         let eligible = self.of_whole(eligible).or_else(|| self.of_all_items(eligible));
-        self.of_all_items(liability)
-            .or_else(|| self.of_whole(liability))
-            .or_else(|| Some(eligible?.saturating_sub(self.paid()?)))
-            .or_else(|| self.of_whole(cost_sharing))
-            .or_else(|| self.of_some_items(patients_share))
+        let unpaid =
+            self.of_whole(liability).or_else(|| Some(eligible?.saturating_sub(self.paid()?)));
+        let unpaid = unpaid.map(|it| it.min(self.most_of_items(claim)));
+        unpaid.or_else(|| self.of_whole(cost_sharing)).or(by_item)
     }
 
-    fn share_of(&self, sequence: u16) -> Cents {
-        let item = self.item.iter().find(|item| item.item_sequence == sequence);
-        item.and_then(|item| patients_share(&item.adjudication)).map_or(0, capped)
+    /// The most that the Claim's items can leave, if the plan has ruled on no others.
+    fn most_of_items(&self, claim: &Resource) -> u64 {
+        let most = |item: &Item| {
+            let share = liability(&item.adjudication).and_then(|_| item.share(claim));
+            share.unwrap_or_else(|| item.unexplained(claim))
+        };
+        let all = claim.item.iter().map(|it| self.item_for(it).map_or(charge(it), most));
+        if self.add_item.is_empty() { all.sum() } else { u64::MAX }
+    }
+
+    fn item_for(&self, billed: &resource::Item) -> Option<&Item> {
+        self.item.iter().find(|item| item.item_sequence == billed.sequence.get())
     }
 }

@@ -231,8 +231,18 @@ impl Resource {
 
     /// The names of the claim that it replaces, if it replaces one.
     pub fn prior(&self) -> Result<Vec<String>, Flaw> {
+        Resource::prior_among(&self.related)
+    }
+
+    /// The same of a Claim that may have any flaw.
+    pub fn prior_of(claim: &Value) -> Vec<String> {
+        let related = Vec::deserialize(&claim["related"]).unwrap_or_default();
+        Resource::prior_among(&related).unwrap_or_default()
+    }
+
+    fn prior_among(related: &[Related]) -> Result<Vec<String>, Flaw> {
         let mut names = Vec::new();
-        for Related { claim, reference, relationship } in &self.related {
+        for Related { claim, reference, relationship } in related {
             let codings = relationship.as_ref().map(|it| &it.coding).filter(|it| !it.is_empty());
             if !codings.ok_or(Flaw::Related)?.iter().any(|it| REPLACING.contains(&&*it.code)) {
                 continue;
