@@ -42,3 +42,7 @@ claim from a file, and saves a note. An entry that was passed over, has no time,
 The runbook also left the money unsettled. It said to pay back whatever half survived, but the list has no amounts, nor any keys once a half is
 sealed, and its own example ended $1,200 out. Each member now finds its amount with a mirror. The test loses a payment's debit and another's
 record, and ends with every account exact.
+
+**Found by a third check.** An entry that was known only by that mark skipped the checks that a noted one gets. A change back to an earlier amount, and a
+claim that was billed anew after its void, were answered `repeated` and not saved. The mark now has the entry's edition too, in 64 more bytes, and the note
+is put back from it: `a_change_back_is_not_said_to_be_saved_because_its_notes_were_lost` and the test after it.

@@ -46,3 +46,7 @@ A `related` that was written as an array was read as a correction but had arrive
 - It had no time or name of its own, and was mended and sent alone. Most mending leaves the charges as they were, so those now keep its
   arrival too, at the cost of one more note. That is a likeness and no proof, so it only ever refuses: a new correction with the very charges of one
   that was passed over needs an identifier of its own.
+
+**Found by a third check.** The first of those mends let another old correction in. A change back took the arrival of the first Claim that had said the same,
+so one that was passed over between the two seemed later than both. A Claim is now judged by its content's arrival, and leaves its own:
+`fhir_a_correction_that_was_passed_over_does_not_undo_a_later_change_back`.

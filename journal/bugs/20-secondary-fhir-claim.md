@@ -28,3 +28,9 @@ an amount of 0, those of the others were dropped. `addItem` and the response's o
 included it. And a `copay` beside a group `CO` counted for nothing. A write-off now caps what is left, as in an 837:
 `a_write_off_is_not_paid_wherever_in_its_response_the_first_plan_puts_the_amounts`. A response with items that the Claim lacks had their shares
 paid on other lines, and is now refused.
+
+**Found by a third check.** Where $200 was left, five responses had $250 to $1,100 paid. A `discount` inside one item's `eligible` was taken off the whole,
+and so made room for what another item had written off or left. A `payment` that was less an adjustment counted as all that was paid, if one item gave no
+`benefit`. And `eligible` less `benefit` in the `total` outranked a share that the response stated. Each item now has its own cap, and what is stated comes
+first. That also pays a deductible for a whole stay, which was lost if the items left nothing:
+`an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says`.

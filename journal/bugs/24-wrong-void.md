@@ -23,3 +23,8 @@ claim's lines.
 **Found by a second check.** A FHIR server marks a Claim as `cancelled` when another replaces it. A file with both had the correction saved and then
 voided, and every result was a success. That void is now refused: `fhir_a_claim_that_is_cancelled_beside_its_correction_does_not_void_that`. Sent by
 itself it still voids the latest version, as is promised, for it is then byte for byte the void of a system that keeps to a claim's first identifier.
+
+**Found by a third check.** That held only if the correction came first and had an identifier of its own. A server exports the older Claim first, which voided
+the claim for good, and its correction was refused. Now a correction in the file counts before it is saved, and the cancelled version is found by its lines and
+its `id`: `fhir_a_claim_that_is_cancelled_beside_its_correction_voids_nothing_in_either_order` and the test after it. A true void that comes in a file with a
+correction which was passed over may so be refused, and must be sent by itself.

@@ -27,4 +27,5 @@ slows the database, in place of 36 GB of documents.
 **Cost.** A link reads its claim too. The mirror's `links` has two more columns, so a mirror must be loaded anew.
 
 **Found by an independent check,** by reading. A FHIR search waited for a seal of the gateway's own time, so a clock that was a few milliseconds behind
-could miss what had just been saved. It now allows for the skew, as the mirror does, and takes a quarter of a second longer. No test shows it.
+could miss what had just been saved. It now allows for the skew, as the mirror does, and takes a quarter of a second longer.
+Its test is `a_search_finds_a_claim_whose_time_is_ahead_of_the_gateways_by_less_than_the_skew`.

@@ -232,8 +232,11 @@ impl Bill {
         let references =
             story.versions.iter().filter_map(|it| it.claim.record.reference.as_deref());
         let names = Vec::from_iter(references.map(Name::of).chain(self.aliases.iter().copied()));
-        let place = story.versions.iter().rposition(|it| self.bills_as(it));
-        place.is_some_and(|place| self.entry.comes_with_correction_of(place, trail, &names))
+        let id = fhir::id_of(&self.submit.document);
+        let alike = story.versions.iter().enumerate().filter(|(_, it)| self.bills_as(it));
+        let meant = alike
+            .max_by_key(|(_, it)| id.is_some() && fhir::id_of(&it.claim.record.document) == id);
+        meant.is_some_and(|(place, _)| self.entry.comes_with_correction_of(place, trail, &names))
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {

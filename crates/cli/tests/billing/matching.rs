@@ -236,9 +236,15 @@ fn fhir_a_claim_that_is_cancelled_beside_its_correction_does_not_void_that() {
 #[test]
 fn fhir_a_claim_that_is_cancelled_beside_its_correction_voids_nothing_in_either_order() {
     let desk = Desk::open();
-    let cases = [("A", "A2", true), ("B", "B", true), ("C", "C", false)];
-    let stands = cases.map(|(name, next, is_first)| {
-        let (mut old, new) = (resource(name, 1000), replacing(name, resource(next, 500)));
+    let cases = [
+        ("A", "A2", 900, true),
+        ("B", "B", 900, true),
+        ("C", "C", 900, false),
+        ("D", "D", 500, false),
+    ];
+    let stands = cases.map(|(name, next, dollars, is_first)| {
+        let (mut old, mut new) = (resource(name, dollars), replacing(name, resource(next, 500)));
+        (old["id"], new["id"]) = (format!("{name}-1").into(), format!("{name}-2").into());
         let claim = desk.bill("fhir", &old);
         old["status"] = "cancelled".into();
         for _ in 0..2 {
@@ -250,7 +256,7 @@ fn fhir_a_claim_that_is_cancelled_beside_its_correction_voids_nothing_in_either_
         let latest = desk.latest(&claim);
         latest["stage"] == "submitted" && latest["billed_cents"] == 50_000
     });
-    assert_eq!(stands, [true; 3]);
+    assert_eq!(stands, [true; 4]);
 }
 
 #[test]
