@@ -34,3 +34,7 @@ and so made room for what another item had written off or left. A `payment` that
 `benefit`. And `eligible` less `benefit` in the `total` outranked a share that the response stated. Each item now has its own cap, and what is stated comes
 first. That also pays a deductible for a whole stay, which was lost if the items left nothing:
 `an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says`.
+
+In both formats, what was left of a line that the insurer denied could be paid on another line's write-off: $350 for $200. It took a line's `AMT*EAF` with the
+write-off still in it, or a middle plan that left every line whole or said nothing of lines. A line's share is now the least that any plan gives:
+`what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off`.

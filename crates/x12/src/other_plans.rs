@@ -10,7 +10,7 @@
 use crate::claim::{cents, find, until};
 use crate::fault::{Code, Wrong};
 use crate::values::scaled;
-use crate::{Claim, Fault, Segment};
+use crate::{Claim, Fault, Segment, Service};
 
 /// The codes of `SBR01`, in the order in which plans pay.
 const ORDER: [&str; 11] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"];
@@ -22,6 +22,17 @@ pub struct Remainder {
     pub cents: u32,
     /// How much of it is known to be of each line.
     pub lines: Vec<u32>,
+}
+
+impl Remainder {
+    /// `shares` has what each plan in turn says that it leaves of each of the claim's lines. The last to say
+    /// counts, but raises no share that an earlier one gave.
+    pub fn new(cents: u32, lines: usize, shares: &[Vec<Option<u32>>]) -> Remainder {
+        let last = shares.iter().rfind(|plan| plan.iter().any(Option::is_some));
+        let least =
+            |line: usize| last?[line].and(shares.iter().filter_map(|plan| plan[line]).min());
+        Remainder { cents, lines: (0..lines).map(|line| least(line).unwrap_or(0)).collect() }
+    }
 }
 
 struct Plan<'a> {
@@ -40,7 +51,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
     let unsaid = |at: &Segment| {
         at.fault(Code::MissingSegment("AMT"), "each earlier plan must say what it has paid (AMT*D)")
     };
-    let (mut left, mut unpaid, mut ruled) = (billed, billed, Vec::new());
+    let (mut left, mut unpaid, mut ruled, mut shares) = (billed, billed, 0, Vec::new());
     for plan in plans(run)? {
         match plan.paid()? {
             Some(paid) => {
@@ -48,20 +59,19 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
                 // No later plan undoes its write-off, unless it has only turned the claim away.
                 if paid > 0 || left > 0 {
                     unpaid = unpaid.min(left);
+                    shares.push(plan.shares(claim)?);
                 }
-                ruled.push(plan);
+                ruled += 1;
             }
             None if plan.place() < place => return Err(unsaid(&plan.own[0])),
             None => {}
         }
     }
-    if ruled.len() < place {
+    if ruled < place {
         return Err(unsaid(&run[0]));
     }
-    let Some(last) = ruled.last() else { return Ok(None) };
-    let lines = last.lines.iter().map(|line| Ok(clamped(share_of(line)?.unwrap_or(0))));
-    let lines = lines.collect::<Result<_, Fault>>()?;
-    Ok(Some(Remainder { cents: clamped(left.min(unpaid)), lines }))
+    let lines = claim.services.len();
+    Ok((ruled > 0).then(|| Remainder::new(clamped(left.min(unpaid)), lines, &shares)))
 }
 
 fn clamped(cents: i64) -> u32 {
@@ -169,6 +179,19 @@ impl Plan<'_> {
     /// The sum of its adjustments in one group, or in all, of the claim and of its lines.
     fn adjusted(&self, group: Option<&str>) -> Result<Option<i64>, Fault> {
         total(self.rulings().chain([self.own]).map(|part| adjusted(part, group)))
+    }
+
+    /// What it leaves of each line, without what it has written off of that.
+    fn shares(&self, claim: &Claim) -> Result<Vec<Option<u32>>, Fault> {
+        let share = |(place, service): (usize, &Service)| {
+            let line = self.lines.get(place).map_or(&[][..], Vec::as_slice);
+            let paid = total(line.iter().map(|ruling| signed(&ruling[0], 2).map(Some)))?;
+            let off = total(line.iter().map(|ruling| adjusted(ruling, Some("CO"))))?;
+            let most =
+                off.map_or(i64::MAX, |off| i64::from(service.cents) - paid.unwrap_or(0) - off);
+            Ok(share_of(line)?.map(|share| clamped(share.min(most))))
+        };
+        claim.services.iter().enumerate().map(share).collect()
     }
 
     /// What it says that the patient owes. If it does not say, what it leaves unexplained of what

@@ -273,3 +273,40 @@ fn an_items_write_off_or_payment_is_not_paid_because_of_what_another_item_says()
     };
     assert_eq!(Vec::from_iter(responses.into_iter().zip(1..).map(owed)), [20_000; 7]);
 }
+
+/// The first plan has left $200 of the scan, and all $150 of a visit that this plan denies.
+#[test]
+fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
+    let desk = Desk::open();
+    let x12 = |batch: &str, order: &str, plans: &str, [scan, visit]: [&str; 2]| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~NM1*PR*2*ONE*****PI*1~{plans}\
+             LX*1~SV1*HC:73721*1850*UN*1***1~SVD*1*800*HC:73721**1~CAS*CO*45*850~CAS*PR*2*200~{scan}\
+             LX*2~SV1*HC:99213*150*UN*1***1~{visit}SVD*1*0*HC:99213**1~CAS*PR*1*150"
+        );
+        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", &format!("SBR*{order}*18*G")))
+    };
+    let second = "SBR*S*18*******CI~AMT*D*0~NM1*PR*2*TWO*****PI*2~";
+    let turned_away =
+        ["SVD*2*0*HC:73721**1~CAS*PR*204*1850~", "SVD*2*0*HC:99213**1~CAS*PR*204*150~"];
+
+    let first = items(&[&[("benefit", 800), ("PR", 200)], &[("benefit", 0), ("PR", 150)]]);
+    let mut fhir = after("F", json!({ "item": first }));
+    let nothing = items(&[&[("benefit", 0), ("PR", 1850)], &[("benefit", 0), ("PR", 150)]]);
+    let response = json!({ "resourceType": "ClaimResponse", "id": "second", "item": nothing });
+    fhir["contained"].as_array_mut().unwrap().push(response);
+    let plan = json!({ "claimResponse": { "reference": "#second" } });
+    fhir["insurance"].as_array_mut().unwrap().insert(1, plan);
+
+    let claims = [
+        x12("B1", "S", "", ["AMT*EAF*1050~", ""]),
+        x12("B2", "T", second, turned_away),
+        x12("B3", "T", second, ["", ""]),
+        desk.bill("fhir", fhir),
+    ];
+    let owed = claims.map(|claim| {
+        desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
+        desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
+    });
+    assert_eq!(owed, [20_000; 4]);
+}

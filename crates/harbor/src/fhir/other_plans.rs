@@ -74,7 +74,7 @@ pub(super) fn remainder(
 ) -> Result<Option<Remainder>, Flaw> {
     let billed = claim.item.iter().map(|item| item.billed().map(u64::from));
     let billed = billed.sum::<Result<u64, Flaw>>()?;
-    let (mut unpaid, mut remainder) = (billed, None);
+    let (mut unpaid, mut cents, mut shares) = (billed, None, Vec::new());
     for plan in earlier(plans)? {
         let response = response_of(plan, contained).filter(|it| it.is_certain(claim));
         let response = response.ok_or(Flaw::Secondary)?;
@@ -85,13 +85,12 @@ pub(super) fn remainder(
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
+            let share = |item| response.item_for(item)?.share(claim).map(capped);
+            shares.push(claim.item.iter().map(share).collect());
         }
-        let lines =
-            claim.item.iter().map(|it| response.item_for(it).and_then(|it| it.share(claim)));
-        let lines = lines.map(|share| share.map_or(0, capped));
-        remainder = Some(Remainder { cents: capped(left.min(unpaid)), lines: lines.collect() });
+        cents = Some(capped(left.min(unpaid)));
     }
-    Ok(remainder)
+    Ok(cents.map(|cents| Remainder::new(cents, claim.item.len(), &shares)))
 }
 
 fn capped(cents: u64) -> Cents {
