@@ -128,3 +128,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md).
 - [102. A power cut took away an export that was said to be done](102-unsynced-export.md)
 - [103. Members could keep a replica from catching up](103-members-ahead-of-pages.md)
 - [104. A crowd that deserts the largest parts stalls a shard](104-largest-parts.md) (**open**)
+- [105. A liar could have a reader keep a stale total](105-total-taken-back.md)

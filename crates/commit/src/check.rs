@@ -78,7 +78,8 @@ impl Checker {
             Reply::Checked { round, finding, newest, counters, .. } if round == self.round => {
                 share.findings.insert(from.seat, Some(finding));
                 share.newest.insert(from.seat, newest);
-                if finding == Finding::Clear {
+                // Once a quorum has agreed on the totals, no one can take its word back.
+                if finding == Finding::Clear && share.cleared().is_none() {
                     share.counters.insert(from.seat, counters);
                 }
             }
@@ -174,7 +175,8 @@ impl Share {
     }
 
     fn counters(&self) -> impl Iterator<Item = (Key, Entry)> {
-        self.check.counters.iter().cloned().zip(self.cleared().into_iter().flatten().cloned())
+        let totals = self.cleared().expect("a share that has been cleared stays so");
+        self.check.counters.iter().cloned().zip(totals.iter().cloned())
     }
 
     fn is_split(&self) -> bool {

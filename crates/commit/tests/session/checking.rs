@@ -2,8 +2,10 @@
 
 use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::Finding::{Clear, Pending, Stale};
-use ledgerline_protocol::{Check, Finding, Key, Reply, Request, Stamp, Timestamp, Version};
-use ledgerline_samples::TS;
+use ledgerline_protocol::{
+    Check, Digest, Entry, Finding, Key, Reply, Request, ShardId, Stamp, Timestamp, Version,
+};
+use ledgerline_samples::{TS, charter};
 
 use crate::script::*;
 
@@ -112,4 +114,39 @@ fn an_absence_among_several_keys_has_to_pass_twice() {
     };
     assert!(twice(&[record(), Version::Absent]));
     assert!(!twice(&[record(), record()]) && !twice(&[Version::Absent]));
+}
+
+#[test]
+fn a_liar_cannot_take_back_its_total_while_another_shard_is_awaited() {
+    let mut script = Script::idle();
+    let keys = ["cash/r0/m0", "cash/r1/m0"].map(Key::from);
+    let check = Check::new(TS, [].into(), vec![]).reading(keys.to_vec(), charter().timing());
+    script.session.check(check, script.session.last_tag(), script.deadline());
+    let total = |total| Entry::Counter { total, adds: Digest::default() };
+    let cleared = loop {
+        script.step();
+        if let Some(Done::Checked(result)) = script.done.pop() {
+            break result.unwrap();
+        }
+        let asked = script.sent.drain(..).find_map(|(_, request)| match request {
+            Request::Check { tag, round, .. } => Some((tag, round)),
+            _ => None,
+        });
+        let (tag, round) = asked.expect("each round is asked for at once");
+        let mut clear = |shard, replicas, said| {
+            for from in ShardId(shard).replicas().take(replicas) {
+                let (newest, counters) = (Timestamp::default(), vec![total(said)]);
+                let reply = Reply::Checked { tag, round, finding: Clear, newest, counters };
+                script.session.receive(from, reply);
+            }
+            script.step();
+        };
+        clear(0, 5, 7);
+        clear(0, 1, 8);
+        clear(1, 5, -7);
+    };
+    assert_eq!(
+        Vec::from_iter(cleared.counters),
+        Vec::from_iter(keys.into_iter().zip([7, -7].map(total)))
+    );
 }
