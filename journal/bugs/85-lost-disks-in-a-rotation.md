@@ -22,16 +22,16 @@ has the argument. Four smaller things go with that:
 - An old replica stops when 3 peers turn it away. Two could be the lost disks, and the only ones to have had the seal.
 - A key that only moves is dialled at its new address at once, and does not wait for a seal.
 
-**Open.** One of 11,500 random seeds found a third way. A transaction of the old time has three commit votes, and needs a late vote from the fourth
-replica that is left. That one has prepared a rival of the new time, in which only three can speak until the successor is let in. And the successor
-waits for the old time's seal. Nothing false is answered, but the shard does not serve again.
+**Found by an independent check.** One of 11,500 random seeds, 6397, found a third way. A transaction of the old time had three commit votes, and
+needed a late vote from the fourth replica that was left. That one had prepared a rival of the new time, in which only three could speak until
+the successor was let in. And the successor waited for the old time's seal.
 
-No fix was built. To cast no commit vote in the new time until the old is sealed would stop a shard for 3 s at every rotation, and for as long as seals are held up.
-To vote late past the rival is the rule that [an outage in another shard](../../docs/threat-model.md#an-outage-in-another-shard) shows to be unsafe in general.
-`a_shard_survives_two_lost_disks_while_rivals_are_undecided_on_both_sides_of_a_rotation` is expected to fail, and passes without the rival.
+Such a late vote now passes the rival, if two peers say that they are stale, for then the three voters are honest. Without that evidence it would be
+[unsafe](../../docs/threat-model.md#an-outage-in-another-shard). To cast no commit vote in the new time until the old is sealed would have stopped a shard
+for 3 s at every rotation.
 
 **Test.** `a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs`,
-`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining` and the seven after them, in
+`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining` and the nine after them, in
 `testkit/sim/tests/recovery/rotating.rs`. The random simulator makes both moves, and catches each fault when it is planted.
 
 **Cost.** While seals are held up, a successor is kept out for as long, where it was 5 minutes, and no replica's key can be

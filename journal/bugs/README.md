@@ -108,7 +108,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md).
 
 - [83. A disk that is under a second old passed as current](83-disk-under-a-second-old.md)
 - [84. A liar beside an altered row could mislead a copier](84-misled-copier.md)
-- [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md) (**open**)
+- [85. Lost disks during a rotation could stop a shard for good](85-lost-disks-in-a-rotation.md)
 - [86. A member that was charged for one stall could not write a much-read record](86-overdrawn-writer.md)
 - [87. A liar aborts the writes of a distant author that misses one replica](87-distant-author.md)
 - [88. Readers that queued behind one attempt at a write held up the next](88-queued-readers.md) (**open**)

@@ -52,6 +52,14 @@ impl Lease {
         self.position
     }
 
+    /// The peers whose last answer, to a position of the last second, was that they have yet to rejoin.
+    pub fn stale_peers(&self, now: Timestamp) -> Vec<Seat> {
+        let is_stale = |(peer, sent): &(Seat, &Sent)| {
+            now < sent.1 + LEASE && self.witnessed.get(*peer) < Some(sent)
+        };
+        self.answered.iter().filter(is_stale).map(|(peer, _)| peer).collect()
+    }
+
     /// When the oldest of our last `few` positions was taken.
     pub fn taken(&self, few: u32) -> Timestamp {
         self.sent.iter().nth_back(few as usize - 1).map_or(Timestamp::default(), |sent| sent.1)

@@ -4,14 +4,16 @@
 //! Every commit has 4 voters in each shard, so two committed transactions that conflict share an
 //! honest one. By this invariant it voted for the second only once the first was decided, and only
 //! if the second had seen the first's writes. So they are serializable, in the order of their stamps.
+//! The one exception is [`passes_rivals_from`], where the two share another honest voter.
 //!
 //! A first vote is cast with a [`Ballot`] and a late one with a [`LateBallot`], and only this file can
 //! make one that says commit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use ledgerline_protocol::quorum::FAULTS;
 use ledgerline_protocol::{
-    Appealed, Charter, Decision, Epoch, Header, Part, Reason, ShardId, Stamp, Steps, Timestamp,
-    TransactionId, Version, Violation, VoteKind, limits,
+    Appealed, Charter, Decision, Epoch, Header, Part, Reason, Seat, ShardId, Stamp, Steps,
+    Timestamp, TransactionId, Version, Violation, VoteKind, limits,
 };
 
 use super::finality::Decided;
@@ -247,6 +249,22 @@ pub(crate) fn admit_late(
         && verdict.holds_for(charter, shard, header)
         && verdict.is_valid();
     is_admitted.then_some(AdmittedLate(()))
+}
+
+/// From what time on a prepared rival does not hold up a late vote.
+///
+/// Beside two lost disks, nothing after a change of keys is decided until the time before it is sealed. So
+/// a transaction of that time must not wait for one. Nor need it: either one of the two peers that say they
+/// are `stale` lies, or no one does. So the appeal's 3 other voters are honest, and any 4 include one of them.
+pub(crate) fn passes_rivals_from(
+    charter: &Charter,
+    header: &Header,
+    appeal: &Appealed,
+    stale: &[Seat],
+) -> Timestamp {
+    let is_safe = stale.len() > FAULTS && appeal.stands(|seat| !stale.contains(&seat));
+    let change = charter.rekeyed_at();
+    if is_safe && header.ts() < change { change } else { Timestamp::NEVER }
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Write};
+use ledgerline_protocol::{Access, Key, KeyRange, Part, Scan, Stamp, Timestamp, Write};
 
 use super::holders::{Handle, Holders, OnKey};
 use super::key_map::KeyMap;
@@ -124,8 +124,17 @@ impl Locks {
 
     /// The worst of them for the voting rules.
     pub fn obstacle(&self, stamp: Stamp, part: &Part) -> Option<Obstacle> {
+        self.obstacle_before(Timestamp::NEVER, stamp, part)
+    }
+
+    /// The same, but for those from `time` on that are undecided.
+    pub fn obstacle_before(&self, time: Timestamp, stamp: Stamp, part: &Part) -> Option<Obstacle> {
         let mut worst = None;
-        self.conflicts(part, |other, _, lock| worst = worst.max(obstacle(stamp, other, lock)));
+        self.conflicts(part, |other, _, lock| {
+            if other.ts < time || lock == Lock::Committed {
+                worst = worst.max(obstacle(stamp, other, lock));
+            }
+        });
         worst
     }
 

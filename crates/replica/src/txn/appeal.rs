@@ -268,11 +268,13 @@ impl Transactions {
             return cx.timers.set(stamp, Timer::Vote, cx.now + RATION_TRIED_EVERY);
         }
         let reach = ration.map_or(case.reach, |bytes| Reach::within(bytes, part.scans.len()));
+        let stale = cx.gate.lease.stale_peers(cx.now);
+        let passed = vote_rules::passes_rivals_from(&cx.charter, header, &case.voters, &stale);
         let ruling = match cx.ledger.locks().crowd(&part.scans, reach) {
             true => LateRuling::Unknown,
             false => vote_rules::rule_late(
                 admitted,
-                cx.ledger.locks().obstacle(stamp, part),
+                cx.ledger.locks().obstacle_before(passed, stamp, part),
                 || freshness(cx, part, reach),
                 || cx.ledger.is_overtaken_by_spilled(stamp, part, reach).ok(),
             ),

@@ -315,32 +315,64 @@ fn a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining() {
     assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
 }
 
-/// No one lies. A write of the old time has three votes, and the fourth replica then prepares a rival in the new time.
-fn serves_after_a_tie_across_a_rotation(has_rival: bool) -> bool {
-    let (mut world, [one, other, rotated, a, b, objector], begins) = rotating();
+/// A write of the old time has three votes, and the last replica then prepares a rival in the new time.
+fn tie_across_a_rotation(
+    voters: [ReplicaId; 3],
+    has_rival: bool,
+) -> (World, Rule, [Submission; 2]) {
+    let (mut world, [.., objector], begins) = rotating();
     let finishers = stop_finishers(&mut world);
     run_to(&mut world, begins - ms(50));
     let tied = world.put(AUTHOR, KEY, "tied");
-    world.prepare(&tied, [rotated, a, b]);
+    world.prepare(&tied, voters);
     run_to(&mut world, begins + ms(50));
     let rival = world.put(OTHER, KEY, "rival");
     if has_rival {
         world.prepare(&rival, [objector]);
         assert_eq!(world.vote(objector, &rival.header), Some(Decision::Commit));
     }
-    for replica in [one, other] {
-        world.wipe(replica);
-        world.start(replica);
-    }
-    world.lift(finishers);
-    world.run_within(ms(60_000), all_serve)
+    (world, finishers, [tied, rival])
 }
 
+/// No one lies.
 #[test]
-#[should_panic(expected = "bug 85:")]
 fn a_shard_survives_two_lost_disks_while_rivals_are_undecided_on_both_sides_of_a_rotation() {
-    assert!(serves_after_a_tie_across_a_rotation(false));
-    assert!(serves_after_a_tie_across_a_rotation(true), "bug 85: the shard has stopped for good");
+    let [one, other, rotated, a, b, _] = cast();
+    for has_rival in [false, true] {
+        let (mut world, finishers, _) = tie_across_a_rotation([rotated, a, b], has_rival);
+        for replica in [one, other] {
+            world.wipe(replica);
+            world.start(replica);
+        }
+        world.lift(finishers);
+        assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
+        world.settle();
+    }
+}
+
+/// The liar may have voted for both, and the lost disk and the fifth replica for the rival.
+#[test]
+fn but_a_liar_that_is_one_of_the_three_voters_gets_no_late_vote_past_the_rival() {
+    let [l, lost, rotated, a, _, objector] = cast();
+    for says_it_is_stale in [false, true] {
+        let (mut world, _, [tied, _]) = tie_across_a_rotation([l, rotated, a], true);
+        stop_hand_overs(&mut world);
+        world.wipe(lost);
+        world.start(lost);
+        rewrite_peer_from(&mut world, l, move |peer| match peer {
+            Peer::Witnessed(position) if says_it_is_stale => *peer = Peer::Seconded(*position),
+            _ => {}
+        });
+        world.run_for(ms(300));
+        world.prepare(&tied, [objector]);
+        for _ in 0..10 {
+            let appeal = world.appeal(&tied.header, SHARD);
+            world.ask(raw(AUTHOR), objector, appeal);
+            world.run_for(ms(100));
+        }
+        assert!(world.count(objector, Event::Appealed) > 0);
+        assert_eq!(world.count(objector, Event::VotedLate), 0);
+    }
 }
 
 /// No one lies. Each replica is the first to return in turn.
