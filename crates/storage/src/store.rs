@@ -232,6 +232,7 @@ impl RocksStore {
         cache_bytes: usize,
     ) -> Result<RocksStore, StoreError> {
         directory::create(directory).map_err(failed)?;
+        manifest::drop_torn_end(directory).map_err(failed)?;
         manifest::check(directory)?;
         let (options, cache) = options::options(removal);
         let rocks = DB::open(&options, directory).map_err(classify)?;

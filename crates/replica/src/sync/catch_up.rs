@@ -8,6 +8,7 @@
 //!
 //! Several pages are on their way at once, all from one snapshot, so their order does not matter.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH, VOUCH_SEALED};
@@ -41,6 +42,9 @@ const USUAL_TIMES: u32 = 4;
 
 /// The most that is allowed for a page's own way over a narrow link.
 const LONGEST_TRANSFER: Duration = Duration::from_secs(30);
+
+/// How many requests that have timed out are remembered, in case their answers were only slow.
+const OVERDUE: usize = 8;
 
 /// After this many failures in a row, a full copy gives way to replaying all history, if that is kept.
 const FULL_COPY_FAILURES: u32 = 3;
@@ -79,6 +83,7 @@ struct Replay {
     usual: Duration,
     /// How long it has lately taken for a page to come and be vouched for, which a liar cannot make shorter.
     transfer: Duration,
+    overdue: VecDeque<Overdue>,
     failures: u32,
     retry_at: Timestamp,
     /// By how many epochs we were behind when it began.
@@ -97,11 +102,16 @@ struct PageRequest {
     widened: bool,
     /// Only its very first answer is timed, or a liar could have it widened and so seem slow.
     is_timed: bool,
-    /// Whether 2 peers have shown that they have the page.
-    is_under_way: bool,
     /// Each answer's digest, or `None` for a peer that does not have the page.
     answers: Tally<Option<Digest>>,
     pages: BySeat<Option<Page>>,
+}
+
+/// A request that we have given up, and who has given its page since.
+struct Overdue {
+    tag: Tag,
+    waited: Duration,
+    answers: Tally<()>,
 }
 
 /// How many peers are asked about a page at first, and must agree on it. Where there are seals to hold
@@ -144,6 +154,16 @@ impl Replay {
     /// Pages differ in size, so a long time is forgotten only slowly.
     fn note_transfer(&mut self, took: Duration) {
         self.transfer = took.max(self.transfer * 7 / 8).min(LONGEST_TRANSFER);
+    }
+
+    /// If an honest peer's page comes too late, we did not wait long enough. When it comes does not count,
+    /// since a partition may have held it.
+    fn note_late_answer(&mut self, tag: Tag, seat: Seat) {
+        let Some(overdue) = self.overdue.iter_mut().find(|it| it.tag == tag) else { return };
+        overdue.answers.insert(seat, ());
+        if overdue.answers.len() >= VOUCH {
+            self.transfer = self.transfer.max(overdue.waited.min(LONGEST_TRANSFER));
+        }
     }
 
     fn awaits(&self, is_it: impl Fn(&Selection) -> bool) -> bool {
@@ -378,6 +398,7 @@ impl Syncer {
             requests: Vec::new(),
             usual: Duration::ZERO,
             transfer: Duration::ZERO,
+            overdue: VecDeque::new(),
             failures: 0,
             retry_at: cx.now,
             first_lag: cx.sealed().0 - applied.0,
@@ -429,7 +450,6 @@ impl Syncer {
             asked_in_full,
             widened: false,
             is_timed: false,
-            is_under_way: false,
             answers: Tally::default(),
             pages: BySeat::default(),
         }
@@ -443,7 +463,11 @@ impl Syncer {
         digest: Option<Digest>,
         page: Option<Page>,
     ) {
-        let Some(Replay { requests, usual, .. }) = &mut self.catch_up.replay else { return };
+        let Some(replay) = &mut self.catch_up.replay else { return };
+        if digest.is_some() {
+            replay.note_late_answer(tag, peer.seat);
+        }
+        let Replay { requests, usual, .. } = replay;
         let is_awaited = |it: &&mut PageRequest| it.tag == tag && it.is_open_to(peer.seat);
         let Some(request) = requests.iter_mut().find(is_awaited) else { return };
         if digest.is_some() && !std::mem::replace(&mut request.is_timed, true) {
@@ -459,7 +483,6 @@ impl Syncer {
         }
         request.answers.insert(peer.seat, digest);
         request.pages[peer.seat] = page;
-        request.is_under_way |= request.answers.by(|answer| *answer).agreed_by(VOUCH).is_some();
     }
 
     /// Stores the pages that are in and vouched for. For the rest, asks more widely, waits, or gives up.
@@ -477,11 +500,12 @@ impl Syncer {
             }
             let have_answered = request.answers.len() >= sources_of(&request.query.selection);
             if request.is_over(is_late) {
-                has_failed = true;
-                let has_no_page = Seat::all().all(|seat| request.pages[seat].is_none());
-                if is_late && request.is_under_way && has_no_page {
-                    replay.note_transfer(cx.now.since(request.sent_at));
+                if is_late && !has_failed {
+                    let (tag, waited) = (request.tag, cx.now.since(request.sent_at));
+                    replay.overdue.push_front(Overdue { tag, waited, answers: Tally::default() });
+                    replay.overdue.truncate(OVERDUE);
                 }
+                has_failed = true;
             } else if !request.widened && (have_answered || is_late) {
                 let debtors = Seat::all().filter(|seat| request.is_owed_by(*seat));
                 debtors.for_each(|seat| self.catch_up.delays.penalize(seat));

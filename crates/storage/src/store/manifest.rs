@@ -1,35 +1,81 @@
-//! The two kinds of damage to its manifest that RocksDB does not report.
+//! The two kinds of damage to its manifest that RocksDB does not report, and one that is none.
 //!
 //! Its reader loops for ever on a record whose type is one of those for recycled logs, which a manifest
 //! never has. One flipped bit makes such a type. And it takes zeros for padding, and goes on with the next
 //! block, so the store would lack the rows of the flushes in between.
+//!
+//! It also calls a last record corrupt that a power cut has left partly unwritten. Nothing has relied on
+//! that record, and the same cut may have torn every replica's.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ledgerline_replica::StoreError;
 
 /// No record crosses the end of a block.
 const BLOCK_BYTES: usize = 32 << 10;
 
+/// The least that a disk writes or leaves out.
+const SECTOR_BYTES: usize = 512;
+
+/// A record begins with a checksum of 4 bytes, a length of 2, and its type.
+const HEADER_BYTES: usize = 7;
+
 /// A whole record, and the first, a middle and the last piece of one.
 const TYPES: RangeInclusive<u8> = 1..=4;
 
 /// What cannot be read here is left for RocksDB to complain of.
-pub fn check(store: &Path) -> Result<(), StoreError> {
+fn read(store: &Path) -> (PathBuf, Vec<u8>) {
     let name = fs::read_to_string(store.join("CURRENT")).unwrap_or_default();
-    let manifest = fs::read(store.join(name.trim_end())).unwrap_or_default();
-    // A power cut can leave zeros at the end.
-    let written = manifest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-    let mut kinds = manifest[..written].chunks(BLOCK_BYTES).flat_map(types);
+    let path = store.join(name.trim_end());
+    let manifest = fs::read(&path).unwrap_or_default();
+    (path, manifest)
+}
+
+/// A power cut can leave zeros at the end.
+fn written(manifest: &[u8]) -> usize {
+    manifest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
+}
+
+/// Drops what follows the last sound record, if a sector of it was never written. That leaves the store as
+/// it was a moment earlier.
+pub fn drop_torn_end(store: &Path) -> io::Result<()> {
+    let (path, manifest) = read(store);
+    let written = written(&manifest);
+    let mut end = written.saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
+    while let Some(bytes) = sound_record(&manifest[end..]) {
+        end += bytes;
+    }
+    let (first, others) =
+        manifest.split_at((end + 1).next_multiple_of(SECTOR_BYTES).min(manifest.len()));
+    let mut sectors = [&first[end..]].into_iter().chain(others.chunks(SECTOR_BYTES));
+    let is_torn = end < written
+        && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
+        && (end..written).all(|start| sound_record(&manifest[start..]).is_none());
+    if is_torn { File::options().write(true).open(path)?.set_len(end as u64) } else { Ok(()) }
+}
+
+/// The size of the record that `bytes` begin with, if its checksum holds. That is a masked CRC-32C.
+fn sound_record(bytes: &[u8]) -> Option<usize> {
+    let [sum @ .., low, high, kind] = *bytes.first_chunk::<HEADER_BYTES>()?;
+    let size = HEADER_BYTES + usize::from(u16::from_le_bytes([low, high]));
+    let covered = bytes.get(HEADER_BYTES - 1..size).filter(|_| TYPES.contains(&kind))?;
+    let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0x82f6_3b78);
+    let crc = !covered.iter().fold(!0, |crc, byte| (0..8).fold(crc ^ u32::from(*byte), shift));
+    (crc.rotate_right(15).wrapping_add(0xa282_ead8).to_le_bytes() == sum).then_some(size)
+}
+
+pub fn check(store: &Path) -> Result<(), StoreError> {
+    let (_, manifest) = read(store);
+    let mut kinds = manifest[..written(&manifest)].chunks(BLOCK_BYTES).flat_map(types);
     match kinds.find(|kind| !TYPES.contains(kind)) {
         Some(kind) => Err(StoreError::Damaged(format!("its manifest has a record of type {kind}"))),
         None => Ok(()),
     }
 }
 
-/// A record begins with a checksum of 4 bytes, a length of 2, and its type.
 fn types(mut block: &[u8]) -> impl Iterator<Item = u8> {
     std::iter::from_fn(move || {
         let ([_, _, _, _, low, high, kind], rest) = block.split_first_chunk()?;

@@ -583,3 +583,18 @@ fn a_witness_on_the_wrong_folder_hides_no_old_disk() {
         world.phase(r) != Some(Phase::Starting) && world.count(r, Event::FoundStale) == 0;
     assert!(!(has_voted && has_passed), "it has forgotten a vote, and passes for current");
 }
+
+/// A successor starts with no data, even on the old key's folder. So six in turn would leave none.
+#[test]
+fn no_other_key_is_rotated_until_the_successor_has_copied_the_data() {
+    let (mut world, [_, other, rotated, ..]) = (with_a_sealed_record(), cast());
+    let pages = drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. }));
+    let begins = rotate(&mut world, rotated).unwrap();
+    run_to(&mut world, begins + ms(30_000));
+    assert!(world.is_seated(rotated));
+    assert_eq!(rotate(&mut world, other), Err(Some(Reason::Succession)));
+    world.lift(pages);
+    await_successor(&mut world, Phase::Serving);
+    assert!(rotate(&mut world, other).is_ok());
+    world.settle();
+}

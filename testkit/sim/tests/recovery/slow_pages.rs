@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ledgerline_protocol::{Digest, Draft, Peer, Phase, Write};
+use ledgerline_protocol::{Digest, Draft, Page, Peer, Phase, Write};
 use ledgerline_sim::{Fate, Setup, World, ms};
 
 use crate::script::*;
@@ -13,6 +13,7 @@ fn phases_of_a_return(bytes: usize, page_takes: Duration) -> Vec<(Phase, u64)> {
     phases_beside(bytes, page_takes, page_takes, |_| ())
 }
 
+/// It fails unless the replica is then near the seals, since one that serves may be far from them.
 fn phases_beside(
     bytes: usize,
     page_takes: Duration,
@@ -46,6 +47,8 @@ fn phases_beside(
             phases.push((phase, health.closed.0 - health.applied.0));
         }
     }
+    let health = world.health(returning);
+    assert!(health.ready, "{page_takes:?}: at {} of {}", health.applied, health.closed);
     phases
 }
 
@@ -88,5 +91,24 @@ fn and_although_a_liar_answers_at_once() {
         });
         let first = phases.iter().position(|(phase, _)| *phase == Phase::Serving);
         assert_eq!(first, Some(phases.len() - 1), "{page_takes:?}, {is_true}: {phases:?}");
+    }
+}
+
+/// Its store is not empty, so it begins with history, about which only two peers are asked at first.
+#[test]
+fn and_although_it_has_only_history_to_copy_and_a_liar_sends_false_pages_at_once() {
+    for (digest_takes, has_liar) in [(ms(1), false), (ms(7_000), false), (ms(1), true)] {
+        phases_beside(1, ms(7_000), digest_takes, |world| {
+            save(world, KEY, "early");
+            world.run_for(ms(15_000));
+            if has_liar {
+                world.corrupt(cast()[0]);
+                rewrite_peer_from(world, cast()[0], |peer| {
+                    if let Peer::Page { digest, page, .. } = peer {
+                        *digest = page.insert(Page { rows: Vec::new(), more: false }).digest();
+                    }
+                });
+            }
+        });
     }
 }
