@@ -13,4 +13,8 @@ rounds no longer gain on the seals, it serves: it then hears what commits, and s
 **Found by an independent check.** One peer that answered at once, as a liar can, brought it back: both times were that peer's, while
 the second digest took 2.5 s. A page is now timed until it is vouched for (`and_although_a_liar_answers_at_once`).
 
+**Found by another.** With pages of 7 s it still never caught up, and the test passed because it asked only that the replica serve: it did,
+115 epochs behind. The wait grew past 5 s only on two digests and no page. But one peer alone is asked for a digest of history, and a liar
+can send a false page. Now the wait grows when two peers answer a request that has been given up, and each test demands that the replica be ready.
+
 **Cost.** On such a link a replica votes while it is some seconds behind. It is not [ready](42-ready-too-soon.md) until it is near.

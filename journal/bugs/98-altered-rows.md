@@ -21,6 +21,12 @@ that began and ended between two records made it open a store without the rows o
 `crates/cli/tests/backup/restoring.rs`. `a_row_that_was_altered_or_moved_or_added_under_sound_checksums_is_damage` and
 `zeros_in_place_of_a_flush_do_not_pass_for_a_store_without_its_rows`, in `crates/storage`. `testkit/sim/tests/recovery/old_rows.rs`.
 
+**Found by an independent check.** A power cut can leave one sector of the manifest's last record unwritten. If that was the first, the new
+rule called the store damaged, and if the second, RocksDB always had. So a sound store was emptied, and one cut could do that to several. Such a
+record is now dropped when a replica opens its store (`a_power_cut_that_tears_the_last_record_costs_only_that_flush`). One whose first piece is
+lost and whose second begins a new block of 32 KB still counts as damage, since it looks like the fault above. And as each rotation
+now empties a store, `no_other_key_is_rotated_until_the_successor_has_copied_the_data` holds the rule that keeps six from losing it all.
+
 **Cost.** 8 bytes a row, and SipHash over each row that is written to RocksDB or read from it. A read of 100 bytes took 5.1
 µs against 4.9, and one of 10 KB 12.8 µs against 8.0. A successor that starts on its old key's folder now copies all data
 again. `backup check` has no key, and checks no MAC. Snapshots and feeds ask three replicas, where they asked two, and a

@@ -202,7 +202,8 @@ impl Lifecycle {
             // That syncs the log, so the hand-over is durable before anything is answered from it.
             return witness::publish_position(cx);
         }
-        // During a long copy the seals usually pass the fence, and leave nothing to hand over.
+        // During a long copy the seals usually pass the fence, and leave nothing to hand over. And a
+        // successor must have the data before its position lets another seat's key be replaced.
         if cx.ledger.applied() < cx.gate.resume_at() {
             return;
         }
