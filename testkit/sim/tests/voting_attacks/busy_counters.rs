@@ -7,7 +7,8 @@ use std::time::Duration;
 use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Done, Doubt};
 use ledgerline_protocol::{
-    Check, Draft, Entry, Key, Pause, Reason, Refusal, Request, ShardId, Timestamp, Write,
+    Check, Draft, Entry, Finding, Key, Pause, Reason, Refusal, Reply, Request, ShardId, Timestamp,
+    Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, Ticket, World, client, ms, raw};
@@ -344,4 +345,30 @@ fn only_a_counter_can_be_paused() {
     let check = Arc::new(Check { at, counters: vec![X.into()], ..Check::default() });
     let replies = world.ask(raw(ATTACKER), a, Request::Check { tag: 0, round: 1, check });
     assert_eq!(refusal(&replies), Some(Refusal::Invalid));
+}
+
+#[test]
+fn a_liar_takes_back_its_total_while_the_reader_waits_for_another_shard() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let (liar, away) =
+        (ShardId(0).replicas().next().unwrap(), ShardId(0).replicas().last().unwrap());
+    world.corrupt(liar);
+    [0, 1].into_iter().for_each(|shard| drop(world.run(RIVAL, payment(&world, shard, 7))));
+    let (pause, counters) = (next_pause(&mut world, 50), [0, 1].map(|it| balance(&world, it)));
+    world.drop_if(move |packet| packet.is_from(away) && packet.is_to(client(HONEST)));
+    let slow = world.hold_if(|packet| {
+        ShardId(1).replicas().any(|it| packet.is_from(it))
+            && matches!(packet.reply(), Some(Reply::Checked { round: 0, .. }))
+    });
+    let reader = start_reading(&mut world, pause.begins, &counters);
+    world.run_until(|world| world.held(slow).len() >= 5);
+    world.run_for(ms(5));
+
+    let Some(&Reply::Checked { tag, newest, .. }) = world.held(slow)[0].reply() else { panic!() };
+    let (finding, counters) = (Finding::Clear, Vec::new());
+    world.send(liar, client(HONEST), Reply::Checked { tag, round: 0, finding, newest, counters });
+    world.run_for(ms(5));
+    world.lift(slow);
+    assert_eq!(totals(world.wait(reader)), Ok(vec![7, 7]));
+    world.settle();
 }
