@@ -1,6 +1,8 @@
 //! Attacks that leave four honest replicas at three votes against one, with nothing to spare. Any flaw
 //! in what follows then stops the seals for good, which no fifth replica hides.
 
+use std::time::Duration;
+
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
     Decision, Draft, Header, Key, Peer, Phase, ReplicaId, Request, Statement, Submission,
@@ -30,7 +32,7 @@ impl Run {
         self.decide_among(&first.header, decision, traitor, &deciders);
         let second = self.deletion(&key, self.world.now());
         self.offer(&second, &[a, objector, victim]);
-        self.world.run_for(self.round_trip());
+        self.world.run_for(self.witnessed_round_trip());
         self.decide_among(&second.header, Decision::Commit, traitor, &[objector, a, b, c]);
         if [first, second].iter().all(|it| self.world.outcome(&it.header).is_some()) {
             self.coverage.add(Path::LoneWitness);
@@ -56,7 +58,7 @@ impl Run {
         let justification = self.world.justification(header, traitor.shard, decision);
         let log = Request::Log { header: header.clone(), justification };
         self.tell_and_wait(header, deciders, log);
-        self.world.run_for(self.round_trip());
+        self.world.run_for(self.witnessed_round_trip());
         self.world.lift(loss);
         let evidence = self.world.confirmations(header, 0, decision);
         let decide = Request::Decide { header: header.clone(), evidence };
@@ -90,7 +92,7 @@ impl Run {
             self.world.run_for(ms(1));
         }
         self.offer(&first, &[seat]);
-        self.world.run_for(self.round_trip());
+        self.world.run_for(self.witnessed_round_trip());
         if self.world.vote(seat, &first.header) == Some(Decision::Commit) {
             self.coverage.add(Path::SuccessorsFirstMoment);
             self.world.crash(victim);
@@ -130,8 +132,13 @@ impl Run {
         self.world.build_at(self.dice.pick(&HOSTILE_MEMBERS), &draft, ts)
     }
 
+    /// A vote, an ack or a confirmation waits for its witnesses first.
+    fn witnessed_round_trip(&self) -> Duration {
+        2 * self.round_trip()
+    }
+
     fn tell_and_wait(&mut self, header: &Header, replicas: &[ReplicaId], request: Request) {
         replicas.iter().for_each(|to| self.world.send(raw(header.author()), *to, request.clone()));
-        self.world.run_for(self.round_trip());
+        self.world.run_for(self.witnessed_round_trip());
     }
 }
