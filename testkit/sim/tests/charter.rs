@@ -239,6 +239,8 @@ fn too_few_signatures_change_nothing_however_often_they_are_repeated() {
     let mut world = World::new(Setup::default());
     let mut change = expulsion(&world);
     change.signatures.pop();
+    // A replica counts the list before it looks at it. All others rely on this check.
+    assert!(change.check(world.charter()).is_err());
     assert_eq!(submit(&mut world, &change), denied(Violation::TooFewSignatures));
     change.signatures.push(change.signatures[0].clone());
     assert_eq!(submit(&mut world, &change), denied(Violation::TooFewSignatures));
@@ -420,7 +422,7 @@ fn a_replica_is_in_doubt_from_the_first_message_after_its_vote() {
         let (header, part) = (header.clone(), parts[0].1.clone());
         world.send(raw(AUTHOR), replica, Request::Prepare { header, part });
     }
-    world.run_until(|world| world.vote(slow, &header) == Some(Commit));
+    world.run_until(|world| world.count(slow, Event::VotedCommit) == 1);
     world.pause(slow);
     world.run_for(begins.since(world.now()) - ms(400));
 

@@ -71,6 +71,35 @@ fn nor_does_one_lure_two_replicas_that_have_yet_to_get_the_shards_data() {
     lure(&mut world, &[a], &lured);
 }
 
+/// The newest epoch that the beacons of `replica` say it has applied.
+fn watch_claims(world: &mut World, replica: ReplicaId) -> Rc<Cell<Epoch>> {
+    let claimed = Rc::new(Cell::new(Epoch(0)));
+    let noted = claimed.clone();
+    world.drop_if(move |packet| {
+        if let (true, Some(Peer::Beacon(beacon))) = (packet.is_from(replica), packet.peer()) {
+            noted.set(beacon.applied);
+        }
+        false
+    });
+    claimed
+}
+
+#[test]
+fn what_was_applied_is_not_claimed_until_the_log_is_synced() {
+    let hardware = Hardware { sync: ms(50), ..Hardware::default() };
+    let mut world = World::new(Setup { hardware, ..Setup::default() });
+    let [r, ..] = cast();
+    let claimed = watch_claims(&mut world, r);
+    for round in 0..30 {
+        world.run_for(ms(3_000 + 7 * round));
+        let before = claimed.get();
+        world.run_until(|_| claimed.get() > before);
+        world.restart(r);
+        assert!(world.health(r).applied >= claimed.get());
+    }
+    world.settle();
+}
+
 /// The log does not hold what was copied, so a sync is not enough for it.
 #[test]
 fn what_was_copied_is_not_claimed_until_the_store_has_made_it_durable() {
@@ -81,14 +110,7 @@ fn what_was_copied_is_not_claimed_until_the_store_has_made_it_durable() {
     let header = save(&mut world, KEY, "missed");
     let missed = world.charter().epoch_of(header.ts());
     world.run_for(ms(10_000));
-    let claimed = Rc::new(Cell::new(Epoch(0)));
-    let noted = claimed.clone();
-    world.drop_if(move |packet| {
-        if let (true, Some(Peer::Beacon(beacon))) = (packet.is_from(r), packet.peer()) {
-            noted.set(beacon.applied);
-        }
-        false
-    });
+    let claimed = watch_claims(&mut world, r);
     world.start(r);
     world.run_until(|_| claimed.get() >= missed);
 

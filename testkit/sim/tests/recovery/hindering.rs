@@ -58,6 +58,19 @@ fn a_liar_cannot_make_a_copy_take_twice_as_long() {
     }
 }
 
+/// With two peers silent, it has to be asked for every digest.
+#[test]
+fn nor_by_prompt_digests_when_it_is_one_of_only_three_sources() {
+    let (mut world, [l, _, _, _, b, c]) = (with_200_pages(), cast());
+    world.corrupt(l);
+    world.drop_if(move |it| {
+        (it.is_from(b) || it.is_from(c)) && matches!(it.peer(), Some(Peer::Page { .. }))
+    });
+    let usual = time_of_a_full_copy(&mut world, (Fate::Pass, Fate::Pass));
+    let took = time_of_a_full_copy(&mut world, (DAWDLE, Fate::Pass));
+    assert!(took < 2 * usual, "{took:?} against {usual:?}");
+}
+
 fn with_a_short_retention() -> World {
     let mut setup = Setup::default();
     setup.timing.retention_epochs = 6;

@@ -210,6 +210,27 @@ fn and_not_at_all_while_the_old_keys_time_is_unsealed() {
     world.settle();
 }
 
+/// Above, no one would connect to the successor. This one is heard, so that R has four answers.
+#[test]
+fn nor_is_one_that_has_started_before_its_time_the_fourth_to_answer() {
+    let (mut world, [_, r, rotated, ..], begins) = rotating();
+    let [_, silence] = hide_rs_positions(&mut world);
+    let image = world.disk_image(r);
+    world.run_for(ms(300));
+    world.roll_back(r, &image);
+    world.seat(rotated, &world.charter().clone());
+    world.wipe(rotated);
+    world.start(rotated);
+
+    world.start(r);
+    world.run_for(ms(1_500));
+    assert!(world.now() < begins);
+    assert_eq!(world.phase(r), Some(Phase::Starting));
+    world.lift(silence);
+    world.run_until(|world| world.count(r, Event::FoundStale) == 1);
+    world.settle();
+}
+
 /// A's answer is lost, and the liar's is false. The old key is no witness by then, so B or C must be one.
 #[test]
 fn a_disk_from_after_the_change_is_found_out_without_the_old_key() {
@@ -240,6 +261,7 @@ fn a_lease_that_rests_on_the_old_key_ends_with_that_keys_time() {
     run_to(&mut world, begins + ms(5));
     let submission = world.put(AUTHOR, KEY, "saved");
     world.prepare(&submission, [r]);
+    assert_ne!(world.phase(r), Some(Phase::Serving));
     world.ask(raw(OTHER), r, Request::Inquire { header: submission.header.clone() });
     assert_eq!(said(&world, r, &submission.header), []);
     world.settle();

@@ -184,6 +184,27 @@ fn and_although_those_two_have_no_data_at_all() {
     assert_four_go_on(World::new(Setup::default()), 8_000);
 }
 
+/// A copy of all the data takes three sources, and the liar is the third only until it has begun.
+#[test]
+fn and_although_the_liar_lures_them_into_a_full_copy() {
+    let mut world = World::new(Setup::default());
+    let [l, down, a, _, behind @ ..]: [ReplicaId; 6] = cast();
+    behind.iter().for_each(|it| world.crash(*it));
+    save(&mut world, KEY, "in the first epoch");
+    world.run_for(ms(8_000));
+    world.corrupt(l);
+    world.drop_if(move |it| it.is_from(l) && matches!(it.peer(), Some(Peer::Page { .. })));
+    world.crash(down);
+    behind.iter().for_each(|it| world.start(*it));
+    world.run_until(|world| behind.iter().all(|it| world.count(*it, Event::FullCopy) == 1));
+    world.take_over(l);
+    assert_all_serve_within_a_minute(&mut world, &cast()[2..]);
+    let header = save(&mut world, DELETED, "later");
+    world.run_until_sealed(header.ts());
+    assert!(behind.iter().all(|it| world.stored_row(*it, KEY) == world.stored_row(a, KEY)));
+    world.settle();
+}
+
 #[test]
 fn and_although_they_were_away_for_longer_than_the_retention_period() {
     let mut setup = Setup::default();

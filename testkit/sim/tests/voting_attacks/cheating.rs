@@ -7,6 +7,7 @@ use ledgerline_protocol::{
     Answer, Draft, Entry, Evidence, Message, Peer, Phase, Query, Reason, Refusal, ReplicaId, Reply,
     Request, ShardId, Statement, Submission, Target, Violation, Write,
 };
+use ledgerline_replica::Event;
 use ledgerline_sim::{FOUNDED, Fate, Packet, World, ms, raw};
 
 use crate::script::*;
@@ -198,12 +199,13 @@ fn attack_06_data_is_dated_before_the_consortium_was_founded() {
 
 #[test]
 fn attack_06_an_empty_replica_is_offered_forged_initial_data() {
-    // Whichever peer it turns to first, one of these has the liar there.
-    for seat in 1..6 {
+    // Whichever peer it turns to first, one of these has the liar there. A short history is replayed,
+    // and a longer one gives way to a copy of the data.
+    for (seat, (age_ms, copies)) in (1..6).flat_map(|it| [(it, (1_000, 0)), (it, (8_000, 1))]) {
         let (mut world, all) = one_shard();
         let (empty, liar) = (all[0], all[seat]);
         let original = world.run(HONEST, draft([], [(X, put("original"))]));
-        world.run_until_sealed(original.header.ts() + ms(1_000));
+        world.run_until_sealed(original.header.ts() + ms(age_ms));
         let genuine = world.get(HONEST, X);
 
         world.corrupt(liar);
@@ -211,6 +213,7 @@ fn attack_06_an_empty_replica_is_offered_forged_initial_data() {
         world.wipe(empty);
         world.start(empty);
         world.run_until(|world| world.phase(empty) == Some(Phase::Serving));
+        assert_eq!(world.count(empty, Event::FullCopy), copies);
         assert_eq!(held_by(&mut world, empty, X), genuine);
         world.settle();
     }
