@@ -87,3 +87,30 @@ check read each, and found no bound on a promise changed. But four attacks then 
 | `nor_can_it_by_way_of_the_one_replica_however_slow_the_author_is` | The liar showed a vote that had not yet left | It waits for it |
 | `attack_47` | The flood's own votes had the round trip measured again | It also ends its pause just before an epoch closes |
 | The two in which a liar aborts a write among readers | The write was saved in time even without its reservation | They stay. `so_does_one_that_is_aborted_in_its_queue_or_while_it_waits_at_another_replica` stages just that abort |
+
+A run of all the planted bugs also missed these nine. In none was the shipped code at fault, or needless.
+
+| planted bug | why it was missed | now |
+|---|---|---|
+| One signature fewer changes the charter | A replica counts the list first | The test also asks the check that all others rely on |
+| A vote for a change casts no doubt | The replica was paused when its vote left, some ticks after it was cast | It is paused when it is cast |
+| A beacon is sent before the log is synced | The lure no longer hurt | `what_was_applied_is_not_claimed_until_the_log_is_synced` |
+| A quick digest makes up for a slow page | Beside four honest sources the liar need not be asked. Its row had been given a coarser bug | `nor_by_prompt_digests_when_it_is_one_of_only_three_sources`, and both rows |
+| Three answers clear a disk | The fourth to answer was no longer connected | `nor_is_one_that_has_started_before_its_time_the_fourth_to_answer` |
+| A lease rests on a key past its time | The vote was held for its witnesses anyway | The test also asks whether the replica serves |
+| A full copy is never given up | Its test no longer had one that could not be finished | `and_although_the_liar_lures_them_into_a_full_copy` |
+| A page needs no second voice | So short a history was replayed, and held against its seals | The test also has a full copy |
+| A disk that a successor has cleared is not fenced | The simulator hardly ever started it before the successor had rejoined | One such run in four stops the hand-overs |
+
+**Limits that were loosened because the system is slower.** None is a promise, and each still tells its two cases apart.
+
+| test | was | is | without its defence |
+|---|---|---|---|
+| `view_0_is_not_waited_out_once_both_decisions_have_been_acked` | 3 round trips | 4 | 8 more |
+| `a_counter_is_read_while_adds_go_on_and_they_wait_only_for_those_in_flight` | 10 ms | 25 ms | over 30 ms |
+| `a_waiting_write_lets_in_the_readers_that_were_under_way_and_no_others` | 60 ms | 150 ms | no abort |
+
+`a_member_that_only_reads_a_key_cannot_keep_it_from_being_written` allowed 3 s where 2 s are promised. It now allows 2 s, and takes 1.9 s at a round trip of 100 ms.
+
+`attack_44` passes narrowly. It allows the victim to be held up for 2 s in all of the last 10, and its own seed gives 1.96 s. Of 40 seeds, two give 2.1 and 2.3 s, and
+the median is 0.8 s. That is no breach of promise 4: the slowest write in any took 0.8 s. The test is unchanged.

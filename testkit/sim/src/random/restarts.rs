@@ -162,7 +162,14 @@ impl Run {
         });
         self.world.run_for(ROLLBACK);
         let Some(begins) = self.rotate(rotated) else { return };
-        self.run_to_about(begins);
+        // A successor knows nothing of what the old key witnessed only until it has rejoined.
+        let awaits_a_blank_successor = self.plan.setup.seed.is_multiple_of(4);
+        if awaits_a_blank_successor {
+            self.world.drop_if(|it| matches!(it.peer(), Some(Peer::HandOver(_))));
+            self.world.run_for((begins - self.dice.up_to(ms(300))).since(self.world.now()));
+        } else {
+            self.run_to_about(begins);
+        }
         if !self.world.run_within(ms(10_000), |world| serves(world, victim)) {
             return;
         }

@@ -25,15 +25,18 @@ fn send_a_disputable_reader(world: &mut World) -> Header {
     header
 }
 
-/// Shows three replicas the votes for a commit, and two those for an abort, if it has got both.
-fn split_its_acks(world: &mut World, header: &Header) {
+/// Shows three replicas the votes for a commit, and two those for an abort, if it has got both. Says whether it has.
+fn split_its_acks(world: &mut World, header: &Header) -> bool {
     let [commit, abort] = Decision::BOTH.map(|it| justification(world, header, it));
-    if [&commit, &abort].iter().all(|it| it.verify(header, &mut world.verifier()).is_ok()) {
+    let has_both =
+        [&commit, &abort].iter().all(|it| it.verify(header, &mut world.verifier()).is_ok());
+    if has_both {
         for (to, votes) in cast()[1..].iter().zip([&commit, &commit, &commit, &abort, &abort]) {
             let log = Request::Log { header: header.clone(), justification: votes.clone() };
             world.send(raw(OTHER), *to, log);
         }
     }
+    has_both
 }
 
 /// How long it takes to write [`KEY`], if under 30 s, beside one member that keeps reading it so.
@@ -45,17 +48,20 @@ fn write_beside_a_reader(round_trip: Duration) -> Option<Duration> {
     world.run_for(ms(2_000));
     let write = Draft { writes: [(KEY.into(), Write::Put("".into()))].into(), ..Draft::default() };
     let (began, mut voting) = (world.now() + ms(500), VecDeque::new());
-    let (mut attempt, mut failures) = (None, 0);
+    let (mut attempt, mut failures, mut splits) = (None, 0, 0);
     for tick in 0..3_050 {
         if tick % 10 == 0 {
             let voted_at = world.now() + 2 * round_trip;
             voting.push_back((voted_at, send_a_disputable_reader(&mut world)));
         }
         while let Some((_, header)) = voting.pop_front_if(|(voted_at, _)| *voted_at < world.now()) {
-            split_its_acks(&mut world, &header);
+            splits += usize::from(split_its_acks(&mut world, &header));
         }
         match attempt.map(|ticket| world.done(ticket)) {
-            Some(Some(Done::Committed { .. })) => return Some(world.now().since(began)),
+            Some(Some(Done::Committed { .. })) => {
+                assert!(splits > 0, "the reader never had its votes in time");
+                return Some(world.now().since(began));
+            }
             Some(None) => {}
             _ if world.now() < began => {}
             _ => {
@@ -74,7 +80,7 @@ fn write_beside_a_reader(round_trip: Duration) -> Option<Duration> {
 fn a_member_that_only_reads_a_key_cannot_keep_it_from_being_written() {
     let times = [2, 20, 40, 60, 80, 100].map(|it| (it, write_beside_a_reader(ms(it))));
     println!("by the round trip in ms: {times:?}");
-    let is_soon = |took: Duration| took < ms(3_000);
+    let is_soon = |took: Duration| took < ms(2_000);
     assert!(times.iter().all(|(_, took)| took.is_some_and(is_soon)), "{times:?}");
 }
 
@@ -87,7 +93,7 @@ fn view_0_is_not_waited_out_once_both_decisions_have_been_acked() {
     stop_finishers(&mut world);
     let header = send_a_disputable_reader(&mut world);
     world.run_for(2 * round_trip);
-    split_its_acks(&mut world, &header);
+    assert!(split_its_acks(&mut world, &header));
     // To wait it out would take 8 more.
     assert!(world.run_within(4 * round_trip, |world| view(world, cast()[1], &header) == 1));
 }
