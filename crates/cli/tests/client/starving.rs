@@ -6,7 +6,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use ledgerline_client::{Client, Error, Options};
+use ledgerline_client::{Client, Error, Options, Transaction};
 use ledgerline_cluster::Plan;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -104,4 +104,45 @@ async fn a_shard_recovers_by_itself_once_its_replicas_are_no_longer_starved() {
     assert_eq!((unknown(soon_after), unknown(later)), (0, 0), "outcomes were left unknown");
     assert!(later.len() < few, "{} calls failed over 10 s after the starvation", later.len());
     assert!(seal_lag.is_some_and(|it| it <= Duration::from_millis(4_500)), "{seal_lag:?}");
+}
+
+/// One replica is paused throughout. The others stand still for 0.9 s, again and again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "it needs replicas that answer soon after a stall"]
+async fn calls_of_three_seconds_outlast_stalls_that_follow_each_other() {
+    let cluster = TestCluster::start(&Plan::new(1, 8));
+    let clients = join_all((0..8).map(|member| cluster.client(member))).await;
+    join_all(clients.iter().map(Client::check_ready)).await;
+    let replicas = cluster.replicas();
+    cluster.pause(replicas[0]).unwrap();
+    let stalls = async {
+        for calm_ms in [2_000, 1_500, 1_200, 1_800, 1_000, 2_500] {
+            tokio::time::sleep(Duration::from_millis(calm_ms)).await;
+            replicas[1..].iter().for_each(|it| cluster.pause(*it).unwrap());
+            tokio::time::sleep(Duration::from_millis(900)).await;
+            replicas[1..].iter().for_each(|it| cluster.resume(*it).unwrap());
+        }
+    };
+    let calls = async {
+        let (mut calls, mut pace) = (Vec::new(), tokio::time::interval(Duration::from_millis(5)));
+        for number in 0..3_300 {
+            pace.tick().await;
+            let client = clients[number % clients.len()].clone();
+            let update = move |transaction: Transaction| async move {
+                let key = format!("rec/r0/g{number}/x");
+                transaction.get(&*key).await?;
+                // Its own work, or its reads from other shards.
+                tokio::time::sleep(Duration::from_millis(350)).await;
+                transaction.put(key, "written");
+                Ok::<_, Error>(())
+            };
+            let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+            calls.push(tokio::spawn(async move { client.transact_with(options, update).await }));
+        }
+        join_all(calls).await
+    };
+    let ((), results) = tokio::join!(stalls, calls);
+    let errors = Vec::from_iter(results.into_iter().filter_map(|it| it.unwrap().err()));
+    let mut m = std::collections::BTreeMap::<String, u32>::new(); errors.iter().for_each(|e| *m.entry(format!("{e:?}").chars().take(30).collect()).or_default() += 1);
+    assert!(errors.is_empty(), "{m:?}");
 }
