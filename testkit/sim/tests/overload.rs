@@ -57,17 +57,17 @@ fn a_replica_whose_ticks_are_long_applies_as_fast_as_it_votes() {
 /// Each of the four that are left needs all the others as witnesses.
 #[test]
 fn a_backlog_of_a_peers_messages_costs_neither_of_them_its_lease() {
-    let hardware = Hardware { job: ms(5), ..Hardware::default() };
+    let hardware = Hardware { job: ms(50), ..Hardware::default() };
     let mut world = World::new(Setup { hardware, ..Setup::default() });
     let (slow, eager) = (replica(0, 0), replica(0, 1));
     world.corrupt(eager);
     [4, 5].into_iter().for_each(|seat| world.crash(replica(0, seat)));
     let fetch = Peer::Fetch { stamp: Stamp::default(), with_part: false };
-    for _ in 0..2_000 {
-        (0..100).for_each(|_| world.send(eager, slow, fetch.clone()));
-        world.run_for(ms(1));
+    for _ in 0..200_000 {
+        world.send(eager, slow, fetch.clone());
+        world.run_for(ms(1) / 100);
+        assert_eq!([slow, eager].map(|it| world.phase(it)), [Some(Phase::Serving); 2]);
     }
-    assert_eq!([slow, eager].map(|it| world.phase(it)), [Some(Phase::Serving); 2]);
     world.settle();
 }
 

@@ -1,4 +1,4 @@
-//! Replicas that are kept short of processor time, under the calls of many members.
+//! Replicas that are kept short of processor time, under load.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -142,7 +142,5 @@ async fn calls_of_three_seconds_outlast_stalls_that_follow_each_other() {
         join_all(calls).await
     };
     let ((), results) = tokio::join!(stalls, calls);
-    let errors = Vec::from_iter(results.into_iter().filter_map(|it| it.unwrap().err()));
-    let mut m = std::collections::BTreeMap::<String, u32>::new(); errors.iter().for_each(|e| *m.entry(format!("{e:?}").chars().take(30).collect()).or_default() += 1);
-    assert!(errors.is_empty(), "{m:?}");
+    assert_eq!(Vec::from_iter(results.into_iter().filter_map(|it| it.unwrap().err())), []);
 }

@@ -130,6 +130,7 @@ impl<'a> Run<'a> {
         self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
         self.deadlines.keep(self.client.concurrency().reserve().min(self.most_reserved()));
+        self.deadlines.try_on(self.called_at);
         if had_time && self.began >= self.reading_deadline() {
             let was_opposed = self.conflicts > 0 && !self.met_outage;
             return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });
@@ -274,6 +275,7 @@ impl<'a> Run<'a> {
         let slots = self.slots.clone();
         let slots = slots.unwrap_or_else(|| self.client.concurrency().slots(Rank::Begun));
         slots.cover(&shards, self.deadlines.sending.since(now())).await?;
+        self.await_calm(&shards).await?;
         Ok(slots)
     }
 

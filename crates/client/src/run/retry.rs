@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use ledgerline_protocol::{Entry, Key, Reason, Refusal, Timestamp};
+use ledgerline_commit::Done;
+use ledgerline_protocol::{Entry, Key, Reason, Refusal, ShardId, Timestamp};
 
 use super::Run;
 use super::batching::make_room;
@@ -24,6 +25,12 @@ const OUTAGE_PAUSE: Duration = Duration::from_millis(50);
 /// What a call of the usual length always leaves for its outcome.
 const USUAL_RESERVE: Duration = Duration::from_millis(1_500);
 
+/// For how long such a call always tries to be sent. That outlasts a stall of a second.
+const LEAST_TRIED_FOR: Duration = Duration::from_secs(2);
+
+/// A shard that answers within this time can decide a transaction in several times as long.
+const CALM_WITHIN: Duration = Duration::from_millis(200);
+
 /// Whether a shard was not serving at all, as opposed to serving slowly.
 fn is_out_of_service(outage: Outage) -> bool {
     matches!(outage, Outage::NoQuorum(_) | Outage::Refused(Refusal::NotReady))
@@ -34,7 +41,9 @@ fn is_out_of_service(outage: Outage) -> bool {
 pub(super) struct Deadlines {
     /// For reading and sending. Whatever is sent by then has time to be decided.
     pub sending: Timestamp,
-    /// What that is put off to while a shard lacks its quorum, so that a short outage is waited out.
+    /// What is sent after this has too little time if the replicas are still as slow as they were of late.
+    pub sending_unasked: Timestamp,
+    /// What the first is put off to while a shard lacks its quorum, so that a short outage is waited out.
     sending_after_outage: Timestamp,
     sending_as_usual: Timestamp,
     /// For the outcome of the last attempt. What is left lets the caller hear of it in time, even
@@ -50,6 +59,7 @@ impl Deadlines {
         let after = |share| began + timeout.mul_f64(share);
         Deadlines {
             sending: after(0.6),
+            sending_unasked: Timestamp::NEVER,
             sending_after_outage: after(0.8),
             sending_as_usual: after(0.6),
             outcome: after(0.9),
@@ -60,6 +70,15 @@ impl Deadlines {
     /// Stops sending sooner if need be, so that `reserve` is left for the outcome.
     pub fn keep(&mut self, reserve: Duration) {
         self.sending = self.sending.min(self.outcome - reserve.min(self.most_reserved));
+    }
+
+    /// Gives a brief call, made at that time, back what [`keep`](Self::keep) took from its first seconds.
+    /// Its commits may have been slow only for a stall that is over, which the replicas can be asked.
+    pub fn try_on(&mut self, called_at: Timestamp) {
+        let least = self.sending_as_usual.min(called_at + LEAST_TRIED_FOR);
+        let is_cut_short = called_at < self.sending && self.sending < least;
+        self.sending_unasked = if is_cut_short { self.sending } else { Timestamp::NEVER };
+        self.sending = if is_cut_short { least } else { self.sending };
     }
 
     /// A shard has shown that it has its quorum. Unless only the time for outages is left, that is taken
@@ -80,7 +99,8 @@ impl Deadlines {
     /// then pursued for as long as either waits.
     pub fn and(self, other: Deadlines) -> Deadlines {
         let (sending, outcome) = (self.sending.min(other.sending), self.outcome.max(other.outcome));
-        Deadlines { sending, outcome, ..self }
+        let sending_unasked = self.sending_unasked.min(other.sending_unasked);
+        Deadlines { sending, sending_unasked, outcome, ..self }
     }
 }
 
@@ -108,6 +128,24 @@ impl Run<'_> {
             // Only present slowness may leave a call no time at all. One that is shed shows nothing new.
             self.timeout / 2
         }
+    }
+
+    /// Comes before it is sent. If recent commits say that its time is too short, each of its `shards`
+    /// must first show that it is quick again.
+    pub(super) async fn await_calm(&self, shards: &[ShardId]) -> Result<(), Outage> {
+        while now() >= self.deadlines.sending_unasked {
+            let until = now() + CALM_WITHIN;
+            let ask =
+                |shard: ShardId| self.client.driver().ask(move |it| it.newest_seal(shard, until));
+            let answers = join_all(shards.iter().copied().map(ask)).await;
+            if now() >= self.deadlines.sending {
+                return Err(Outage::Overloaded);
+            } else if answers.iter().all(|it| matches!(it, Ok(Done::Seal(Ok(_))))) {
+                break;
+            }
+            tokio::time::sleep(until.since(now())).await;
+        }
+        Ok(())
     }
 
     /// Gets ready for another attempt, or says why there is not to be one.
@@ -288,8 +326,6 @@ impl Run<'_> {
 
 #[cfg(test)]
 mod tests {
-    use ledgerline_commit::Done;
-    use ledgerline_protocol::ShardId;
     use ledgerline_samples::{charter, key, payment};
 
     use super::*;
@@ -346,7 +382,6 @@ mod tests {
 
     /// The call meets a second stall of 0.9 s, and then needs 0.4 s to read and to get a slot.
     #[tokio::test]
-    #[should_panic(expected = "bug 78:")]
     async fn a_call_of_three_seconds_outlasts_a_stall_that_follows_another() {
         let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
         client.concurrency().observe(Scope::Whole, Trip::Votes, Duration::from_millis(1));
@@ -355,10 +390,18 @@ mod tests {
         let mut run = Run::new(&client, &options);
         _ = run.begin();
         let tries_for = run.deadlines.sending.since(run.called_at);
-        assert!(
-            tries_for > Duration::from_millis(1_300),
-            "bug 78: it gives up after {tries_for:?}"
-        );
+        assert!(tries_for > Duration::from_millis(1_300), "it gives up after {tries_for:?}");
+    }
+
+    /// No replica is running, so none answers promptly.
+    #[tokio::test]
+    async fn a_call_that_has_less_time_than_slow_commits_need_is_sent_only_to_prompt_replicas() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        let mut run = Run::new(&client, &Options::default());
+        run.deadlines.sending = now() + Duration::from_millis(300);
+        assert_eq!(run.await_calm(&[ShardId(0)]).await, Ok(()));
+        run.deadlines.sending_unasked = now();
+        assert_eq!(run.await_calm(&[ShardId(0)]).await, Err(Outage::Overloaded));
     }
 
     #[test]
