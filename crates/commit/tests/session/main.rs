@@ -2,6 +2,7 @@
 
 mod aborting;
 mod appealing;
+mod chattering;
 mod checking;
 mod committing;
 mod finishing;
