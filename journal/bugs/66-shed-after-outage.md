@@ -28,7 +28,7 @@ and 11 of 823 beside four replicas. Retries may fill twice a limit, so at a low 
 brought a limit down to 1, however little the client asked for. Now a first attempt gets a turn at least every 100 ms while slots change
 hands, and a limit goes below 8 only beside a long line, shedding, or an abort for lateness. See
 `retries_that_keep_coming_do_not_keep_a_first_attempt_in_line` and `slow_round_trips_bring_a_limit_to_its_floor_only_beside_a_long_line`.
-The same run then passed, once, at about half that load. What remains is [bug 78](78-refused-after-a-stall.md).
+The same run then passed, once, at about half that load. What remained was [bug 78](78-refused-after-a-stall.md).
 
 **Cost.** In a real overload a call learns that it is shed after 2 s, where it was 200 ms. For some seconds after a slow
 attempt, calls try again for 2 s of their 5, and not 3.

@@ -20,11 +20,22 @@ sent. So stops of nearly a second can still fail the check.
 **Found by an independent check.** On two busy cores the same stops had 22 calls refused, most of them in line for a slot. With the
 limits mended, as bug 66 tells, and with commits asking again as soon as reads do, 6 were.
 
-**Open.** Those six had met the second stop. A call sends nothing in the last 40% of its time, or 60% after a slow commit, so that it
-does not end as unknown. Sending later would only trade refusals for unknown outcomes.
-`a_call_of_three_seconds_outlasts_a_stall_that_follows_another` is expected to fail.
+**Those six** had met the second stop. A call of 3 s stopped trying at 1.2 s after one slow commit, on a forecast that the next would be slow
+too. The system was wrong: the shard had its quorum and was quick again, and most of the call's time was left.
 
-**Test.** `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back`, and
+**The last fix.** The forecast no longer ends a call's first 2 s, or 60% if that is less. A call that is ready later than the forecast allows asks
+its shards, and is sent once they answer within 200 ms. So in a real overload it is still refused. Nothing changes for calls of 5 s.
+
+With one replica paused and six stops of 0.9 s, 128 of 3,300 calls that work for 350 ms were refused before, and none after. The check of the
+promises, with two such stops in each pause, kept both promises on time in two runs. It also did so in one run before this change.
+
+**What failed.** At first contended calls got the same time. Five of them were sent late, waited for their keys, met the next stop, and
+ended as unknown. So a call that has met a conflict, or waited for a key, gets none of it, and ends as a conflict as before.
+
+**What is left.** A call that a stall has made late, and that is sent just as the next begins, ends as unknown where it was refused.
+
+**Test.** `a_call_of_three_seconds_outlasts_a_stall_that_follows_another` and the two that follow it, the slow
+`calls_of_three_seconds_outlast_stalls_that_follow_each_other`, `a_read_that_met_a_stalled_shard_is_asked_again_soon_after_the_shard_is_back`, and
 `slow_attempts_do_not_cut_short_the_wait_for_a_shard_that_is_not_ready`.
 
 **Cost.** While replicas are not ready, each waiting read or commit asks them ten times a second. A call that has waited for them may

@@ -98,7 +98,7 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md).
 
 ## Tests that misled
 
-- [78. The check of the promises failed beside other work](78-refused-after-a-stall.md) (**open**)
+- [78. The check of the promises failed beside other work](78-refused-after-a-stall.md)
 - [79. Two tests of attacks no longer attacked](79-attacks-that-did-not-attack.md)
 - [80. The documented sweep of the simulator failed](80-sweep-that-failed.md)
 - [81. The simulator and the model excused what they should have found](81-excuses-that-hid-bugs.md)

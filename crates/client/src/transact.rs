@@ -26,7 +26,8 @@ pub struct Options {
     /// left out if the closure reads nothing, and is then what the closure writes.
     pub request: Option<Vec<u8>>,
     /// By when it ends. Nothing is sent in the last 40%, so that what was sent is decided in time.
-    /// While commits are slow that grows to as much as 2.5 s, and a call with less is shed.
+    /// While commits are slow that grows to as much as 2.5 s, and a call with less is shed,
+    /// unless it is in its first 2 s and its shards show that they are quick again.
     /// Only a shard without its quorum is waited for longer, until the last 20%.
     pub timeout: Duration,
     /// Lets it commit as one transaction with the other calls that this client has queued for this

@@ -130,7 +130,7 @@ impl<'a> Run<'a> {
         self.began_after = self.client.driver().last_tag();
         let had_time = self.began < self.deadlines.sending;
         self.deadlines.keep(self.client.concurrency().reserve().min(self.most_reserved()));
-        self.deadlines.try_on(self.called_at);
+        self.deadlines.try_on(self.called_at, self.conflicts > 0);
         if had_time && self.began >= self.reading_deadline() {
             let was_opposed = self.conflicts > 0 && !self.met_outage;
             return Err(if was_opposed { Error::Conflict } else { Outage::Overloaded.into() });
@@ -267,7 +267,7 @@ impl<'a> Run<'a> {
     }
 
     /// The latest attempt's slots, with one in each shard that `draft` is for.
-    async fn slots_for(&self, draft: &Draft) -> Result<Arc<Slots>, Error> {
+    async fn slots_for(&mut self, draft: &Draft) -> Result<Arc<Slots>, Error> {
         let shards = Vec::from_iter(draft.shards(self.client.charter())?);
         for shard in &shards {
             self.client.check_clock_before(*shard, self.deadlines.sending).await;
@@ -279,7 +279,7 @@ impl<'a> Run<'a> {
         Ok(slots)
     }
 
-    async fn vote(&self, mut draft: Draft) -> Result<Commit, Setback> {
+    async fn vote(&mut self, mut draft: Draft) -> Result<Commit, Setback> {
         let _turn = self.client.cover(&mut draft, self.reading(), self.uncovered).await?;
         let slots = self.slots_for(&draft).await?;
         let (client, checks, overtaken) = (self.client.clone(), self.checks_rules, self.overtaken);

@@ -74,9 +74,10 @@ impl Deadlines {
 
     /// Gives a brief call, made at that time, back what [`keep`](Self::keep) took from its first seconds.
     /// Its commits may have been slow only for a stall that is over, which the replicas can be asked.
-    pub fn try_on(&mut self, called_at: Timestamp) {
+    /// One that `is_opposed` gets nothing: it may wait for a key again, and can end as a conflict.
+    pub fn try_on(&mut self, called_at: Timestamp, is_opposed: bool) {
         let least = self.sending_as_usual.min(called_at + LEAST_TRIED_FOR);
-        let is_cut_short = called_at < self.sending && self.sending < least;
+        let is_cut_short = !is_opposed && called_at < self.sending && self.sending < least;
         self.sending_unasked = if is_cut_short { self.sending } else { Timestamp::NEVER };
         self.sending = if is_cut_short { least } else { self.sending };
     }
@@ -132,7 +133,11 @@ impl Run<'_> {
 
     /// Comes before it is sent. If recent commits say that its time is too short, each of its `shards`
     /// must first show that it is quick again.
-    pub(super) async fn await_calm(&self, shards: &[ShardId]) -> Result<(), Outage> {
+    pub(super) async fn await_calm(&mut self, shards: &[ShardId]) -> Result<(), Outage> {
+        if self.slots.as_ref().is_some_and(|it| it.has_waited_for_key()) {
+            self.deadlines.sending = self.deadlines.sending.min(self.deadlines.sending_unasked);
+            return Ok(());
+        }
         while now() >= self.deadlines.sending_unasked {
             let until = now() + CALM_WITHIN;
             let ask =
@@ -391,6 +396,20 @@ mod tests {
         _ = run.begin();
         let tries_for = run.deadlines.sending.since(run.called_at);
         assert!(tries_for > Duration::from_millis(1_300), "it gives up after {tries_for:?}");
+    }
+
+    #[tokio::test]
+    async fn a_brief_call_that_is_opposed_keeps_all_of_its_reserve() {
+        let client = Client::connect(charter().clone(), &key("m0")).await.unwrap();
+        client.concurrency().observe_outcome(Duration::from_secs(2));
+        let options = Options { timeout: Duration::from_secs(3), ..Options::default() };
+        for has_lost in [true, false] {
+            let mut run = Run { conflicts: has_lost.into(), ..Run::new(&client, &options) };
+            _ = run.begin();
+            run.slots.iter().filter(|_| !has_lost).for_each(|slots| slots.make_way());
+            _ = run.await_calm(&[]).await;
+            assert!(run.deadlines.sending < run.deadlines.sending_as_usual);
+        }
     }
 
     /// No replica is running, so none answers promptly.
