@@ -258,7 +258,7 @@ impl<S: Store> Replica<S> {
                     cx.policy.note_round_trip(cx.now.since(taken));
                 }
             }
-            Peer::Seconded(position) => cx.gate.lease.second(peer.seat, position),
+            Peer::Seconded(position) => cx.gate.lease.second(peer.seat, position, cx.now),
             Peer::Fetch { stamp, with_part } => txns.on_fetch(cx, peer, stamp, with_part),
             Peer::Outcome { header, outcome } => txns.on_outcome(cx, peer, &header, outcome),
             Peer::Part { header, part } => txns.on_part(cx, &header, part),

@@ -38,6 +38,8 @@ pub(crate) struct Lease {
     witnessed: Tally<Sent>,
     /// The same, with the peers that have only seconded it.
     answered: Tally<Sent>,
+    /// When each last began to second them without a break.
+    seconding_since: Tally<Timestamp>,
     /// The newest that has enough witnesses.
     position: Position,
     expires: Timestamp,
@@ -52,12 +54,19 @@ impl Lease {
         self.position
     }
 
-    /// The peers whose last answer, to a position of the last second, was that they have yet to rejoin.
+    /// The peers that have been saying for a whole second that they have yet to rejoin. So they were all
+    /// stale at once, and not one just after another.
     pub fn stale_peers(&self, now: Timestamp) -> Vec<Seat> {
-        let is_stale = |(peer, sent): &(Seat, &Sent)| {
-            now < sent.1 + LEASE && self.witnessed.get(*peer) < Some(sent)
+        let is_stale = |(peer, since): &(Seat, &Timestamp)| {
+            **since + LEASE <= now && self.has_just_seconded(*peer, now)
         };
-        self.answered.iter().filter(is_stale).map(|(peer, _)| peer).collect()
+        self.seconding_since.iter().filter(is_stale).map(|(peer, _)| peer).collect()
+    }
+
+    /// Whether its last answer was no more than that, and was to a position of the last second.
+    fn has_just_seconded(&self, peer: Seat, now: Timestamp) -> bool {
+        let last = self.answered.get(peer);
+        last > self.witnessed.get(peer) && last.is_some_and(|(_, taken)| now < *taken + LEASE)
     }
 
     /// When the oldest of our last `few` positions was taken.
@@ -84,11 +93,18 @@ impl Lease {
         if let Some(newest) = self.find(position).max(self.witnessed.get(peer).copied()) {
             self.witnessed.insert(peer, newest);
         }
-        self.second(peer, position);
+        self.note_answer(peer, position);
         (expired < self.expires).then(|| self.expires - LEASE)
     }
 
-    pub fn second(&mut self, peer: Seat, position: Position) {
+    pub fn second(&mut self, peer: Seat, position: Position, now: Timestamp) {
+        if !self.has_just_seconded(peer, now) {
+            self.seconding_since.insert(peer, now);
+        }
+        self.note_answer(peer, position);
+    }
+
+    fn note_answer(&mut self, peer: Seat, position: Position) {
         if let Some(newest) = self.find(position).max(self.answered.get(peer).copied()) {
             self.answered.insert(peer, newest);
         }
@@ -139,11 +155,23 @@ mod tests {
         for (witnesses, seconds, holds) in [(2, 1, false), (2, 2, true), (1, 4, false)] {
             let (mut lease, position) = (Lease::default(), Position::default());
             lease.note_sent(position, Timestamp(1));
-            Seat::all().take(seconds).for_each(|peer| lease.second(peer, position));
+            Seat::all().take(seconds).for_each(|peer| lease.second(peer, position, Timestamp(1)));
             for peer in Seat::all().skip(seconds).take(witnesses) {
                 lease.acknowledge(peer, position);
             }
             assert_eq!(lease.holds(Timestamp(1)), holds, "{witnesses} and {seconds}");
+        }
+    }
+
+    #[test]
+    fn a_peer_is_stale_once_it_has_said_so_for_a_second_without_a_break() {
+        let (mut lease, peer) = (Lease::default(), Seat::wrapping(1));
+        for (tenths, is_stale) in [(10, false), (15, false), (20, true), (30, false), (39, false)] {
+            let position = Position { sequence: tenths, ..Position::default() };
+            let now = Timestamp(tenths * 100_000);
+            lease.note_sent(position, now);
+            lease.second(peer, position, now);
+            assert_eq!(lease.stale_peers(now) == [peer], is_stale, "at {tenths}");
         }
     }
 }

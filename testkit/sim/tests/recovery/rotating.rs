@@ -2,8 +2,8 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement, Submission,
-    Timestamp,
+    Decision, Draft, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement,
+    Submission, Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
@@ -395,6 +395,50 @@ fn but_a_liar_that_is_one_of_the_three_voters_gets_no_late_vote_past_the_rival()
         assert!(world.count(objector, Event::Appealed) > 0);
         assert_eq!(world.count(objector, Event::VotedLate), 0);
     }
+}
+
+/// Two transactions create one key. The second of the rival's two voters is lost just after the first has rejoined.
+#[test]
+fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
+    let (mut world, [l, first, rotated, second, a, objector], begins) = rotating();
+    stop_finishers(&mut world);
+    let reads = [(KEY.into(), Version::Absent)].into();
+    let writes = [(KEY.into(), Write::Put("first".into()))].into();
+    let draft = Draft { reads, writes, ..Draft::default() };
+    run_to(&mut world, begins - ms(50));
+    let tied = world.build(AUTHOR, &draft);
+    world.prepare(&tied, [l, rotated, a]);
+    run_to(&mut world, begins + ms(50));
+    stop_seals(&mut world);
+    drop_peer_to(&mut world, objector, |peer| {
+        matches!(peer, Peer::Ack { .. } | Peer::Fallback { .. } | Peer::Outcome { .. })
+    });
+    let rival = world.build(OTHER, &draft);
+    world.prepare(&rival, [objector, first, second]);
+    world.prepare(&tied, [objector]);
+    log(&mut world, &rival.header, Decision::Commit, &[l, first, second, a]);
+    let evidence = world.confirmations(&rival.header, 0, Decision::Commit);
+    evidence.verify(&rival.header, &mut world.verifier()).expect("the rival has committed");
+
+    let unheard = world.drop_if(move |it| {
+        it.is_from(first) && it.is_to(objector) && matches!(it.peer(), Some(Peer::Witnessed(_)))
+    });
+    for (lost, phase) in [(first, Phase::Serving), (second, Phase::Rejoining)] {
+        world.wipe(lost);
+        world.start(lost);
+        world.run_until(|world| world.phase(lost) == Some(phase));
+    }
+    let appeal = world.appeal(&tied.header, SHARD);
+    for _ in 0..15 {
+        world.ask(raw(AUTHOR), objector, appeal.clone());
+        world.run_for(ms(50));
+    }
+    world.lift(unheard);
+    world.run_for(ms(500));
+    world.ask(raw(AUTHOR), objector, appeal);
+    assert!(world.count(objector, Event::Appealed) > 0);
+    let votes = world.vote_kinds(objector, &tied.header);
+    assert_eq!(world.count(objector, Event::VotedLate), 0, "both have four votes: {votes:?}");
 }
 
 /// No one lies. Each replica is the first to return in turn.
