@@ -23,8 +23,10 @@ that began and ended between two records made it open a store without the rows o
 
 **Found by an independent check.** A power cut can leave one sector of the manifest's last record unwritten. If that was the first, the new
 rule called the store damaged, and if the second, RocksDB always had. So a sound store was emptied, and one cut could do that to several. Such a
-record is now dropped when a replica opens its store (`a_power_cut_that_tears_the_last_record_costs_only_that_flush`). One whose first piece is
-lost and whose second begins a new block of 32 KB still counts as damage, since it looks like the fault above. And as each rotation
+record is now dropped when a replica opens its store (`a_power_cut_that_tears_the_last_record_costs_only_that_flush`). A second check
+found that this seldom helped where the first sector was lost: a flush writes two records under one sync, and the second was sound. So one sound
+record may now follow the gap, as may the rest of a record that crosses a block (`whichever_sector_of_the_last_flush_is_lost`). If a flush and a merge
+share a sync, a tear in the first of their records still counts as damage. And as each rotation
 now empties a store, `no_other_key_is_rotated_until_the_successor_has_copied_the_data` holds the rule that keeps six from losing it all.
 
 **Cost.** 8 bytes a row, and SipHash over each row that is written to RocksDB or read from it. A read of 100 bytes took 5.1

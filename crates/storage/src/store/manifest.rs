@@ -4,8 +4,8 @@
 //! never has. One flipped bit makes such a type. And it takes zeros for padding, and goes on with the next
 //! block, so the store would lack the rows of the flushes in between.
 //!
-//! It also calls a last record corrupt that a power cut has left partly unwritten. Nothing has relied on
-//! that record, and the same cut may have torn every replica's.
+//! It also calls a last write corrupt that a power cut has left partly unwritten. Nothing has relied on
+//! that write, and the same cut may have torn every replica's.
 
 use std::fs::{self, File};
 use std::io;
@@ -25,6 +25,10 @@ const HEADER_BYTES: usize = 7;
 
 /// A whole record, and the first, a middle and the last piece of one.
 const TYPES: RangeInclusive<u8> = 1..=4;
+const BEGINNINGS: RangeInclusive<u8> = 1..=2;
+
+/// They share one sync, so the second may be there without the first.
+const RECORDS_OF_A_FLUSH: usize = 2;
 
 /// What cannot be read here is left for RocksDB to complain of.
 fn read(store: &Path) -> (PathBuf, Vec<u8>) {
@@ -39,22 +43,33 @@ fn written(manifest: &[u8]) -> usize {
     manifest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)
 }
 
-/// Drops what follows the last sound record, if a sector of it was never written. That leaves the store as
-/// it was a moment earlier.
+/// Drops the last write, if a sector of it was never written. That leaves the store as it was a moment earlier.
 pub fn drop_torn_end(store: &Path) -> io::Result<()> {
     let (path, manifest) = read(store);
-    let written = written(&manifest);
-    let mut end = written.saturating_sub(1) / BLOCK_BYTES * BLOCK_BYTES;
-    while let Some(bytes) = sound_record(&manifest[end..]) {
-        end += bytes;
-    }
+    let (end, written) = (sound(&manifest), written(&manifest));
     let (first, others) =
         manifest.split_at((end + 1).next_multiple_of(SECTOR_BYTES).min(manifest.len()));
     let mut sectors = [&first[end..]].into_iter().chain(others.chunks(SECTOR_BYTES));
-    let is_torn = end < written
+    let begins_a_record = |start: &usize| {
+        sound_record(&manifest[*start..]).is_some()
+            && BEGINNINGS.contains(&manifest[start + HEADER_BYTES - 1])
+    };
+    let is_torn = end < manifest.len()
         && sectors.any(|sector| sector.iter().all(|byte| *byte == 0))
-        && (end..written).all(|start| sound_record(&manifest[start..]).is_none());
+        && (end..written).filter(begins_a_record).nth(RECORDS_OF_A_FLUSH - 1).is_none();
     if is_torn { File::options().write(true).open(path)?.set_len(end as u64) } else { Ok(()) }
+}
+
+/// How many of its first bytes are sound records, or the ends of blocks that have no room for one.
+fn sound(manifest: &[u8]) -> usize {
+    let mut end = 0;
+    while let Some(bytes) = sound_record(&manifest[end..]) {
+        end += bytes;
+        if end.next_multiple_of(BLOCK_BYTES) - end < HEADER_BYTES {
+            end = end.next_multiple_of(BLOCK_BYTES).min(manifest.len());
+        }
+    }
+    end
 }
 
 /// The size of the record that `bytes` begin with, if its checksum holds. That is a masked CRC-32C.
