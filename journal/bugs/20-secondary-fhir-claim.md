@@ -38,3 +38,7 @@ first. That also pays a deductible for a whole stay, which was lost if the items
 In both formats, what was left of a line that the insurer denied could be paid on another line's write-off: $350 for $200. It took a line's `AMT*EAF` with the
 write-off still in it, or a middle plan that left every line whole or said nothing of lines. A line's share is now the least that any plan gives:
 `what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off`.
+
+**Found by a fourth check.** What that cut off a line's share was still in the total, and so was paid as the share of no line: $150 for $100. And a
+plan that had paid a line in full gave no share of it, so cut nothing: $130 for $0. The total is now cut too, and only a plan's share of the whole
+claim can raise a line's: `what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line`.

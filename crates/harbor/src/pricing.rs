@@ -27,8 +27,7 @@ impl Unpaid {
     pub fn new(claim: &Claim, remainder: Option<Remainder>) -> Unpaid {
         let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
         let remainder = remainder.unwrap_or(Remainder { cents, lines: Vec::new() });
-        let loose = remainder.lines.iter().copied().fold(remainder.cents, Cents::saturating_sub);
-        Unpaid { remainder, loose }
+        Unpaid { loose: remainder.loose(), remainder }
     }
 
     /// How much is still owed of what is allowed for the line at `place`.

@@ -25,13 +25,30 @@ pub struct Remainder {
 }
 
 impl Remainder {
-    /// `shares` has what each plan in turn says that it leaves of each of the claim's lines. The last to say
-    /// counts, but raises no share that an earlier one gave.
-    pub fn new(cents: u32, lines: usize, shares: &[Vec<Option<u32>>]) -> Remainder {
-        let last = shares.iter().rfind(|plan| plan.iter().any(Option::is_some));
-        let least =
-            |line: usize| last?[line].and(shares.iter().filter_map(|plan| plan[line]).min());
-        Remainder { cents, lines: (0..lines).map(|line| least(line).unwrap_or(0)).collect() }
+    /// What one plan says that it leaves, unless it gives the share of no line.
+    pub fn of_plan(cents: u32, shares: Vec<Option<u32>>) -> Option<Remainder> {
+        let lines = shares.iter().map(|share| share.unwrap_or(0)).collect();
+        shares.iter().any(Option::is_some).then_some(Remainder { cents, lines })
+    }
+
+    /// What is left after all the `plans`, of at most `cents`. The last one's shares count, but raise none
+    /// that an earlier one gave, and what they are cut by is left of no other line either.
+    pub fn after(cents: u32, plans: &[Remainder]) -> Remainder {
+        let Some(last) = plans.last() else { return Remainder { cents, lines: Vec::new() } };
+        let least = |line: usize, more: fn(&Remainder) -> u32| {
+            let shares = plans.iter().map(|plan| plan.lines[line].saturating_add(more(plan)));
+            shares.fold(last.lines[line], u32::min)
+        };
+        let places = 0..last.lines.len();
+        let shared = places.clone().map(|line| least(line, |_| 0));
+        let most = shared.chain(plans.iter().map(Remainder::loose)).fold(0, u32::saturating_add);
+        let lines = places.map(|line| least(line, Remainder::loose)).collect();
+        Remainder { cents: cents.min(most), lines }
+    }
+
+    /// The part of it that is of no one line.
+    pub fn loose(&self) -> u32 {
+        self.lines.iter().copied().fold(self.cents, u32::saturating_sub)
     }
 }
 
@@ -59,7 +76,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
                 // No later plan undoes its write-off, unless it has only turned the claim away.
                 if paid > 0 || left > 0 {
                     unpaid = unpaid.min(left);
-                    shares.push(plan.shares(claim)?);
+                    shares.extend(Remainder::of_plan(clamped(left), plan.shares(claim)?));
                 }
                 ruled += 1;
             }
@@ -70,8 +87,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
     if ruled < place {
         return Err(unsaid(&run[0]));
     }
-    let lines = claim.services.len();
-    Ok((ruled > 0).then(|| Remainder::new(clamped(left.min(unpaid)), lines, &shares)))
+    Ok((ruled > 0).then(|| Remainder::after(clamped(left.min(unpaid)), &shares)))
 }
 
 fn clamped(cents: i64) -> u32 {

@@ -310,3 +310,31 @@ fn what_is_left_of_a_denied_line_is_not_paid_on_another_lines_write_off() {
     });
     assert_eq!(owed, [20_000; 4]);
 }
+
+/// The first plan has left $150 of the visit, which the second settles. The second says that the patient owes
+/// $150 of the scan, of which the first had left $100 or nothing.
+#[test]
+fn what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line() {
+    let desk = Desk::open();
+    let owed = |(batch, own, scan): (&str, &str, &str)| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~{own}AMT*D*800~NM1*PR*2*ONE*****PI*1~\
+             SBR*S*18*******CI~AMT*D*20~NM1*PR*2*TWO*****PI*2~\
+             LX*1~SV1*HC:73721*1850*UN*1***1~SVD*1*800*HC:73721**1~{scan}~\
+             SVD*2*0*HC:73721**1~CAS*PR*1*150~CAS*OA*23*1700~\
+             LX*2~SV1*HC:99213*150*UN*1***1~SVD*1*0*HC:99213**1~CAS*PR*1*150~\
+             SVD*2*20*HC:99213**1~CAS*CO*45*130"
+        );
+        let claim = desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*T*18*G"));
+        desk.said(&format!("claim adjudicate {claim}"));
+        let lines = desk.latest(&claim)["lines"].clone();
+        [0, 1].map(|line| lines[line]["insurer_owes_cents"].as_u64().unwrap())
+    };
+    let claims = [
+        ("B1", "", "CAS*CO*45*950~CAS*PR*2*100"),
+        ("B2", "", "CAS*CO*45*1050"),
+        // A deductible for the whole claim may be of any line.
+        ("B3", "CAS*PR*1*100~", "CAS*CO*45*900~CAS*PR*2*50"),
+    ];
+    assert_eq!(claims.map(owed), [[10_000, 0], [0, 0], [15_000, 0]]);
+}

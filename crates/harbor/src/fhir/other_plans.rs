@@ -86,11 +86,11 @@ pub(super) fn remainder(
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
             let share = |item| response.item_for(item)?.share(claim).map(capped);
-            shares.push(claim.item.iter().map(share).collect());
+            shares.extend(Remainder::of_plan(capped(left), claim.item.iter().map(share).collect()));
         }
         cents = Some(capped(left.min(unpaid)));
     }
-    Ok(cents.map(|cents| Remainder::new(cents, claim.item.len(), &shares)))
+    Ok(cents.map(|cents| Remainder::after(cents, &shares)))
 }
 
 fn capped(cents: u64) -> Cents {
