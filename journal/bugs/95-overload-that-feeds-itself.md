@@ -37,6 +37,10 @@ nothing. Fewer finishers, and a random rest before the first probe, gained too l
 **Cost.** After a pause of over a second, a client's limit begins at 1, and doubles with each quick round trip. A lost request to a shard that
 is behind is repeated up to a second later.
 
+**Found by an independent check.** The round trip that is added to those 200 ms was the quickest answer of any replica in any shard, or 0 for a
+client that had read nothing. So a sound shard that is over 200 ms further than that, and had paused twice, was sent nothing for 8 s. It is now
+the least that this shard has taken to vote or to vouch for an answer: `a_distant_shard_is_prompt_by_its_own_round_trip`.
+
 **What is left.** What was sent in the second before a shard is seen to be behind can still end as unknown, if the replicas stay too slow to
 decide it. So can one attempt of each client in every 8 s of such starvation. No client can know beforehand that they will be.
 

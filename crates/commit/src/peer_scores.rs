@@ -127,6 +127,8 @@ struct Shard {
     seats: [Score; REPLICAS],
     votes: RoundTrip,
     answers: RoundTrip,
+    /// The least that it has taken to vote, or to vouch for an answer. Neither a liar nor a nearer shard shortens that.
+    distance: Option<Duration>,
     reads: u64,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
@@ -170,6 +172,7 @@ impl PeerScores {
                     seats,
                     votes,
                     answers,
+                    distance: None,
                     reads,
                     shuffled,
                     shuffled_for,
@@ -236,9 +239,10 @@ impl PeerScores {
         let shards = silent.chunk_by(|one, other| one.shard == other.shard);
         for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
             // The first time, it may only have been an outage, after which nothing should be held up.
-            let is_relapse =
-                now.since(self.shard(silent[0].shard).caught_up_at) < sounding::LONGEST;
-            let prompt = if is_relapse { PROMPT + 2 * self.one_way_delay() } else { OVERDUE_AFTER };
+            let Shard { caught_up_at, distance, .. } = *self.shard(silent[0].shard);
+            let is_relapse = now.since(caught_up_at) < sounding::LONGEST;
+            let prompt = PROMPT + distance.max(self.floor).unwrap_or_default();
+            let prompt = if is_relapse { prompt.min(OVERDUE_AFTER) } else { OVERDUE_AFTER };
             self.behind
                 .entry(silent[0].shard)
                 .or_insert_with(|| Sounding::new(silent, prompt, now));
@@ -369,6 +373,12 @@ impl PeerScores {
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
         self.shard_mut(shard).votes.sample(took);
+        self.vouching_took(shard, took);
+    }
+
+    pub fn vouching_took(&mut self, shard: ShardId, took: Duration) {
+        let distance = &mut self.shard_mut(shard).distance;
+        *distance = Some(distance.map_or(took, |least| least.min(took)));
     }
 
     /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.

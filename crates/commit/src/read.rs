@@ -358,6 +358,7 @@ impl Read {
 
     /// Tells the scores who helped and who hindered.
     fn judge(&self, accepted: Digest, context: &mut Context) {
+        context.scores.vouching_took(self.shard, context.now.since(self.started));
         for (replica, exchange) in self.shard.replicas().zip(&self.exchanges) {
             let differs = exchange.digest.is_some_and(|digest| digest != accepted);
             if exchange.failed || differs || exchange.refusal.is_some() {

@@ -1,7 +1,9 @@
 //! Telling when a shard is behind, and what is kept from it meanwhile.
 
 use ledgerline_commit::{Breadth, Goal};
-use ledgerline_protocol::{Query, Refusal, Reply, Request, ShardId, Subject, Tag, Target};
+use ledgerline_protocol::{
+    Answer, Entry, Query, Refusal, Reply, Request, ShardId, Subject, Tag, Target,
+};
 use ledgerline_samples::replica;
 
 use crate::script::*;
@@ -96,6 +98,30 @@ fn one_that_falls_behind_again_must_answer_promptly_but_is_not_shunned_for_ever(
         } else {
             lag(&mut script, 30);
         }
+        assert_eq!(behind(&script), []);
+    }
+}
+
+/// Shard 0 is a quarter of a second away, but for a liar that answers a read at once.
+#[test]
+fn a_distant_shard_is_prompt_by_its_own_round_trip() {
+    let mut script = Script::idle();
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    let tag = script.session.read(query, Breadth::Wide, script.deadline());
+    script.step();
+    let absent = Answer::Entry(Entry::Absent);
+    let (digest, whole) = (absent.digest(), Some(absent));
+    for (seats, after_ms) in [(&[5][..], 0), (&FIVE, 250)] {
+        script.run(after_ms);
+        script.say(0, seats, |_| Reply::Answer { tag, digest, answer: whole.clone(), quiet: None });
+        script.step();
+    }
+    for _ in 0..2 {
+        script.commit_another();
+        fall_behind(&mut script);
+        let probe = latest_probe(&script);
+        script.run(250);
+        answer(&mut script, &FIVE, probe);
         assert_eq!(behind(&script), []);
     }
 }
