@@ -42,3 +42,6 @@ write-off still in it, or a middle plan that left every line whole or said nothi
 **Found by a fourth check.** What that cut off a line's share was still in the total, and so was paid as the share of no line: $150 for $100. And a
 plan that had paid a line in full gave no share of it, so cut nothing: $130 for $0. The total is now cut too, and only a plan's share of the whole
 claim can raise a line's: `what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line`.
+
+That check also had the share of no line paid on a line's write-off, $350 for $200, where the first plan gave a total and no share of the line that
+was then denied. Each line now has its room: `what_is_left_of_no_one_line_is_not_paid_on_a_lines_write_off`.

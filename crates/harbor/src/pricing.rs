@@ -26,14 +26,15 @@ pub(crate) struct Unpaid {
 impl Unpaid {
     pub fn new(claim: &Claim, remainder: Option<Remainder>) -> Unpaid {
         let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
-        let remainder = remainder.unwrap_or(Remainder { cents, lines: Vec::new() });
+        let remainder = remainder.unwrap_or(Remainder { cents, ..Remainder::default() });
         Unpaid { loose: remainder.loose(), remainder }
     }
 
     /// How much is still owed of what is allowed for the line at `place`.
     pub fn take(&mut self, place: usize, allowed: Cents) -> Cents {
         let own = self.remainder.lines.get(place).copied().unwrap_or(0);
-        let owed = allowed.min(own.saturating_add(self.loose)).min(self.remainder.cents);
+        let room = self.remainder.room.get(place).copied().unwrap_or(Cents::MAX);
+        let owed = allowed.min(room).min(own.saturating_add(self.loose)).min(self.remainder.cents);
         self.remainder.cents -= owed;
         self.loose -= owed.saturating_sub(own);
         owed

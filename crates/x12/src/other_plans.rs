@@ -20,30 +20,36 @@ const ORDER: [&str; 11] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Remainder {
     pub cents: u32,
-    /// How much of it is known to be of each line.
+    /// How much of it is known to be of each line, if that is known of any.
     pub lines: Vec<u32>,
+    /// The most that each line can take before its write-off is paid.
+    pub room: Vec<u32>,
 }
 
 impl Remainder {
-    /// What one plan says that it leaves, unless it gives the share of no line.
-    pub fn of_plan(cents: u32, shares: Vec<Option<u32>>) -> Option<Remainder> {
-        let lines = shares.iter().map(|share| share.unwrap_or(0)).collect();
-        shares.iter().any(Option::is_some).then_some(Remainder { cents, lines })
+    /// What one plan leaves, with each line's share, if it gives one, and room.
+    pub fn of_plan(cents: u32, lines: Vec<(Option<u32>, u32)>) -> Remainder {
+        let has_shares = lines.iter().any(|(share, _)| share.is_some());
+        let shares = lines.iter().filter(|_| has_shares).map(|(share, _)| share.unwrap_or(0));
+        Remainder { cents, lines: shares.collect(), room: lines.iter().map(|it| it.1).collect() }
     }
 
-    /// What is left after all the `plans`, of at most `cents`. The last one's shares count, but raise none
-    /// that an earlier one gave, and what they are cut by is left of no other line either.
+    /// What is left after all the `plans`, of at most `cents`. The last shares count, but raise none that
+    /// an earlier plan gave, and what they are cut by is left of no other line either.
     pub fn after(cents: u32, plans: &[Remainder]) -> Remainder {
-        let Some(last) = plans.last() else { return Remainder { cents, lines: Vec::new() } };
-        let least = |line: usize, more: fn(&Remainder) -> u32| {
-            let shares = plans.iter().map(|plan| plan.lines[line].saturating_add(more(plan)));
-            shares.fold(last.lines[line], u32::min)
-        };
-        let places = 0..last.lines.len();
-        let shared = places.clone().map(|line| least(line, |_| 0));
-        let most = shared.chain(plans.iter().map(Remainder::loose)).fold(0, u32::saturating_add);
-        let lines = places.map(|line| least(line, Remainder::loose)).collect();
-        Remainder { cents: cents.min(most), lines }
+        let least =
+            |a: Vec<u32>, b: Vec<u32>| a.into_iter().zip(b).map(|(a, b)| a.min(b)).collect();
+        let room = plans.iter().map(|plan| plan.room.clone()).reduce(least).unwrap_or_default();
+        let plans = Vec::from_iter(plans.iter().filter(|plan| !plan.lines.is_empty()));
+        let Some(last) = plans.last() else { return Remainder { cents, lines: Vec::new(), room } };
+        let shared = plans.iter().map(|plan| plan.lines.clone()).fold(last.lines.clone(), least);
+        let loose = plans.iter().map(|plan| plan.loose());
+        let most = shared.into_iter().chain(loose).fold(0, u32::saturating_add);
+        let raised = plans.iter().map(|plan| {
+            let loose = plan.loose();
+            plan.lines.iter().map(|share| share.saturating_add(loose)).collect()
+        });
+        Remainder { cents: cents.min(most), lines: raised.fold(last.lines.clone(), least), room }
     }
 
     /// The part of it that is of no one line.
@@ -76,7 +82,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
                 // No later plan undoes its write-off, unless it has only turned the claim away.
                 if paid > 0 || left > 0 {
                     unpaid = unpaid.min(left);
-                    shares.extend(Remainder::of_plan(clamped(left), plan.shares(claim)?));
+                    shares.push(Remainder::of_plan(clamped(left), plan.shares(claim)?));
                 }
                 ruled += 1;
             }
@@ -197,15 +203,18 @@ impl Plan<'_> {
         total(self.rulings().chain([self.own]).map(|part| adjusted(part, group)))
     }
 
-    /// What it leaves of each line, without what it has written off of that.
-    fn shares(&self, claim: &Claim) -> Result<Vec<Option<u32>>, Fault> {
+    /// What it leaves of each line, without what it has written off of that, and the line's room. What it
+    /// leaves of the whole claim has come off some line's payment.
+    fn shares(&self, claim: &Claim) -> Result<Vec<(Option<u32>, u32)>, Fault> {
+        let of_whole = adjusted(self.own, Some("PR"))?.unwrap_or(0).max(0);
         let share = |(place, service): (usize, &Service)| {
             let line = self.lines.get(place).map_or(&[][..], Vec::as_slice);
             let paid = total(line.iter().map(|ruling| signed(&ruling[0], 2).map(Some)))?;
             let off = total(line.iter().map(|ruling| adjusted(ruling, Some("CO"))))?;
             let most =
                 off.map_or(i64::MAX, |off| i64::from(service.cents) - paid.unwrap_or(0) - off);
-            Ok(share_of(line)?.map(|share| clamped(share.min(most))))
+            let share = share_of(line)?.map(|share| clamped(share.min(most)));
+            Ok((share, clamped(most.saturating_add(of_whole))))
         };
         claim.services.iter().enumerate().map(share).collect()
     }

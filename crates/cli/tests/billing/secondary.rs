@@ -338,3 +338,33 @@ fn what_a_later_plan_adds_to_a_lines_share_is_not_paid_as_the_share_of_no_line()
     ];
     assert_eq!(claims.map(owed), [[10_000, 0], [0, 0], [15_000, 0]]);
 }
+
+/// The first plan leaves $350 and gives no share of the visit, which this plan denies. The scan has room for $200.
+#[test]
+fn what_is_left_of_no_one_line_is_not_paid_on_a_lines_write_off() {
+    let desk = Desk::open();
+    let x12 = |batch: &str, own: &str, share: &str| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~{own}~AMT*EAF*350~\
+             LX*1~SV1*HC:73721*1850*UN*1***1~SVD*1*800*HC:73721**1~CAS*CO*45*850~{share}\
+             LX*2~SV1*HC:99213*150*UN*1***1"
+        );
+        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", "SBR*S*18*G"))
+    };
+    let response = json!({
+        "item": items(&[&[("benefit", 800), ("CO", 850), ("PR", 200)], &[("benefit", 0)]]),
+        "total": adjudication(&[("PR", 350)]),
+    });
+    let claims = [
+        x12("B1", "AMT*D*800", "CAS*PR*2*200~"),
+        x12("B2", "AMT*D*800", ""),
+        desk.bill("fhir", after("F", response)),
+        // A deductible for the whole claim has come off the scan's payment.
+        x12("B3", "CAS*PR*1*150~AMT*D*650", "CAS*PR*2*200~"),
+    ];
+    let owed = claims.map(|claim| {
+        desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
+        desk.latest(&claim)["lines"][0]["insurer_owes_cents"].clone()
+    });
+    assert_eq!(owed, [20_000, 20_000, 20_000, 35_000]);
+}

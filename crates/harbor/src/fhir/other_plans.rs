@@ -85,8 +85,7 @@ pub(super) fn remainder(
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
-            let share = |item| response.item_for(item)?.share(claim).map(capped);
-            shares.extend(Remainder::of_plan(capped(left), claim.item.iter().map(share).collect()));
+            shares.push(Remainder::of_plan(capped(left), response.shares(claim)));
         }
         cents = Some(capped(left.min(unpaid)));
     }
@@ -180,10 +179,13 @@ impl Item {
         billed.map_or(0, charge).saturating_sub(explained.iter().sum())
     }
 
+    fn room(&self, claim: &Resource) -> u64 {
+        written_off(&self.adjudication).map_or(u64::MAX, |_| self.unexplained(claim))
+    }
+
     /// What is `eligible` may still have the write-off in it.
     fn share(&self, claim: &Resource) -> Option<u64> {
-        let most = written_off(&self.adjudication).map_or(u64::MAX, |_| self.unexplained(claim));
-        patients_share(&self.adjudication).map(|share| share.min(most))
+        patients_share(&self.adjudication).map(|share| share.min(self.room(claim)))
     }
 }
 
@@ -253,6 +255,15 @@ impl Response {
             self.of_whole(liability).or_else(|| Some(eligible?.saturating_sub(self.paid()?)));
         let unpaid = unpaid.map(|it| it.min(self.most_of_items(claim)));
         unpaid.or_else(|| self.of_whole(cost_sharing)).or(by_item)
+    }
+
+    /// Each billed item's share and room. What it leaves of the whole Claim has come off some item's benefit.
+    fn shares(&self, claim: &Resource) -> Vec<(Option<Cents>, Cents)> {
+        let of_whole = patients_share(&self.adjudication).unwrap_or(0);
+        let share = |item: &Item| {
+            (item.share(claim).map(capped), capped(item.room(claim).saturating_add(of_whole)))
+        };
+        claim.item.iter().map(|it| self.item_for(it).map_or((None, Cents::MAX), share)).collect()
     }
 
     /// The most that the Claim's items can leave, if the plan has ruled on no others.
