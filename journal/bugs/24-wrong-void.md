@@ -28,3 +28,8 @@ itself it still voids the latest version, as is promised, for it is then byte fo
 the claim for good, and its correction was refused. Now a correction in the file counts before it is saved, and the cancelled version is found by its lines and
 its `id`: `fhir_a_claim_that_is_cancelled_beside_its_correction_voids_nothing_in_either_order` and the test after it. A true void that comes in a file with a
 correction which was passed over may so be refused, and must be sent by itself.
+
+**Found by a fourth check.** A Claim that was corrected twice between two exports comes with a cancelled version that was never saved. Having no
+version's lines, that voided the claim, before or after its last correction. It is now known by its `related` and its new `id`:
+`fhir_a_version_that_was_replaced_before_it_was_ever_sent_voids_nothing`. If each version has an identifier of its own, the last names one that
+is unknown and is refused, and the first still voids the claim, as it says.

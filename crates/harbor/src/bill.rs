@@ -236,7 +236,10 @@ impl Bill {
         let alike = story.versions.iter().enumerate().filter(|(_, it)| self.bills_as(it));
         let meant = alike
             .max_by_key(|(_, it)| id.is_some() && fhir::id_of(&it.claim.record.document) == id);
-        meant.is_some_and(|(place, _)| self.entry.comes_with_correction_of(place, trail, &names))
+        // A version that was made and replaced between two exports has never been saved.
+        let is_unseen = || self.has_new_id(story) && fhir::is_correction(&self.submit.document);
+        let place = meant.map(|(place, _)| place).or_else(|| is_unseen().then_some(0));
+        place.is_some_and(|place| self.entry.comes_with_correction_of(place, trail, &names))
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {

@@ -14,7 +14,7 @@ mod served;
 mod tests;
 
 pub use bill::{Flaw, is_claim, patient_named};
-pub(crate) use bill::{id_of, is_copy, is_same, without_system};
+pub(crate) use bill::{id_of, is_copy, is_correction, is_same, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
 pub(crate) use resource::{passes_for_claim, shown_by};

@@ -272,3 +272,23 @@ fn fhir_an_export_with_two_cancelled_versions_voids_nothing_until_the_last_is_ca
         assert_eq!((&latest["stage"], &latest["billed_cents"]), (&json!(stage), &json!(50_000)));
     }
 }
+
+#[test]
+fn fhir_a_version_that_was_replaced_before_it_was_ever_sent_voids_nothing() {
+    let desk = Desk::open();
+    for (name, order) in [("A", [0, 1, 2]), ("B", [2, 1, 0]), ("C", [1, 2, 0])] {
+        let [a, b, c] = [1000, 900, 500].map(|dollars| resource(name, dollars));
+        let mut all = [a, replacing(name, b), replacing(name, c)];
+        all.iter_mut()
+            .zip(1..)
+            .for_each(|(it, number)| it["id"] = format!("{name}-{number}").into());
+        let claim = desk.bill("fhir", &all[0]);
+        for (count, stage) in [(2, "submitted"), (2, "submitted"), (3, "voided")] {
+            all[..count].iter_mut().for_each(|it| it["status"] = "cancelled".into());
+            desk.submit("fhir", String::from_iter(order.map(|it| all[it].to_string())));
+            let latest = desk.latest(&claim);
+            let found = (&latest["stage"], &latest["billed_cents"]);
+            assert_eq!(found, (&json!(stage), &json!(50_000)), "{order:?}");
+        }
+    }
+}

@@ -113,6 +113,11 @@ pub(crate) fn id_of(document: &[u8]) -> Option<String> {
     Resource::read(document).ok()?.0.id
 }
 
+/// Whether a document is a Claim that says that it replaces another.
+pub(crate) fn is_correction(document: &[u8]) -> bool {
+    serde_json::from_slice(document).is_ok_and(|claim| !Resource::prior_of(&claim).is_empty())
+}
+
 /// The value of a claim's `reference`, if that is the name of the Claim that is its document.
 pub(crate) fn without_system<'a>(reference: &'a str, document: &[u8]) -> Option<&'a str> {
     let resource = Resource::parse(document).ok()?;
