@@ -45,3 +45,9 @@ claim can raise a line's: `what_a_later_plan_adds_to_a_lines_share_is_not_paid_a
 
 That check also had the share of no line paid on a line's write-off, $350 for $200, where the first plan gave a total and no share of the line that
 was then denied. Each line now has its room: `what_is_left_of_no_one_line_is_not_paid_on_a_lines_write_off`.
+
+**Found by a fifth check.** A line had a limit only if it showed a write-off in the group `CO`, or any in FHIR. So $350 was paid for $200, even beyond the
+line's charge, and what a middle plan had paid on a line without giving its share was paid again: $200 for $50. Too little was paid for a line that another was
+bundled into, $50 for $200, and nothing of a deductible that had come off a FHIR `payment`. Each plan now gives, for each line, what it paid, what it left
+unexplained and its share, and one function carries the line's limit from plan to plan, for both formats:
+`a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_write_off`. Where no plan says which line an amount is of, it still goes to the first that has room.

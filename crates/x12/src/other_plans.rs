@@ -22,34 +22,67 @@ pub struct Remainder {
     pub cents: u32,
     /// How much of it is known to be of each line, if that is known of any.
     pub lines: Vec<u32>,
-    /// The most that each line can take before its write-off is paid.
+    /// The most that can be left of each line.
     pub room: Vec<u32>,
 }
 
-impl Remainder {
-    /// What one plan leaves, with each line's share, if it gives one, and room.
-    pub fn of_plan(cents: u32, lines: Vec<(Option<u32>, u32)>) -> Remainder {
-        let has_shares = lines.iter().any(|(share, _)| share.is_some());
-        let shares = lines.iter().filter(|_| has_shares).map(|(share, _)| share.unwrap_or(0));
-        Remainder { cents, lines: shares.collect(), room: lines.iter().map(|it| it.1).collect() }
+/// What one plan has left of a claim.
+pub struct Left {
+    pub cents: u32,
+    /// How much of it may be of any line, since it has come off what the lines are said to be paid.
+    pub of_any: u32,
+    pub lines: Vec<LeftOfLine>,
+}
+
+pub struct LeftOfLine {
+    pub paid: u32,
+    /// What the plan has neither paid nor written off of the charge.
+    pub unexplained: u32,
+    /// What it leaves to the patient, if it says.
+    pub share: Option<u32>,
+}
+
+impl Left {
+    fn shares(&self) -> Option<Vec<u32>> {
+        let has_any = self.lines.iter().any(|line| line.share.is_some());
+        has_any.then(|| self.lines.iter().map(|line| line.share.unwrap_or(0)).collect())
     }
 
+    fn loose(&self) -> u32 {
+        self.lines.iter().filter_map(|line| line.share).fold(self.cents, u32::saturating_sub)
+    }
+
+    /// The most that it can have left of each line, given the same from `before`. What is of no one line
+    /// raises a share only if the lines without one cannot account for it.
+    fn room(&self, before: Vec<u32>) -> Vec<u32> {
+        let (loose, of_any) = (self.loose(), self.of_any);
+        let open = self.lines.iter().filter(|line| line.share.is_none());
+        let spare = open.map(|line| line.unexplained).fold(loose, u32::saturating_sub);
+        let room = |(line, before): (&LeftOfLine, u32)| {
+            let most = line.unexplained.saturating_add(of_any);
+            let raised = |share: u32| share + spare.max(of_any.min(loose));
+            let own = line.share.map_or(most.min(loose), |share| most.clamp(share, raised(share)));
+            own.min(before.saturating_sub(line.paid.saturating_sub(of_any)))
+        };
+        self.lines.iter().zip(before).map(room).collect()
+    }
+}
+
+impl Remainder {
     /// What is left after all the `plans`, of at most `cents`. The last shares count, but raise none that
     /// an earlier plan gave, and what they are cut by is left of no other line either.
-    pub fn after(cents: u32, plans: &[Remainder]) -> Remainder {
+    pub fn after(cents: u32, plans: &[Left]) -> Remainder {
         let least =
             |a: Vec<u32>, b: Vec<u32>| a.into_iter().zip(b).map(|(a, b)| a.min(b)).collect();
-        let room = plans.iter().map(|plan| plan.room.clone()).reduce(least).unwrap_or_default();
-        let plans = Vec::from_iter(plans.iter().filter(|plan| !plan.lines.is_empty()));
-        let Some(last) = plans.last() else { return Remainder { cents, lines: Vec::new(), room } };
-        let shared = plans.iter().map(|plan| plan.lines.clone()).fold(last.lines.clone(), least);
-        let loose = plans.iter().map(|plan| plan.loose());
+        let unlimited = vec![u32::MAX; plans.first().map_or(0, |plan| plan.lines.len())];
+        let room = plans.iter().fold(unlimited, |before, plan| plan.room(before));
+        let Some(last) = plans.iter().rev().find_map(Left::shares) else {
+            return Remainder { cents, lines: Vec::new(), room };
+        };
+        let shared = plans.iter().filter_map(Left::shares).fold(last.clone(), least);
+        let loose = plans.iter().filter(|plan| plan.shares().is_some()).map(Left::loose);
         let most = shared.into_iter().chain(loose).fold(0, u32::saturating_add);
-        let raised = plans.iter().map(|plan| {
-            let loose = plan.loose();
-            plan.lines.iter().map(|share| share.saturating_add(loose)).collect()
-        });
-        Remainder { cents: cents.min(most), lines: raised.fold(last.lines.clone(), least), room }
+        Remainder { cents: cents.min(most), lines: least(last, room.clone()), room }
     }
 
     /// The part of it that is of no one line.
@@ -82,7 +115,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
                 // No later plan undoes its write-off, unless it has only turned the claim away.
                 if paid > 0 || left > 0 {
                     unpaid = unpaid.min(left);
-                    shares.push(Remainder::of_plan(clamped(left), plan.shares(claim)?));
+                    shares.push(plan.by_line(claim, paid, left)?);
                 }
                 ruled += 1;
             }
@@ -177,6 +210,10 @@ fn adjusted(segments: &[Segment], group: Option<&str>) -> Result<Option<i64>, Fa
     )
 }
 
+fn paid_by<'a>(rulings: impl Iterator<Item = &'a [Segment]>) -> Result<Option<i64>, Fault> {
+    total(rulings.map(|ruling| signed(&ruling[0], 2).map(Some)))
+}
+
 /// What a plan's rulings on one line leave to the patient, if they say.
 fn share_of(line: &[&[Segment]]) -> Result<Option<i64>, Fault> {
     total(line.iter().map(|ruling| Ok(amount(ruling, "EAF")?.or(adjusted(ruling, Some("PR"))?))))
@@ -193,7 +230,7 @@ impl Plan<'_> {
 
     /// `None` if it has not ruled. `AMT*A8` says that it was not billed, since it would pay nothing.
     fn paid(&self) -> Result<Option<i64>, Fault> {
-        let by_line = total(self.rulings().map(|ruling| signed(&ruling[0], 2).map(Some)))?;
+        let by_line = paid_by(self.rulings())?;
         let nothing = find(self.own, "AMT", "A8").map(|_| 0);
         Ok(amount(self.own, "D")?.or(by_line.map(|paid| paid.max(0))).or(nothing))
     }
@@ -203,20 +240,27 @@ impl Plan<'_> {
         total(self.rulings().chain([self.own]).map(|part| adjusted(part, group)))
     }
 
-    /// What it leaves of each line, without what it has written off of that, and the line's room. What it
-    /// leaves of the whole claim has come off some line's payment.
-    fn shares(&self, claim: &Claim) -> Result<Vec<(Option<u32>, u32)>, Fault> {
-        let of_whole = adjusted(self.own, Some("PR"))?.unwrap_or(0).max(0);
-        let share = |(place, service): (usize, &Service)| {
+    /// Which lines it has `left` so much of, having `paid` so much in all.
+    fn by_line(&self, claim: &Claim, paid: i64, left: i64) -> Result<Left, Fault> {
+        let of_line = |(place, service): (usize, &Service)| {
             let line = self.lines.get(place).map_or(&[][..], Vec::as_slice);
-            let paid = total(line.iter().map(|ruling| signed(&ruling[0], 2).map(Some)))?;
-            let off = total(line.iter().map(|ruling| adjusted(ruling, Some("CO"))))?;
-            let most =
-                off.map_or(i64::MAX, |off| i64::from(service.cents) - paid.unwrap_or(0) - off);
-            let share = share_of(line)?.map(|share| clamped(share.min(most)));
-            Ok((share, clamped(most.saturating_add(of_whole))))
+            let paid = paid_by(line.iter().copied())?.unwrap_or(0);
+            let [all, contractual, patients] = [None, Some("CO"), Some("PR")].map(|group| {
+                total(line.iter().map(|it| adjusted(it, group))).map(|it| it.unwrap_or(0))
+            });
+            let (contractual, others) = (contractual?, all? - patients?);
+            let less = |adjustments| clamped(i64::from(service.cents) - paid - adjustments);
+            // A line that others are bundled into has their charges as a negative adjustment.
+            let most = less(contractual.min(others));
+            let is_turned_away = paid == 0 && contractual == 0;
+            let unexplained = if is_turned_away { most } else { less(others) };
+            let share = share_of(line)?.map(|share| clamped(share).min(most));
+            Ok(LeftOfLine { paid: clamped(paid), unexplained, share })
         };
-        claim.services.iter().enumerate().map(share).collect()
+        let lines = claim.services.iter().enumerate().map(of_line).collect::<Result<_, _>>()?;
+        let taken_off = paid_by(self.rulings())?.unwrap_or(0) - paid;
+        let of_any = adjusted(self.own, Some("PR"))?.unwrap_or(0).min(taken_off);
+        Ok(Left { cents: clamped(left), of_any: clamped(of_any), lines })
     }
 
     /// What it says that the patient owes. If it does not say, what it leaves unexplained of what

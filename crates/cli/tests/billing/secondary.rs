@@ -368,3 +368,53 @@ fn what_is_left_of_no_one_line_is_not_paid_on_a_lines_write_off() {
     });
     assert_eq!(owed, [20_000, 20_000, 20_000, 35_000]);
 }
+
+/// Each has the dollars that are left of the scan. The rest is of the visit, which this plan denies.
+#[test]
+fn a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_write_off() {
+    let desk = Desk::open();
+    let x12 = |batch: &str, order: &str, plans: &str, [scan, visit]: [&str; 2]| {
+        let claim = format!(
+            "CLM*{batch}*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~{plans}~\
+             LX*1~SV1*HC:73721*1850*UN*1***1~{scan}~LX*2~SV1*HC:99213*150*UN*1***1{visit}"
+        );
+        desk.bill("x12", file(batch, &[&claim]).replace("SBR*P*18*G", &format!("SBR*{order}*18*G")))
+    };
+    let alone = |batch, own, scan| x12(batch, "S", own, [scan, ""]);
+    let first = "SVD*1*800~CAS*CO*45*850~CAS*PR*2*200";
+    let two = "AMT*D*800~NM1*PR*2*ONE*****PI*1~SBR*S*18*******CI~AMT*D*150~NM1*PR*2*TWO*****PI*2";
+    let settled = format!("{first}~SVD*2*150~CAS*CO*45*50~CAS*OA*23*1650");
+    let fhir = |name, scan: &[_]| {
+        let (item, total) = (items(&[scan, &[("benefit", 0)]]), adjudication(&[("PR", 350)]));
+        desk.bill("fhir", after(name, json!({ "item": item, "total": total })))
+    };
+    let stay = json!({
+        "item": items(&[&[("benefit", 1000), ("CO", 850)], &[("benefit", 0), ("CO", 150)]]),
+        "adjudication": adjudication(&[("PR", 200)]), "payment": { "amount": { "value": 800 } },
+    });
+    let bundled =
+        ["SVD*1*800~CAS*OA*94*-150~CAS*CO*45*1000~CAS*PR*2*200", "~SVD*1*0~CAS*OA*97*150"];
+    let cases = [
+        (alone("B1", "AMT*D*1650~AMT*EAF*350", "SVD*1*1650~CAS*PR*2*200"), 200),
+        (alone("B2", "AMT*D*1650~AMT*EAF*350", "SVD*1*1650"), 200),
+        (alone("B3", "AMT*D*800~AMT*EAF*350", "SVD*1*800~CAS*PI*45*850~CAS*PR*2*200"), 200),
+        // What is left of the whole claim has come off no line's payment.
+        (alone("B4", "CAS*PR*1*150~AMT*D*800", first), 200),
+        // The second plan pays on the scan, and gives no share of it.
+        (x12("B5", "T", two, [&format!("{first}~SVD*2*150"), "~SVD*1*0~CAS*PR*1*150"]), 50),
+        // The visit is bundled into the scan.
+        (x12("B6", "S", "AMT*D*800", bundled), 200),
+        // The second plan settles the scan, and gives its share of the visit only in the total.
+        (x12("B7", "T", &format!("{two}~AMT*EAF*150"), [&settled, "~SVD*1*0~CAS*PR*1*150"]), 0),
+        (fhir("F1", &[("benefit", 1650)]), 200),
+        (fhir("F2", &[("eligible", 1000), ("benefit", 800)]), 200),
+        (fhir("F3", &[("benefit", 800), ("PR", 200)]), 200),
+        // A deductible for the whole stay has come off the scan's benefit.
+        (desk.bill("fhir", after("F4", stay)), 200),
+    ];
+    let owed = cases.each_ref().map(|(claim, _)| {
+        desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
+        desk.latest(claim)["lines"][0]["insurer_owes_cents"].as_u64().unwrap() / 100
+    });
+    assert_eq!(owed, cases.map(|(_, owed)| owed));
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ledgerline_x12::Remainder;
+use ledgerline_x12::{Left, LeftOfLine, Remainder};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -85,7 +85,7 @@ pub(super) fn remainder(
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
-            shares.push(Remainder::of_plan(capped(left), response.shares(claim)));
+            shares.push(response.by_item(claim, left));
         }
         cents = Some(capped(left.min(unpaid)));
     }
@@ -179,13 +179,10 @@ impl Item {
         billed.map_or(0, charge).saturating_sub(explained.iter().sum())
     }
 
-    fn room(&self, claim: &Resource) -> u64 {
-        written_off(&self.adjudication).map_or(u64::MAX, |_| self.unexplained(claim))
-    }
-
     /// What is `eligible` may still have the write-off in it.
     fn share(&self, claim: &Resource) -> Option<u64> {
-        patients_share(&self.adjudication).map(|share| share.min(self.room(claim)))
+        let most = written_off(&self.adjudication).map_or(u64::MAX, |_| self.unexplained(claim));
+        patients_share(&self.adjudication).map(|share| share.min(most))
     }
 }
 
@@ -229,9 +226,21 @@ impl Response {
 
     /// The most that it says that the plan pays.
     fn paid(&self) -> Option<u64> {
+        let is_said = self.paid_in_all().or(self.of_all_items(benefit));
+        let by_item = self.of_some_items(benefit).map(|it| it - self.taken_off());
+        is_said.and(self.paid_in_all().max(by_item))
+    }
+
+    fn paid_in_all(&self) -> Option<u64> {
         let payment = self.payment.as_ref().and_then(|it| cents(it.amount.value)).map(u64::from);
-        let paid = payment.max(self.of_whole(benefit)).max(self.of_all_items(benefit));
-        paid.and(paid.max(self.of_some_items(benefit)))
+        payment.max(self.of_whole(benefit))
+    }
+
+    /// What it leaves of the whole Claim, and has taken off the items' benefits.
+    fn taken_off(&self) -> u64 {
+        let both = self.of_some_items(benefit).zip(self.paid_in_all());
+        let most = both.map_or(0, |(by_item, in_all)| by_item.saturating_sub(in_all));
+        stated(&self.adjudication).unwrap_or(0).min(most)
     }
 
     /// What it says that neither the plan nor the patient owes.
@@ -257,13 +266,19 @@ impl Response {
         unpaid.or_else(|| self.of_whole(cost_sharing)).or(by_item)
     }
 
-    /// Each billed item's share and room. What it leaves of the whole Claim has come off some item's benefit.
-    fn shares(&self, claim: &Resource) -> Vec<(Option<Cents>, Cents)> {
-        let of_whole = patients_share(&self.adjudication).unwrap_or(0);
-        let share = |item: &Item| {
-            (item.share(claim).map(capped), capped(item.room(claim).saturating_add(of_whole)))
+    /// Which items it has `left` so much of.
+    fn by_item(&self, claim: &Resource, left: u64) -> Left {
+        let of_item = |billed| {
+            let item = self.item_for(billed);
+            LeftOfLine {
+                paid: capped(item.and_then(|it| benefit(&it.adjudication)).unwrap_or(0)),
+                unexplained: capped(item.map_or(charge(billed), |it| it.unexplained(claim))),
+                share: item.and_then(|it| it.share(claim)).map(capped),
+            }
         };
-        claim.item.iter().map(|it| self.item_for(it).map_or((None, Cents::MAX), share)).collect()
+        let added = self.add_item.iter().filter_map(|it| patients_share(&it.adjudication));
+        let of_any = capped(self.taken_off() + added.sum::<u64>());
+        Left { cents: capped(left), of_any, lines: claim.item.iter().map(of_item).collect() }
     }
 
     /// The most that the Claim's items can leave, if the plan has ruled on no others.
