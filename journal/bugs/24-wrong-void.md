@@ -31,5 +31,9 @@ correction which was passed over may so be refused, and must be sent by itself.
 
 **Found by a fourth check.** A Claim that was corrected twice between two exports comes with a cancelled version that was never saved. Having no
 version's lines, that voided the claim, before or after its last correction. It is now known by its `related` and its new `id`:
-`fhir_a_version_that_was_replaced_before_it_was_ever_sent_voids_nothing`. If each version has an identifier of its own, the last names one that
-is unknown and is refused, and the first still voids the claim, as it says.
+`fhir_a_version_that_was_replaced_before_it_was_ever_sent_voids_nothing`.
+
+**Found by a fifth check.** If the last correction had kept that version's lines, and came first in the file, it was taken for the one that was cancelled, and
+voided. A new `id` now counts before the lines. And if each version had an identifier of its own, the first voided the claim for good, and the last was refused.
+A correction now counts through the cancelled Claims that lead to it, so all three are refused and the claim stands:
+`fhir_nor_does_one_with_the_lines_of_its_correction_or_with_an_identifier_of_its_own`.

@@ -236,9 +236,9 @@ impl Bill {
         let alike = story.versions.iter().enumerate().filter(|(_, it)| self.bills_as(it));
         let meant = alike
             .max_by_key(|(_, it)| id.is_some() && fhir::id_of(&it.claim.record.document) == id);
-        // A version that was made and replaced between two exports has never been saved.
-        let is_unseen = || self.has_new_id(story) && fhir::is_correction(&self.submit.document);
-        let place = meant.map(|(place, _)| place).or_else(|| is_unseen().then_some(0));
+        // A version that was made and replaced between two exports has never been saved, whatever its lines.
+        let is_unseen = self.has_new_id(story) && fhir::is_correction(&self.submit.document);
+        let place = if is_unseen { Some(0) } else { meant.map(|(place, _)| place) };
         place.is_some_and(|place| self.entry.comes_with_correction_of(place, trail, &names))
     }
 

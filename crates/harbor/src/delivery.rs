@@ -5,7 +5,7 @@
 //! then leaves a [`Mark`] on its claim. An entry that is still missing is compared with those marks.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
@@ -38,6 +38,8 @@ pub struct Delivery {
     voids: BTreeMap<Name, usize>,
     /// The Claims in it that say that they replace the claim of each name.
     corrections: BTreeMap<Name, Vec<Name>>,
+    /// The names of the cancelled Claims in it that say the same.
+    successors: BTreeMap<Name, Vec<Name>>,
     /// The sets of an 837, or FHIR's Claims, in order.
     parts: Vec<Name>,
     arrivals: OnceLock<BTreeMap<Name, Micros>>,
@@ -57,6 +59,21 @@ impl Delivery {
 
     pub(crate) fn add_correction(&mut self, known: Known, of: Name) {
         self.corrections.entry(of).or_default().push(known.name);
+    }
+
+    pub(crate) fn add_successor(&mut self, name: Name, of: Name) {
+        self.successors.entry(of).or_default().push(name);
+    }
+
+    /// Its corrections of the claim that has these `names`, or of a cancelled version that leads back to that.
+    fn corrections_of(&self, names: &[Name]) -> impl Iterator<Item = &Name> {
+        let (mut all, mut new) = (BTreeSet::new(), names.to_vec());
+        while let Some(name) = new.pop() {
+            if all.insert(name) {
+                new.extend(self.successors.get(&name).into_iter().flatten());
+            }
+        }
+        all.into_iter().filter_map(|name| self.corrections.get(&name)).flatten()
     }
 
     fn place_of(&self, entry: &Known) -> Option<(usize, Made)> {
@@ -302,10 +319,10 @@ impl Entry {
         let is_here = |mark: &Mark| self.delivery.place_of(&mark.entry).is_some();
         let (earlier, later) = trail.makers.split_at(place + 1);
         let is_new = |name: &Name| earlier.iter().flatten().all(|it| it.entry.name != *name);
-        let mut named = names.iter().filter_map(|it| self.delivery.corrections.get(it)).flatten();
         matches!(self.arrival, Arrival::Alone { .. })
             && !earlier[place].iter().any(is_here)
-            && (later.iter().flatten().any(is_here) || named.any(is_new))
+            && (later.iter().flatten().any(is_here)
+                || self.delivery.corrections_of(names).any(is_new))
     }
 
     /// What tells this `export` of it from another. An original that comes twice in one file has two.

@@ -292,3 +292,27 @@ fn fhir_a_version_that_was_replaced_before_it_was_ever_sent_voids_nothing() {
         }
     }
 }
+
+/// It was corrected twice between two exports, the second time in something other than its lines.
+#[test]
+fn fhir_nor_does_one_with_the_lines_of_its_correction_or_with_an_identifier_of_its_own() {
+    let desk = Desk::open();
+    let orders = [[0, 1, 2], [0, 2, 1], [2, 1, 0]];
+    let cases = orders.into_iter().flat_map(|order| [(order, false), (order, true)]);
+    let stands = cases.zip(1..).map(|((order, is_renamed), case)| {
+        let name = |version: u8| format!("A{case}-{}", if is_renamed { version } else { 1 });
+        let correction = |version| replacing(&name(version - 1), resource(&name(version), 500));
+        let mut all = [resource(&name(1), 1000), correction(2), correction(3)];
+        all.iter_mut().zip(1..).for_each(|(it, at)| it["id"] = format!("{case}-{at}").into());
+        let claim = desk.bill("fhir", &all[0]);
+        all[..2].iter_mut().for_each(|it| it["status"] = "cancelled".into());
+        for _ in 0..2 {
+            desk.submit("fhir", String::from_iter(order.map(|it| all[it].to_string())));
+        }
+        let latest = desk.latest(&claim);
+        // The last is refused if it names a version that was never sent.
+        latest["stage"] == "submitted"
+            && latest["billed_cents"] == if is_renamed { 100_000 } else { 50_000 }
+    });
+    assert_eq!(Vec::from_iter(stands), [true; 6]);
+}

@@ -178,7 +178,7 @@ fn enter(
     let is_original = !is_void && !replaces_another(claim);
     let mut said = beside.completed(claim);
     beside.detach(&mut said);
-    let prior = if is_void { Vec::new() } else { Resource::prior_of(&said) };
+    let prior = Resource::prior_of(&said);
     // A void says little else by which it could be told from an earlier one that was rejected.
     let edition = is_void.then(|| format!("{} {}", claim["id"], claim["meta"]));
     let content = Name::of_all(&(&own, content_of(said), edition));
@@ -186,7 +186,15 @@ fn enter(
     let known = tally.next(content, account, is_original);
     let identifier = Name::of_all(&(&own, is_original));
     delivery.add_entry(known, made(claim), account, is_void);
-    prior.iter().for_each(|name| delivery.add_correction(known, Name::of(name)));
+    let by_id = name_of(None, claim["id"].as_str());
+    for of in prior.iter().map(|name| Name::of(name)) {
+        match is_void {
+            true => {
+                own.iter().chain(&by_id).for_each(|it| delivery.add_successor(Name::of(it), of))
+            }
+            false => delivery.add_correction(known, of),
+        }
+    }
     if !is_void {
         delivery.add_part(identifier);
     }
