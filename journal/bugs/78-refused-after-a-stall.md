@@ -32,6 +32,10 @@ promises, with two such stops in each pause, kept both promises on time in two r
 **What failed.** At first contended calls got the same time. Five of them were sent late, waited for their keys, met the next stop, and
 ended as unknown. So a call that has met a conflict, or waited for a key, gets none of it, and ends as a conflict as before.
 
+**Found by a second check.** The question waited for a fifth answer until that was overdue, which after a stall is longer than 200 ms. So with two
+replicas paused, 70 of the 3,300 calls were still refused. Four answers now do when its time runs out:
+`four_answers_do_if_the_time_runs_out_before_a_fifth_is_overdue`.
+
 **What is left.** A call that a stall has made late, and that is sent just as the next begins, ends as unknown where it was refused.
 
 **Test.** `a_call_of_three_seconds_outlasts_a_stall_that_follows_another` and the two that follow it, the slow

@@ -46,12 +46,13 @@ pub(crate) struct Lookup {
     found: Option<Done>,
     rounds: u32,
     ask_at: Timestamp,
+    deadline: Timestamp,
 }
 
 impl Lookup {
-    pub fn new(tag: Tag, shard: ShardId, question: Question) -> Lookup {
+    pub fn new(tag: Tag, shard: ShardId, question: Question, deadline: Timestamp) -> Lookup {
         let (refusals, seals, found, rounds, ask_at) = Default::default();
-        Lookup { tag, shard, question, refusals, seals, found, rounds, ask_at }
+        Lookup { tag, shard, question, refusals, seals, found, rounds, ask_at, deadline }
     }
 
     pub fn next_wake(&self) -> Timestamp {
@@ -88,7 +89,8 @@ impl Lookup {
             return context.scores.reachable(self.shard, context.now).then_some(Done::Quorum(true));
         }
         let is_due = context.now >= self.ask_at;
-        if let Some(done) = self.found.take().or_else(|| self.choose_seal(is_due, context)) {
+        let waited = is_due || context.now >= self.deadline;
+        if let Some(done) = self.found.take().or_else(|| self.choose_seal(waited, context)) {
             return Some(done);
         }
         let lacking = self.refusals.iter().filter(|refusal| **refusal == Some(Refusal::NotKept));

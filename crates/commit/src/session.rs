@@ -304,7 +304,11 @@ impl Session {
         if !self.charter.has_shard(shard) {
             return self.reject(tag, question.failed(ReadError::Refused(Refusal::Invalid)));
         }
-        self.start(tag, Machine::Lookup(Box::new(Lookup::new(tag, shard, question))), deadline)
+        self.start(
+            tag,
+            Machine::Lookup(Box::new(Lookup::new(tag, shard, question, deadline))),
+            deadline,
+        )
     }
 
     fn new_tag(&mut self) -> Tag {

@@ -35,6 +35,20 @@ fn the_newest_seal_is_one_that_two_honest_replicas_can_serve() {
     assert_eq!(chosen(&[signed(&[9, 9, 7, 7]), vec![seal(8, 3)]].concat()), Ok(Some(7)));
 }
 
+/// A brief call asks so whether a stall is over, and the stall has made the wait for a fifth long.
+#[test]
+fn four_answers_do_if_the_time_runs_out_before_a_fifth_is_overdue() {
+    let mut script = Script::author();
+    script.run(900);
+    script.commits(0, &FOUR);
+    script.step();
+    let tag = script.session.newest_seal(ShardId(0), script.now + ms(200));
+    script.step();
+    script.say(0, &FOUR, |_| Reply::NewestSeal { tag, seal: seal(9, 4) });
+    script.run(200);
+    assert!(matches!(script.done[..], [Done::Seal(Ok(Some(_)))]), "{:?}", script.done);
+}
+
 #[test]
 fn a_header_is_believed_only_if_it_has_the_stamp() {
     let mut script = Script::idle();
