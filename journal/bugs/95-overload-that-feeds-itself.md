@@ -39,7 +39,9 @@ is behind is repeated up to a second later.
 
 **Found by an independent check.** The round trip that is added to those 200 ms was the quickest answer of any replica in any shard, or 0 for a
 client that had read nothing. So a sound shard that is over 200 ms further than that, and had paused twice, was sent nothing for 8 s. It is now
-the least that this shard has taken to vote or to vouch for an answer: `a_distant_shard_is_prompt_by_its_own_round_trip`.
+the least that this shard has taken to vote or to vouch for an answer: `a_distant_shard_is_prompt_by_its_own_round_trip`. A second check found that two
+near replicas, of which one may lie, still made a shard seem near, since two vouch and a probe takes four. The longer of the two times now counts:
+`and_by_that_of_its_quorum_although_two_replicas_are_near`. A client that has never had a vote from that shard has only the first to go by.
 
 **What is left.** What was sent in the second before a shard is seen to be behind can still end as unknown, if the replicas stay too slow to
 decide it. So can one attempt of each client in every 8 s of such starvation. No client can know beforehand that they will be.

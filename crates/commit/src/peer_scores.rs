@@ -127,8 +127,9 @@ struct Shard {
     seats: [Score; REPLICAS],
     votes: RoundTrip,
     answers: RoundTrip,
-    /// The least that it has taken to vote, or to vouch for an answer. Neither a liar nor a nearer shard shortens that.
-    distance: Option<Duration>,
+    /// The least that four have taken to vote, and two to vouch for an answer. Those may be nearer than the rest.
+    quickest_votes: Option<Duration>,
+    quickest_vouching: Option<Duration>,
     reads: u64,
     shuffled: [Seat; REPLICAS],
     shuffled_for: Option<Timestamp>,
@@ -172,7 +173,8 @@ impl PeerScores {
                     seats,
                     votes,
                     answers,
-                    distance: None,
+                    quickest_votes: None,
+                    quickest_vouching: None,
                     reads,
                     shuffled,
                     shuffled_for,
@@ -239,9 +241,11 @@ impl PeerScores {
         let shards = silent.chunk_by(|one, other| one.shard == other.shard);
         for silent in shards.filter(|silent| REPLICAS - silent.len() < OVERLAP) {
             // The first time, it may only have been an outage, after which nothing should be held up.
-            let Shard { caught_up_at, distance, .. } = *self.shard(silent[0].shard);
+            let Shard { caught_up_at, quickest_votes, quickest_vouching, .. } =
+                *self.shard(silent[0].shard);
             let is_relapse = now.since(caught_up_at) < sounding::LONGEST;
-            let prompt = PROMPT + distance.max(self.floor).unwrap_or_default();
+            let distance = quickest_votes.max(quickest_vouching).max(self.floor);
+            let prompt = PROMPT + distance.unwrap_or_default();
             let prompt = if is_relapse { prompt.min(OVERDUE_AFTER) } else { OVERDUE_AFTER };
             self.behind
                 .entry(silent[0].shard)
@@ -372,13 +376,14 @@ impl PeerScores {
     }
 
     pub fn votes_took(&mut self, shard: ShardId, took: Duration) {
-        self.shard_mut(shard).votes.sample(took);
-        self.vouching_took(shard, took);
+        let Shard { votes, quickest_votes: least, .. } = self.shard_mut(shard);
+        votes.sample(took);
+        *least = Some(least.map_or(took, |least| least.min(took)));
     }
 
     pub fn vouching_took(&mut self, shard: ShardId, took: Duration) {
-        let distance = &mut self.shard_mut(shard).distance;
-        *distance = Some(distance.map_or(took, |least| least.min(took)));
+        let least = &mut self.shard_mut(shard).quickest_vouching;
+        *least = Some(least.map_or(took, |least| least.min(took)));
     }
 
     /// How long the fast path is worth waiting for: what the slow path through `log_shard` costs.

@@ -126,6 +126,31 @@ fn a_distant_shard_is_prompt_by_its_own_round_trip() {
     }
 }
 
+/// Two replicas are near, and vouch for a read at once. The rest are a quarter of a second away.
+#[test]
+fn and_by_that_of_its_quorum_although_two_replicas_are_near() {
+    let mut script = Script::idle();
+    script.commit_another();
+    script.run(250);
+    script.commits(0, &ALL);
+    script.commits(1, &ALL);
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    let tag = script.session.read(query, Breadth::Wide, script.deadline());
+    script.step();
+    let absent = Answer::Entry(Entry::Absent);
+    let (digest, whole) = (absent.digest(), Some(absent));
+    script.say(0, &FIVE, |_| Reply::Answer { tag, digest, answer: whole.clone(), quiet: None });
+    script.step();
+    for _ in 0..2 {
+        script.commit_another();
+        fall_behind(&mut script);
+        let probe = latest_probe(&script);
+        script.run(250);
+        answer(&mut script, &FIVE, probe);
+        assert_eq!(behind(&script), []);
+    }
+}
+
 #[test]
 fn neither_a_liar_beside_an_outage_nor_a_wait_for_a_key_puts_a_shard_behind() {
     let mut script = Script::author();
