@@ -42,6 +42,9 @@ The floods ran on the gateway's own four cores, of a busy machine. The tests are
 
 **Cost, and what cannot be fixed here.** The last two rows: callers that share the flood's address look just like it until they have shown a token.
 
+**Found by a fourth check.** One token, shown once at each of thousands of addresses, made them all known. Long after it had expired they could fill that
+room too, and 65,536 made the gateway forget everyone else's. A subject now brings in at most 64: `nor_does_one_from_addresses_at_which_a_token_was_once_shown`.
+
 **Two lines that strangers could stand in.** Callers of `/readyz` waited for one round of questions in a line, so each waited for the turns of
 all the strangers before it. And each token that named an unknown key left a task waiting for the issuer, even once its caller had gone.
 All now wait side by side (`gateway/survey.rs`): the test there, and `strangers_that_hang_up_leave_nothing_waiting_for_the_issuer`.

@@ -54,6 +54,10 @@ impl Pool {
 }
 
 impl Share {
+    pub fn subject(&self) -> &Subject {
+        &self.subject
+    }
+
     /// Makes it at least so many `units`.
     pub fn grow_to(&mut self, units: usize) -> Result<(), Problem> {
         let mut more = self.pool.take(&self.subject, units.saturating_sub(self.units))?;

@@ -48,6 +48,11 @@ impl Peer {
         Ok(())
     }
 
+    /// Whose it is counted as.
+    pub(super) fn subject(&self) -> Subject {
+        self.share.get().and_then(|share| share.subject().clone())
+    }
+
     /// The request has shown a valid token, with the scope that it needs.
     pub fn admit(&self, expires: Option<SystemTime>) {
         self.is_admitted.store(true, Ordering::Relaxed);

@@ -2,7 +2,7 @@
 //! that share the room and the turns.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
@@ -11,12 +11,16 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::Peer;
+use crate::pool::Subject;
 
 /// How many of a room's strangers may be waiting for a processor. The rest wait for one of these turns.
 pub(super) const TURNS: usize = 4;
 
 /// With more familiar sources than this, all are forgotten.
 const MOST_FAMILIAR: usize = 65_536;
+
+/// Far fewer than a room has places, since they stay familiar when the subject's tokens have expired.
+const FAMILIAR_PER_SUBJECT: usize = 64;
 
 /// An IPv4 address, or the network of an IPv6 one, which has far too many to count them apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,9 +38,16 @@ impl Source {
 /// A source is *familiar* once a request from it has been let in. Those have a room to themselves, so a
 /// flood from however many others takes nothing from them.
 pub(super) struct Strangers {
-    familiar: Arc<Mutex<HashSet<Source>>>,
+    familiar: Arc<Mutex<Familiar>>,
     /// The second is theirs.
     rooms: [Arc<Room>; 2],
+}
+
+#[derive(Default)]
+struct Familiar {
+    sources: HashSet<Source>,
+    /// The same, by the subject that was first let in from each. The oldest comes first.
+    introduced: HashMap<Subject, VecDeque<Source>>,
 }
 
 struct Room {
@@ -83,7 +94,7 @@ impl Group {
 /// A stranger's entry in a roll, which it gives up by dropping this.
 pub(super) struct Place {
     room: Arc<Room>,
-    familiar: Arc<Mutex<HashSet<Source>>>,
+    familiar: Arc<Mutex<Familiar>>,
     source: Source,
     arrival: Arrival,
     turns: Arc<Semaphore>,
@@ -106,7 +117,7 @@ impl Strangers {
     /// it took to open, so a flood does not fill the kernel's queue, which is everyone's.
     pub fn receive(&self, address: SocketAddr, now: Instant) -> Option<Place> {
         let (source, familiar) = (Source::of(address), self.familiar.clone());
-        let room = self.rooms[usize::from(lock(&familiar).contains(&source))].clone();
+        let room = self.rooms[usize::from(lock(&familiar).sources.contains(&source))].clone();
         let mut roll = lock(&room.roll);
         let displaced = match roll.count < room.places {
             true => None,
@@ -193,7 +204,7 @@ impl Place {
             }
         }
         if !peer.is_stranger() {
-            self.note_familiar();
+            self.note_familiar(peer.subject());
         }
         drop(self);
         if !has_ended {
@@ -201,12 +212,19 @@ impl Place {
         }
     }
 
-    fn note_familiar(&self) {
+    fn note_familiar(&self, subject: Subject) {
         let mut familiar = lock(&self.familiar);
-        if familiar.len() == MOST_FAMILIAR {
-            familiar.clear();
+        if familiar.sources.len() == MOST_FAMILIAR {
+            *familiar = Familiar::default();
         }
-        familiar.insert(self.source);
+        let Familiar { sources, introduced } = &mut *familiar;
+        if sources.insert(self.source) {
+            let own = introduced.entry(subject).or_default();
+            own.push_back(self.source);
+            if own.len() > FAMILIAR_PER_SUBJECT {
+                sources.remove(&own.pop_front().expect("it has many"));
+            }
+        }
     }
 }
 
@@ -259,10 +277,25 @@ mod tests {
     #[test]
     fn a_flood_from_many_addresses_takes_nothing_from_a_familiar_one() {
         let (strangers, now) = (Strangers::new(8, RESPITE), Instant::now());
-        from(&strangers, "10.0.0.1", now).unwrap().note_familiar();
+        from(&strangers, "10.0.0.1", now).unwrap().note_familiar(None);
         let _sitting = flood(&strangers, now);
         let callers = [(); 8].map(|()| from(&strangers, "10.0.0.1", now).unwrap());
         let _flood = flood(&strangers, now + 9 * RESPITE);
         assert!(callers.iter().all(is_kept));
+    }
+
+    #[test]
+    fn nor_does_one_from_addresses_at_which_a_token_was_once_shown() {
+        let (strangers, now) = (Strangers::new(2_048, RESPITE), Instant::now());
+        from(&strangers, "10.0.0.1", now).unwrap().note_familiar(None);
+        let networks = |count: usize| {
+            let network = |it: usize| format!("fd00:{:x}:{:x}::1", it >> 16, it & 0xffff);
+            (0..count).map(network).filter_map(|it| from(&strangers, &it, now))
+        };
+        for count in [4_096, MOST_FAMILIAR + 1] {
+            networks(count).for_each(|place| place.note_familiar(Some("dismissed".into())));
+            let _flood = Vec::from_iter(networks(count));
+            assert!(from(&strangers, "10.0.0.1", now).is_some(), "{count}");
+        }
     }
 }
