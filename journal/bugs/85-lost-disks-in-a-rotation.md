@@ -33,10 +33,11 @@ for 3 s at every rotation.
 **Found by a second check.** "Stale" was any such answer of the last second, so a disk that was lost just after another had rejoined passed for
 two at once. Beside a liar, a transaction then got its fourth vote although a rival that created the same key had committed. Each peer must now
 have said so for a whole second without a break, which delays the late vote by that much:
-`nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once`.
+`nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once`. A third check did not break that with repeated losses, answers that were lost or held
+back, and a clock that stepped: the test after it. No one rejoins within a break of under a second, since its fence is further off than that.
 
 **Test.** `a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs`,
-`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining` and the ten after them, in
+`a_shard_survives_the_loss_of_a_disk_while_two_successors_are_rejoining` and the eleven after them, in
 `testkit/sim/tests/recovery/rotating.rs`. The random simulator makes both moves, and catches each fault when it is planted.
 
 **Cost.** While seals are held up, a successor is kept out for as long, where it was 5 minutes, and no replica's key can be

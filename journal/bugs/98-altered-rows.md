@@ -29,6 +29,10 @@ record may now follow the gap, as may the rest of a record that crosses a block 
 share a sync, a tear in the first of their records still counts as damage. And as each rotation
 now empties a store, `no_other_key_is_rotated_until_the_successor_has_copied_the_data` holds the rule that keeps six from losing it all.
 
+**Tried by a third check.** Zeros that reach the last record look like a tear even if they cover flushes that were synced, so those are dropped too. That
+leaves an older store, and never one with a hole: `whichever_sectors_are_zeros_the_store_is_damaged_or_is_as_it_was_after_some_flush`. Three replicas that were
+set back so by about 30 epochs, beyond what their logs had kept, copied those before they served, and then gave the same answers as the rest.
+
 **Cost.** 8 bytes a row, and SipHash over each row that is written to RocksDB or read from it. A read of 100 bytes took 5.1
 µs against 4.9, and one of 10 KB 12.8 µs against 8.0. A successor that starts on its old key's folder now copies all data
 again. `backup check` has no key, and checks no MAC. Snapshots and feeds ask three replicas, where they asked two, and a

@@ -6,7 +6,7 @@ use ledgerline_protocol::{
     Submission, Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Dice, Rule, Setup, World, ms, raw};
+use ledgerline_sim::{Dice, Packet, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -397,9 +397,8 @@ fn but_a_liar_that_is_one_of_the_three_voters_gets_no_late_vote_past_the_rival()
     }
 }
 
-/// Two transactions create one key. The second of the rival's two voters is lost just after the first has rejoined.
-#[test]
-fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
+/// Two transactions create one key. The rival commits, unknown to the objector, and the other is returned.
+fn tie_behind_a_committed_rival() -> (World, Submission) {
     let (mut world, [l, first, rotated, second, a, objector], begins) = rotating();
     stop_finishers(&mut world);
     let reads = [(KEY.into(), Version::Absent)].into();
@@ -419,7 +418,14 @@ fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
     log(&mut world, &rival.header, Decision::Commit, &[l, first, second, a]);
     let evidence = world.confirmations(&rival.header, 0, Decision::Commit);
     evidence.verify(&rival.header, &mut world.verifier()).expect("the rival has committed");
+    (world, tied)
+}
 
+/// The second of the rival's two voters is lost just after the first has rejoined.
+#[test]
+fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
+    let ((mut world, tied), [_, first, _, second, _, objector]) =
+        (tie_behind_a_committed_rival(), cast());
     let unheard = world.drop_if(move |it| {
         it.is_from(first) && it.is_to(objector) && matches!(it.peer(), Some(Peer::Witnessed(_)))
     });
@@ -439,6 +445,49 @@ fn nor_do_two_disks_that_are_lost_in_turn_pass_for_two_at_once() {
     assert!(world.count(objector, Event::Appealed) > 0);
     let votes = world.vote_kinds(objector, &tied.header);
     assert_eq!(world.count(objector, Event::VotedLate), 0, "both have four votes: {votes:?}");
+}
+
+/// Each is lost again and again, and what they say to the objector is lost or held back.
+#[test]
+fn nor_do_they_however_often_they_are_lost_and_whatever_is_heard_of_them() {
+    let [_, first, _, second, _, objector] = cast();
+    for seed in 0..20 {
+        let ((mut world, tied), mut dice) = (tie_behind_a_committed_rival(), Dice::new(seed));
+        let (appeal, voters) = (world.appeal(&tied.header, SHARD), [first, second]);
+        let (mut rules, mut turn, unrest) = ([None; 4], 0, dice.pick(&[0.02, 0.1, 0.3]));
+        for _ in 0..400 {
+            if voters.iter().all(|it| world.phase(*it) == Some(Phase::Serving)) {
+                turn += usize::from(dice.chance(0.8));
+                world.wipe(voters[turn % 2]);
+                world.start(voters[turn % 2]);
+            }
+            if dice.chance(unrest) {
+                let which = dice.index(rules.len());
+                let is_meant = move |it: &Packet| {
+                    let is_of_its_kind = match it.peer() {
+                        Some(Peer::Witnessed(_)) => which < 2,
+                        Some(Peer::Seconded(_)) => which >= 2,
+                        _ => false,
+                    };
+                    is_of_its_kind && it.is_from(voters[which % 2]) && it.is_to(objector)
+                };
+                match rules[which].take() {
+                    Some(rule) => world.lift(rule),
+                    None if which < 2 && dice.chance(0.7) => {
+                        rules[which] = Some(world.drop_if(is_meant))
+                    }
+                    None => rules[which] = Some(world.hold_if(is_meant)),
+                }
+            }
+            if dice.chance(0.02) {
+                world.set_clock(objector, dice.pick(&[-450, 0, 450]));
+            }
+            world.send(raw(AUTHOR), objector, appeal.clone());
+            world.run_for(ms(40));
+        }
+        assert!(world.count(objector, Event::Appealed) > 0);
+        assert_eq!(world.count(objector, Event::VotedLate), 0, "seed {seed}");
+    }
 }
 
 /// No one lies. Each replica is the first to return in turn.
