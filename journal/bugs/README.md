@@ -129,3 +129,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [103. Members could keep a replica from catching up](103-members-ahead-of-pages.md)
 - [104. A crowd that deserts the largest parts stalls a shard](104-largest-parts.md) (**open**)
 - [105. A liar could have a reader keep a stale total](105-total-taken-back.md)
+- [120. A conflict was reported as a used-up budget](120-conflict-called-throttling.md)

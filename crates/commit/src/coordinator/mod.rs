@@ -443,7 +443,14 @@ impl Coordinator {
             (None, Some(Refusal::Throttled)) => Some(Reason::Throttled),
             _ => heard.reason,
         };
-        let reasons = self.participants.iter().flat_map(|it| believed(it.seats.map(reason)));
+        let reasons_in = |shards: &[Participant]| {
+            Vec::from_iter(shards.iter().flat_map(|it| believed(it.seats.map(reason))))
+        };
+        let mut reasons = reasons_in(&self.participants);
+        // Throttling is not the cause if other votes ended the transaction.
+        let basis = self.basis(Strength::Final).or(self.logged);
+        let causes = basis.map(|it| reasons_in(self.voters(it))).unwrap_or_default();
+        reasons.retain(|it| *it != Reason::Throttled || causes.is_empty() || causes.contains(it));
         let refusal = |heard: Heard| {
             heard.refusal.filter(|_| {
                 heard.voted_at.is_none()
@@ -455,7 +462,7 @@ impl Coordinator {
             .iter()
             .flat_map(|participant| vouched(participant.seats.map(refusal)));
         Done::Aborted {
-            reason: reasons.min_by_key(|reason| !matches!(reason, Reason::Denied(_))),
+            reason: reasons.into_iter().min_by_key(|reason| !matches!(reason, Reason::Denied(_))),
             refusal: refusals.find(|refusal| *refusal != Refusal::WithinGrace),
         }
     }

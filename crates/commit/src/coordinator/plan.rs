@@ -103,7 +103,7 @@ impl Coordinator {
     }
 
     /// Where the votes support both decisions, it is commit.
-    fn basis(&self, strength: Strength) -> Option<Basis> {
+    pub(super) fn basis(&self, strength: Strength) -> Option<Basis> {
         let aborts = (0..self.participants.len()).map(|place| Basis::Abort { place });
         [Basis::Commit].into_iter().chain(aborts).find(|basis| self.has_votes(*basis, strength))
     }

@@ -121,6 +121,20 @@ fn throttling_is_reported_although_a_liar_supplied_the_second_abort_vote() {
 }
 
 #[test]
+fn throttling_is_not_blamed_for_a_conflict_in_another_shard() {
+    for last in [&[][..], &[4]] {
+        let mut script = Script::author();
+        script.aborts(1, &FOUR, Reason::StaleRead);
+        script.run(200);
+        script.aborts(0, &[4, 5], Reason::Throttled);
+        script.aborts(1, last, Reason::StaleRead);
+        script.confirms(&FIVE, 0, Abort);
+        script.step();
+        assert_eq!(script.done, [Done::Aborted { reason: Some(Reason::StaleRead), refusal: None }]);
+    }
+}
+
+#[test]
 fn an_abort_that_is_only_justified_is_reported_as_unknown() {
     let mut script = Script::author();
     script.aborts(1 - script.log_shard(), &[0, 1, 2], Reason::StaleRead);
