@@ -114,3 +114,34 @@ A run of all the planted bugs also missed these nine. In none was the shipped co
 
 `attack_44` passes narrowly. It allows the victim to be held up for 2 s in all of the last 10, and its own seed gives 1.96 s. Of 40 seeds, two give 2.1 and 2.3 s, and
 the median is 0.8 s. That is no breach of promise 4: the slowest write in any took 0.8 s. The test is unchanged.
+
+That is not bug 64 or 88, which need a long round trip. The crowd is still spending its [lock time](../../docs/protocol/stalls.md#lock-time)
+when the count begins. Each replica keeps its own account, so a member that shows its part to only some can stall several times
+before it is overdrawn at all of them. It ends by itself. Over 24 seeds, a write was held up for so long in all:
+
+| | first 10 s | second 10 s | third 10 s |
+|---|---|---|---|
+| before votes waited for witnesses | 5.5 to 7.2 s | 0 to 1.3 s | at most 0.04 s |
+| now | 6.5 to 7.7 s | 0.1 to 2.3 s | at most 0.03 s |
+
+## A third search
+
+An independent check read every change to a test, to the simulator and to the benchmark since b11d3c8. It found nothing to restore.
+The three limits above stay loosened: the old ones left no time for the witnesses, and a planted bug fails each of the new.
+
+| change | was the old one wrong? | verdict |
+|---|---|---|
+| Scripts wait a round trip longer (0822dbfe, 62425441, e1a43e85) | Yes: they acted on votes that had not yet left | As strict. Where they assert that nothing is signed, the longer wait is needed to see it |
+| The flood of made-up acks has 10,750, where it had 10,250 (0822dbfe) | Yes: the quota refills while it waits | Stricter: it asserts that the real acks were ignored |
+| The slowest add waits no longer than a part now may (8b00df80, 11288860) | Yes, at 100 ms: it would be aborted, and stall no one | Only that expected failure changes. Both planted bugs of its neighbour are caught |
+| Events are counted until all is sealed (2c21d7f3) | Yes: a replica may catch up after the load | Three tests ask for an event as a sign that a fault has struck, and that may now come later. No bound on time rests on it |
+| A simulated successor refills its store (91c882ca) | Yes: a real one cannot check the old key's MACs | Harder on the shard |
+| A new operator starts with only the chain (a9e111f2) | Yes: another member's log is refused | The same assertions |
+| A feed is read from three replicas, where two did (4ba70836) | Yes: it takes three to be believed | The refilled one is still needed |
+| Calls of 1 s are shed, and those of 120 s are not (a5874a46) | Yes: it waited for a patient call to be shed | Stricter: it says how each call must end |
+| Hostile readers are counted over 2.5 s, where it was 1 s (2f79857d) | Yes: that is now the cycle of pauses | The same share, exactly |
+| The tests of missed planted bugs (9590acdc, 629cba6b) | They missed their guards | Each keeps its old assertions. One has another moment for its pause, and one a bound of 2 s for 3 |
+| Stalls again and again under brief calls (58377e88) | It is new | No call may fail |
+
+All 14 planted bugs that had been missed are now caught, and so are those that were added since. `attack_44` and
+`a_backlog_of_a_peers_messages_costs_neither_of_them_its_lease` had none, and now each has one.
