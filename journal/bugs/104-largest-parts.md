@@ -1,18 +1,45 @@
-# 104. A crowd that deserts the largest parts stalls a shard
+# 104. A crowd that deserts the largest parts stalled a shard
 
-**Open.** It breaks promise 4. Nothing is lost, no answer is wrong, and memory stays within [its bound](../../docs/protocol/stalls.md#memory).
+**Open in part.** It broke promise 4. Nothing was lost, and no answer was wrong.
 
-**How it shows.** 102 members send parts that read 1,000 keys each, a fifth of them with a value of 1 MiB, as fast as they can, and desert them.
-An honest member that wrote keys of its own saved nothing for 13 s, and 2 of its 90 calls failed. Six replicas shared four busy cores. At 100 such
-parts a second its longest pause was 0.2 s, but 8 to 41 s when the other attacks of the mixed test also ran at ten times their usual rate.
-Without these parts, that mix paused it for 0.6 s. It has not been tried on replicas that each have a machine.
+**How it showed.** 102 members sent parts that read 1,000 keys each, a fifth of them with a value of 1 MiB, as fast as they could, and deserted them.
+An honest member that wrote keys of its own saved nothing for 13 s.
 
-**Cause.** A window counts parts, and [the sum](../../docs/protocol/stalls.md#the-sum) takes each to cost 23 µs to clear. One of these costs about 3 ms
-to lock, finish, commit and apply, and once it has its votes none of that can be refused. The stopwatch shares out only messages, votes and checks.
-So epochs close with thousands undecided, the seals fall behind, and replicas lose their leases. Spilling then gives the crowd its room back,
-and adds the work of writing each part out and reading it in again.
+**Cause.** A window counts parts, and [the sum](../../docs/protocol/stalls.md#the-sum) took each to cost 23 µs to clear. One of these costs about 3 ms
+to lock, finish, commit and apply, and once it has its votes none of that can be refused. So epochs closed with thousands undecided, the seals fell
+behind, and replicas lost their leases. Spilling then gave the crowd its room back.
 
-**Test.** `a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one`, among the slow tests, is expected to fail.
+**Fix.** [Large parts](../../docs/protocol/stalls.md#large-parts) are also bounded by weight, on arrival, until they are decided. A member is sure of one,
+or of 256 KiB, and all share 64 MiB for more. A shard that is slow to decide them thus takes in fewer.
 
-**What might mend it.** No fix has been tried. A part could take a slot for every so many keys, but each member is sure of 4 MiB under way, which is
-ten of these. Or large parts could share a quota, as dear jobs do, but replicas would refuse different ones, and split votes cost more still.
+**Tests.** `attack_41_a_crowd_deserts_parts_of_the_most_keys` and `attack_41_a_crowd_deserts_the_largest_values` count what is undecided.
+`a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one`, among the slow tests, times real replicas.
+
+**Measured.** The same crowd, with a liar in each shard. The attackers and all the replicas shared eight cores of a busy machine. Each row but the first is one run of 20 s.
+
+| each deserted part | the honest member's longest pause |
+|---|---|
+| reads 1,000 keys, and a fifth write 1 MiB | 13 s before, and 0.5 to 0.6 s now |
+| writes 35 keys, or one value of 15 KB, and is just short of large | 0.2 s, 0.3 s |
+| writes 145 keys | 0.2 s |
+| writes 250 KB, so that each member is sure of two | 0.4 s |
+| writes 1 MiB, or 30 values of 30 KB | 0.5 s, 0.4 s |
+| writes 3 MiB, in 3 values or in 1,000 | 1.1 s, 1.1 s |
+| writes 1,000 keys in each of two shards | 1.1 s |
+
+The seals kept up in all of these, and no replica took over 1.2 GiB. On four cores the first row is 1.1 s, which is over the slow test's 1 s. About a third of
+the replicas' time then goes on copying, decrypting and hashing, and most of what they read they refuse.
+
+**Cost.** While a crowd holds what is shared, an honest member has only one large part under way in a shard, or 256 KiB, where it had 4 MiB. With no
+attack it may have 32 MiB, where it could earn 84. A part that only some replicas refuse splits their votes, and takes longer or is tried again.
+
+**Still open.** Beside that crowd, a member that writes 500 KB at a time saved all of 41 such calls, each within 0.8 s. With 8 at once, 13 of 74 were refused
+with no effect. With 100 at once, about 15 end as unknown. With no crowd none does, and 7 of 654 were refused. The likely cause is that the client sends more than
+its [share of the wire](../../docs/protocol/stalls.md#the-wire) carries in 5 s, since its concurrency limit counts attempts and not bytes. That has not been confirmed,
+and no fix has been tried. `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown`, among the slow tests, is expected to fail.
+
+**What did not work.**
+
+- To count only keys would have left each member its three writes of 1 MiB. Then parts of 1 MiB paused the honest member for 4.6 s, and of 30 values for 6.8 s.
+- With large beginning at 64 KiB, parts of 145 keys paused it for 0.8 s.
+- A slot for every so many keys was rejected on paper. A member's small parts would wait behind its own large one, with no attack at all.

@@ -230,7 +230,6 @@ async fn a_crowd_and_a_liar_that_mix_their_attacks_pause_no_one_and_fill_no_memo
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed, and takes a minute"]
-#[should_panic(expected = "bug 104:")]
 async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one() {
     let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
     let honest = cluster.client(CROWD).await;
@@ -238,4 +237,34 @@ async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one(
         [0, 1, 2, 3].map(|it| every(1, move |wires, turn| fill_the_room(wires, 4 * turn + it)));
     assert_harmless("control", cluster, &honest, &[], 10);
     assert_harmless("bug 104", cluster, &honest, &attacks, 40);
+}
+
+/// An honest member offers 50 MB at once, which is more than it can get through beside that crowd.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it is timed"]
+#[should_panic(expected = "bug 104:")]
+async fn a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown() {
+    let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
+    let (honest, loader) = (cluster.client(CROWD).await, cluster.client(CROWD + 1).await);
+    let load = |group: usize| {
+        let loader = loader.clone();
+        tokio::spawn(async move {
+            let put = |transaction: Transaction| {
+                let key = |it| format!("rec/r0/load-{group}/{it}");
+                (0..500).for_each(|it| transaction.put(key(it), vec![1; 1_000]));
+                async { Ok::<_, Error>(()) }
+            };
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            matches!(loader.transact(put).await, Err(Error::Unknown { .. }))
+        })
+    };
+    let loads = Vec::from_iter((0..100).map(load));
+    let attacks =
+        [0, 1, 2, 3].map(|it| every(1, move |wires, turn| fill_the_room(wires, 4 * turn + it)));
+    assert_harmless("attack", cluster, &honest, &attacks, 9);
+    let mut unknown = 0;
+    for load in loads {
+        unknown += usize::from(load.await.unwrap());
+    }
+    assert!(unknown == 0, "bug 104: {unknown} calls ended as unknown");
 }

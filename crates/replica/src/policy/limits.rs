@@ -16,6 +16,12 @@ pub(super) const CREDIT_LIFE: Duration = Duration::from_secs(1);
 pub(super) const BACKLOG_PER_SLOT: i64 = 64;
 pub(super) const BACKLOG_UNIT_BYTES: usize = 64 << 10;
 
+/// A part that weighs more than this is large. It is let in if its author's undecided ones weigh less than
+/// its own share, or if there is room in what all share. Half of that holds a whole backlog of the floor.
+pub(super) const LARGE_PART_BYTES: usize = 16 << 10;
+pub(super) const OWN_LARGE_BYTES: usize = 256 << 10;
+pub(super) const SHARED_LARGE_BYTES: usize = 64 << 20;
+
 /// For how long a member's stalls may keep others waiting before it is overdrawn.
 pub(super) const LOCK_TIME: Duration = Duration::from_millis(100);
 

@@ -6,6 +6,7 @@
 //! | | limits, for each party |
 //! |---|---|
 //! | `window` | its transactions that hold keys and are undecided |
+//! | `large` | the weight of its large parts that are undecided |
 //! | `lock_time` | the time for which its stalls keep others waiting |
 //! | `reservations` | its readers, while a write that they turned away tries again |
 //! | `pauses` | the time for which its readers of a counter keep adds waiting |
@@ -17,6 +18,7 @@
 
 mod buckets;
 mod dear;
+mod large;
 mod limits;
 mod lock_time;
 mod pauses;
@@ -87,6 +89,7 @@ pub(crate) struct Charge {
 #[derive(Default)]
 pub(crate) struct Tab {
     slots: window::Slots,
+    load: large::Load,
     /// When a pause last held it back, by the shard's clock. All that one has held need their slots at once.
     paused_at: Timestamp,
     queued_at: Option<Timestamp>,
@@ -138,6 +141,7 @@ pub(crate) struct Policy {
     pauses: pauses::Pauses,
     room: room::Room<SHARED_ROOM_BYTES>,
     room_before_commit: room::Room<{ SHARED_ROOM_BYTES / 3 }>,
+    large_parts: large::LargeParts,
     buckets: buckets::Buckets,
     dear: dear::DearJobs,
     /// Those of them that are late votes. A seal may wait for one, so no other job can use up their share.
@@ -157,6 +161,7 @@ impl Policy {
             pauses: pauses::Pauses::default(),
             room,
             room_before_commit: Default::default(),
+            large_parts: Default::default(),
             buckets,
             dear: dear::DearJobs::default(),
             dear_late_votes: dear::DearJobs::default(),
@@ -168,9 +173,10 @@ impl Policy {
     /// Opens a tab for a part of this [`weight`] from its author, unless it is to be refused.
     pub fn take_in(&mut self, header: &Header, weight: usize, now: Timestamp) -> Option<Tab> {
         let size = 1 + (weight / BACKLOG_UNIT_BYTES) as i64;
-        let has_room = self.has_room(header.author(), weight);
+        let author = header.author();
+        let has_room = self.has_room(author, weight) && self.large_parts.admit(author, weight);
         let slots = has_room.then(|| self.windows.enter(header, size, now))??;
-        Some(Tab { slots, ..Tab::default() })
+        Some(Tab { slots, load: self.large_parts.enter(author, weight), ..Tab::default() })
     }
 
     /// Objects if the author's parts have lately been too dear to check, or this one may be.
@@ -291,6 +297,7 @@ impl Policy {
         match vote {
             Vote::Commit => self.windows.leave_backlog(header, &mut tab.slots),
             Vote::Abort(Reason::Throttled) => {
+                self.large_parts.leave(header.author(), &mut tab.load);
                 self.windows.give_back(header, &mut tab.slots, |_| true)
             }
             Vote::Abort(_) => self.close_tab(header, tab),
@@ -382,8 +389,17 @@ impl Policy {
 
     /// Finishing has failed, which is not its author's doing. It keeps its slots only for the shards
     /// that are down, so that no more pile up for those.
-    pub fn give_up(&mut self, header: &Header, tab: &mut Tab, is_up: impl FnMut(ShardId) -> bool) {
+    pub fn give_up(
+        &mut self,
+        header: &Header,
+        tab: &mut Tab,
+        mut is_up: impl FnMut(ShardId) -> bool,
+    ) {
         tab.is_stuck = true;
+        // Only an outage makes room for another large part. Otherwise a shard that is behind would take in ever more.
+        if !header.shards().all(&mut is_up) {
+            self.large_parts.leave(header.author(), &mut tab.load);
+        }
         self.windows.give_back(header, &mut tab.slots, is_up);
     }
 
@@ -432,6 +448,7 @@ impl Policy {
     /// Gives back all that is on a tab.
     pub fn close_tab(&mut self, header: &Header, tab: &mut Tab) {
         self.leave_queue(header.author(), tab);
+        self.large_parts.leave(header.author(), &mut tab.load);
         self.windows.leave_backlog(header, &mut tab.slots);
         self.windows.give_back(header, &mut tab.slots, |_| true);
     }

@@ -22,27 +22,31 @@ pub(crate) fn weight(part: Option<&Part>) -> usize {
 /// Each member has some room of its own, which no one can take from it. Beyond that it may hold as
 /// much of the shared room as it leaves free.
 #[derive(Default)]
-pub(super) struct Room<const SHARED_BYTES: usize> {
+pub(super) struct Room<const SHARED_BYTES: usize, const OWN_BYTES: usize = OWN_ROOM_BYTES> {
     by_member: HashMap<MemberId, usize>,
     total: usize,
     shared: usize,
 }
 
-fn beyond_own(bytes: usize) -> usize {
-    bytes.saturating_sub(OWN_ROOM_BYTES)
-}
+impl<const SHARED_BYTES: usize, const OWN_BYTES: usize> Room<SHARED_BYTES, OWN_BYTES> {
+    fn beyond_own(bytes: usize) -> usize {
+        bytes.saturating_sub(OWN_BYTES)
+    }
 
-impl<const SHARED_BYTES: usize> Room<SHARED_BYTES> {
+    pub fn held_by(&self, member: MemberId) -> usize {
+        self.by_member.get(&member).copied().unwrap_or(0)
+    }
+
     pub fn fits(&self, member: MemberId, bytes: usize) -> bool {
-        let held = self.by_member.get(&member).copied().unwrap_or(0);
-        let (before, after) = (beyond_own(held), beyond_own(held + bytes));
+        let held = self.held_by(member);
+        let (before, after) = (Self::beyond_own(held), Self::beyond_own(held + bytes));
         after <= SHARED_BYTES.saturating_sub(self.shared - before + after)
     }
 
     /// One of the member's transactions has changed its weight.
     pub fn reweigh(&mut self, member: MemberId, from: usize, to: usize) {
         let held = self.by_member.entry(member).or_default();
-        self.shared = self.shared - beyond_own(*held) + beyond_own(*held - from + to);
+        self.shared = self.shared - Self::beyond_own(*held) + Self::beyond_own(*held - from + to);
         *held = *held - from + to;
         self.total = self.total - from + to;
     }

@@ -162,6 +162,68 @@ fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_o
 }
 
 #[test]
+fn attack_41_a_crowd_deserts_parts_of_the_most_keys() {
+    let keys = (0..limits::PART_KEYS).map(|it| (format!("rec/r0/g/{it}").into(), Absent));
+    desert_large_parts(|_| Draft { reads: keys.clone().collect(), ..Draft::default() }, 160);
+}
+
+#[test]
+fn attack_41_a_crowd_deserts_the_largest_values() {
+    let largest = Write::Put(vec![0; limits::VALUE_BYTES].into());
+    desert_large_parts(|number| draft([], [(&format!("rec/r0/g/{number}"), largest.clone())]), 64);
+}
+
+/// The simulator takes no time over a part, so this counts them. So many `fit` in what all members share.
+fn desert_large_parts(large: impl Fn(usize) -> Draft, fit: u64) {
+    let mut world = with_a_crowd(1);
+    for (number, member) in (0..9).flat_map(|_| CROWD).enumerate() {
+        let ts = world.now();
+        desert_at(&mut world, seats(0)[0], member, &large(number), ts);
+        // All in one tick, most would be throttled for their reading.
+        world.run_for(Duration::from_micros(200));
+    }
+    world.run_for(ms(50));
+    let undecided = world.health(seats(0)[0]).undecided;
+    assert!((CROWD.len() as u64..=fit + CROWD.len() as u64).contains(&undecided), "{undecided}");
+
+    // That is used up, but a member is sure of one at a time.
+    let refused = world.count(seats(0)[0], Event::PartRefused);
+    let write = |it| (format!("rec/r0/honest/{it}").into(), put(&"x".repeat(3_000)));
+    for _ in 0..3 {
+        let writes = (0..limits::PART_KEYS).map(write).collect();
+        world.run(HONEST, Draft { writes, ..Draft::default() });
+    }
+    assert_eq!(world.count(seats(0)[0], Event::PartRefused), refused);
+    assert_eq!(world.health(seats(0)[0]).undecided, undecided, "the crowd's are still there");
+    world.settle();
+}
+
+/// They take all that one member may have of large parts, until they are found to be stuck.
+#[test]
+fn large_parts_that_wait_for_a_dead_shard_keep_none_from_a_live_one() {
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let largest = Write::Put(vec![0; limits::VALUE_BYTES].into());
+    let large = |group: usize| {
+        let write = |it| (format!("rec/r0/g{group}/{it}").into(), largest.clone());
+        Draft { writes: (0..7).map(write).collect(), ..Draft::default() }
+    };
+    seats(1).into_iter().for_each(|replica| world.crash(replica));
+    for group in 0..4 {
+        let mut both = large(group);
+        both.writes.insert(format!("rec/r1/g/{group}").into(), put(""));
+        let ts = world.now();
+        let Submission { header, mut parts } = world.build_at(HONEST, &both, ts);
+        let prepare = Request::Prepare { header, part: parts.remove(0).1 };
+        seats(0).into_iter().for_each(|to| world.send(raw(HONEST), to, prepare.clone()));
+        world.run_for(ms(50));
+    }
+    world.run_for(ms(10_000));
+    assert_eq!(world.health(seats(0)[0]).undecided, 4);
+    world.run(HONEST, large(4));
+    assert_eq!(world.count(seats(0)[0], Event::PartRefused), 0);
+}
+
+#[test]
 fn attack_42_a_stream_of_backdated_readers_passes_a_waiting_write() {
     let mut world = with_a_crowd(1);
     let mut victim: Option<Victim> = None;
