@@ -12,4 +12,8 @@ totals. No five then agreed, so that shard's counters were left out without a wo
 
 **Test.** `a_liar_cannot_take_back_its_total_while_another_shard_is_awaited`, in `crates/commit/tests/session/checking.rs`.
 
+**Checked again.** On real processes, an independent check had a liar in each of two shards tell the truth and then take it back, beside a dead
+replica. With the fix undone, 60 of 1,782 sums were wrong, and with it none of 1,738. That check also read the client's other tallies, and found
+no other in which a later answer could make it believe something false.
+
 **Cost.** None.
