@@ -66,6 +66,8 @@ pub(crate) enum Objection {
     Abort(Reason),
     /// Ask again at this time by the shard's clock, or when woken. It holds no key meanwhile.
     HoldBack(Timestamp),
+    /// The same, but for so short a time that even finishers are to wait.
+    Defer(Timestamp),
 }
 
 /// How a transaction came to its outcome.
@@ -266,20 +268,28 @@ impl Policy {
         write.ts + under_way.min(self.grace.mul_f64(UNDER_WAY_GRACES))
     }
 
-    /// A member that is overdrawn may not `queue` for a key. It gets one that others use only once its
-    /// grace is over, when anyone can end its transaction at once.
+    /// A member that is overdrawn may not queue for a key.
+    pub fn let_queue(&self, author: MemberId, now: Timestamp) -> Result<(), Objection> {
+        match self.lock_time.is_overdrawn(author, now) {
+            true => Err(Objection::Abort(Reason::Overtaken)),
+            false => Ok(()),
+        }
+    }
+
+    /// And it gets one that others use only once its grace is over, when anyone can end its transaction
+    /// at once. If that `is_being_finished`, it is in the way elsewhere, and gets the key once so little of
+    /// the grace is left that anyone may stall for as long.
     pub fn share_key(
         &self,
         header: &Header,
-        queue: bool,
+        is_being_finished: bool,
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        match header.ts() + self.grace {
-            _ if !self.lock_time.is_overdrawn(header.author(), now) => Ok(()),
-            _ if queue => Err(Objection::Abort(Reason::Overtaken)),
-            grace_ends if clock < grace_ends => Err(Objection::HoldBack(grace_ends)),
-            _ => Ok(()),
+        let until = header.ts() + if is_being_finished { self.stall() } else { self.grace };
+        match clock < until && self.lock_time.is_overdrawn(header.author(), now) {
+            true => Err(Objection::Defer(until)),
+            false => Ok(()),
         }
     }
 

@@ -286,14 +286,16 @@ impl Transactions {
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
         self.load_or_add(cx, header).pending.is_held_back =
-            matches!(ruling, Err(Objection::HoldBack(_)));
+            matches!(ruling, Err(Objection::HoldBack(_) | Objection::Defer(_)));
         let ruling = match ruling {
             Ok(ruling) => ruling,
             Err(Objection::Abort(reason)) => Ruling::Cast(Ballot::abort(reason)),
             Err(Objection::HoldBack(_)) if self.is_being_finished(stamp) => {
                 Ruling::Cast(Ballot::abort(Reason::Overtaken))
             }
-            Err(Objection::HoldBack(until)) => return self.hold_back(cx, stamp, until),
+            Err(Objection::HoldBack(until) | Objection::Defer(until)) => {
+                return self.hold_back(cx, stamp, until);
+            }
         };
         match ruling {
             Ruling::Cast(ballot) => self.cast(cx, header, ballot),

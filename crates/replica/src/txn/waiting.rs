@@ -82,14 +82,14 @@ impl Transactions {
             Err(Objection::Abort(Reason::Overtaken))
         } else if awaited.is_some() {
             // An outage overdraws an honest member too, and a much-read key is never free by chance.
-            let queued = cx.policy.share_key(header, true, cx.now, cx.clock);
+            let queued = cx.policy.let_queue(header.author(), cx.now);
             queued.inspect_err(|_| keep_place(cx, header, part))?;
             self.require_unswamped(cx, header, part, rivals.undecided)?;
             let tab = &mut self.load_or_add(cx, header).pending.tab;
             cx.policy.queue(header.author(), tab, rivals.undecided, cx.now);
             Ok(())
         } else if rivals.exist {
-            cx.policy.share_key(header, false, cx.now, cx.clock)
+            cx.policy.share_key(header, self.is_being_finished(header.stamp()), cx.now, cx.clock)
         } else {
             Ok(())
         }

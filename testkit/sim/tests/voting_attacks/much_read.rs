@@ -263,6 +263,36 @@ fn a_member_that_is_overdrawn_can_still_write_a_much_read_record() {
     assert!(took < ms(2_000), "{took:?}");
 }
 
+/// It is overdrawn in shard 0 alone, so shard 1 prepares its part at once, and can be made to finish it early.
+#[test]
+fn nor_is_it_aborted_because_someone_waits_for_it_in_another_shard() {
+    const FAR: &str = "rec/r1/g/y";
+    for by_a_liar in [false, true] {
+        let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+        let both = draft([], [(Y, put("")), (FAR, put(""))]);
+        let stranded = world.build(HONEST, &both);
+        world.prepare(&stranded, seats(0));
+        world.run(RIVAL, draft([], [(Y, put("waits"))]));
+
+        let write = world.build(HONEST, &both);
+        let ticket = world.start_commit(&write);
+        world.run_for(ms(20));
+        assert!(seats(0).iter().all(|it| world.count(*it, Event::HeldBack) > 0));
+        if by_a_liar {
+            let [liar, peers @ ..] = seats(1);
+            world.corrupt(liar);
+            let fetch = Peer::Fetch { stamp: write.header.stamp(), with_part: false };
+            peers.into_iter().for_each(|peer| world.send(liar, peer, fetch.clone()));
+        } else {
+            let rival = world.put(ATTACKER, FAR, "waits");
+            world.start_commit(&rival);
+        }
+        let done = world.wait(ticket);
+        assert!(matches!(done, Done::Committed { .. }), "{by_a_liar}: {done:?}");
+        world.settle();
+    }
+}
+
 #[test]
 fn a_write_whose_wait_runs_out_turns_away_the_readers_that_are_waiting_for_other_keys() {
     let (mut world, all) = one_shard();
