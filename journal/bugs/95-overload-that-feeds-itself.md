@@ -40,8 +40,10 @@ is behind is repeated up to a second later.
 **Found by an independent check.** The round trip that is added to those 200 ms was the quickest answer of any replica in any shard, or 0 for a
 client that had read nothing. So a sound shard that is over 200 ms further than that, and had paused twice, was sent nothing for 8 s. It is now
 the least that this shard has taken to vote or to vouch for an answer: `a_distant_shard_is_prompt_by_its_own_round_trip`. A second check found that two
-near replicas, of which one may lie, still made a shard seem near, since two vouch and a probe takes four. The longer of the two times now counts:
-`and_by_that_of_its_quorum_although_two_replicas_are_near`. A client that has never had a vote from that shard has only the first to go by.
+near replicas, of which one may lie, still made a shard seem near, since two vouch and a probe takes four. The time to vote now counts first:
+`and_by_that_of_its_quorum_although_two_replicas_are_near`. A client that has never had a vote from that shard has only the other to go by.
+At first the longer of the two counted. A third check found that one slow read then made a near shard seem distant to a client that only wrote from then on,
+however quick its votes: `one_slow_read_does_not_make_a_near_shard_seem_distant`.
 
 **What is left.** What was sent in the second before a shard is seen to be behind can still end as unknown, if the replicas stay too slow to
 decide it. So can one attempt of each client in every 8 s of such starvation. No client can know beforehand that they will be.

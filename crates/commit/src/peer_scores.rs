@@ -244,7 +244,7 @@ impl PeerScores {
             let Shard { caught_up_at, quickest_votes, quickest_vouching, .. } =
                 *self.shard(silent[0].shard);
             let is_relapse = now.since(caught_up_at) < sounding::LONGEST;
-            let distance = quickest_votes.max(quickest_vouching).max(self.floor);
+            let distance = quickest_votes.or(quickest_vouching).max(self.floor);
             let prompt = PROMPT + distance.unwrap_or_default();
             let prompt = if is_relapse { prompt.min(OVERDUE_AFTER) } else { OVERDUE_AFTER };
             self.behind

@@ -151,6 +151,32 @@ fn and_by_that_of_its_quorum_although_two_replicas_are_near() {
     }
 }
 
+/// Its only read has met a stall, and its votes have come at once.
+#[test]
+fn one_slow_read_does_not_make_a_near_shard_seem_distant() {
+    let mut script = Script::author();
+    script.commits(0, &ALL);
+    script.commits(1, &ALL);
+    let query = Query { target: Target::Key("note/r0/m0/1".into()), at: None };
+    let tag = script.session.read(query, Breadth::Wide, script.deadline());
+    script.step();
+    let absent = Answer::Entry(Entry::Absent);
+    let (digest, whole) = (absent.digest(), Some(absent));
+    for (seats, after_ms) in [(&[5][..], 0), (&FIVE, 800)] {
+        script.run(after_ms);
+        script.say(0, seats, |_| Reply::Answer { tag, digest, answer: whole.clone(), quiet: None });
+        script.step();
+    }
+    for still_behind in [&[][..], &[0]] {
+        script.commit_another();
+        fall_behind(&mut script);
+        let probe = latest_probe(&script);
+        script.run(500);
+        answer(&mut script, &FIVE, probe);
+        assert_eq!(behind(&script), still_behind);
+    }
+}
+
 #[test]
 fn neither_a_liar_beside_an_outage_nor_a_wait_for_a_key_puts_a_shard_behind() {
     let mut script = Script::author();
