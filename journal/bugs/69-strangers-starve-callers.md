@@ -40,7 +40,7 @@ The floods ran on the gateway's own four cores, of a busy machine. The tests are
 `a_caller_that_takes_its_time_is_not_pushed_out_by_a_flood_from_another_address` and
 `a_new_caller_waits_behind_only_a_few_steps_of_another_address`.
 
-**Cost, and what cannot be fixed here.** The last two rows: callers that share the flood's address look just like it until they have shown a token.
+**Cost.** The last two rows: see below.
 
 **Found by a fourth check.** One token, shown once at each of thousands of addresses, made them all known. Long after it had expired they could fill that
 room too, and 65,536 made the gateway forget everyone else's. A subject now brings in at most 64: `nor_does_one_from_addresses_at_which_a_token_was_once_shown`.
@@ -48,3 +48,25 @@ room too, and 65,536 made the gateway forget everyone else's. A subject now brin
 **Two lines that strangers could stand in.** Callers of `/readyz` waited for one round of questions in a line, so each waited for the turns of
 all the strangers before it. And each token that named an unknown key left a task waiting for the issuer, even once its caller had gone.
 All now wait side by side (`gateway/survey.rs`): the test there, and `strangers_that_hang_up_leave_nothing_waiting_for_the_issuer`.
+
+**Found by a fifth check.** It took no quick flood to close a new caller's connections, only a room full of silent ones from as many addresses, which 70 a second
+keep up. A caller with two was then the largest source, so its third was refused, and any newcomer pushed out its first. While half the room has had its
+second, the oldest of all now gives way: `and_so_has_each_of_its_connections_beside_many_that_sit_still`. Only half, or a quick flood from one address would push
+out every slow caller.
+
+## What is open, and why no fix is possible
+
+A token comes after the handshake, and so does a client's certificate. Until then a stranger can send just what a caller sends, at the same pace, and from the same
+address if they share one. Between addresses that it has never seen, a gateway has nothing to go by either. So whatever rule it follows, it treats the two alike.
+If it has N places, and a caller needs one for t seconds, it can see only N/t such connections a second through. Of r a second, the caller's is among those
+with a chance of at most N/(rt). More places or a shorter respite move that rate, and the second shuts out distant callers. Leaving the rest in the kernel's queue
+was tried above, and delays or drops everyone's. A ticket from an earlier TLS session would mark only a caller that has been in before, and only once its first
+message has been waited for, which takes a place too.
+
+Here N is 2,048 and t is 1 s. No connection is refused, or closed in its first second, unless its room is full and over 1,024 have been given a place there in the
+last second. From a single address it takes 2,048 a second, and then only callers at that address lose. To reach a caller at another, a flood must hold no more
+places at each of its addresses than that caller asks for: 2,048 addresses against one connection, and about 256 against eight at once. They must be known to the gateway if the
+caller's is. A caller that is refused learns so at once, has sent nothing, and can try again. Only something that knows more, such as a firewall or a proxy that limits each
+host behind the shared address, can do better.
+
+`a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it` shows both cases, and is expected to fail.

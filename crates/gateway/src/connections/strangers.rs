@@ -63,7 +63,8 @@ struct Roll {
     groups: HashMap<Source, Group>,
     /// The same, by [`Group::rank`].
     ranks: BTreeMap<Rank, Source>,
-    count: usize,
+    /// Every connection, the oldest first.
+    order: BTreeMap<Arrival, Source>,
     arrivals: Arrival,
 }
 
@@ -113,13 +114,14 @@ impl Strangers {
     }
 
     /// In a full room, a newcomer takes the place of the oldest connection of the source that has the most.
-    /// If that one still has its respite, it is the newcomer that is to be closed. That takes far less than
+    /// If that one still has its respite, and half the room has had theirs, it takes that of the oldest of all.
+    /// Failing that, the newcomer is to be closed unless its source has fewer. That takes far less than
     /// it took to open, so a flood does not fill the kernel's queue, which is everyone's.
     pub fn receive(&self, address: SocketAddr, now: Instant) -> Option<Place> {
         let (source, familiar) = (Source::of(address), self.familiar.clone());
         let room = self.rooms[usize::from(lock(&familiar).sources.contains(&source))].clone();
         let mut roll = lock(&room.roll);
-        let displaced = match roll.count < room.places {
+        let displaced = match roll.order.len() < room.places {
             true => None,
             false => roll.make_way_for(source, room.respite, now)?.task,
         };
@@ -134,7 +136,8 @@ impl Strangers {
 
 impl Roll {
     fn add(&mut self, source: Source, since: Instant) -> (Arrival, Arc<Semaphore>) {
-        (self.count, self.arrivals) = (self.count + 1, self.arrivals + 1);
+        self.arrivals += 1;
+        self.order.insert(self.arrivals, source);
         let new = || Group { open: BTreeMap::new(), turns: Arc::new(Semaphore::new(TURNS)) };
         let group = self.groups.entry(source).or_insert_with(new);
         group.rank().map(|rank| self.ranks.remove(&rank));
@@ -147,7 +150,7 @@ impl Roll {
     fn remove(&mut self, source: Source, arrival: Arrival) -> Option<Stranger> {
         let group = self.groups.get_mut(&source)?;
         let (rank, stranger) = (group.rank()?, group.open.remove(&arrival)?);
-        self.count -= 1;
+        self.order.remove(&arrival);
         self.ranks.remove(&rank);
         self.ranks.extend(group.rank().zip(Some(source)));
         if group.open.is_empty() {
@@ -164,8 +167,17 @@ impl Roll {
     ) -> Option<Stranger> {
         let (&(Reverse(most), oldest), &largest) = self.ranks.first_key_value()?;
         let would_have = 1 + self.groups.get(&source).map_or(0, |group| group.open.len());
-        let has_had_time = now - self.groups[&largest].open[&oldest].since >= respite;
-        (would_have < most || has_had_time).then(|| self.remove(largest, oldest))?
+        let has_had_time =
+            |(arrival, source)| now - self.groups[source].open[arrival].since >= respite;
+        if has_had_time((&oldest, &largest)) {
+            return self.remove(largest, oldest);
+        }
+        let middle = self.arrivals - self.order.len() as Arrival / 2;
+        if self.order.range(..=middle).next_back().is_some_and(has_had_time) {
+            let (&oldest, &source) = self.order.first_key_value()?;
+            return self.remove(source, oldest);
+        }
+        (would_have < most).then(|| self.remove(largest, oldest))?
     }
 }
 
@@ -272,6 +284,36 @@ mod tests {
         let caller = from(&strangers, "10.0.0.1", now + RESPITE).unwrap();
         let _flood = flood(&strangers, now + RESPITE * 3 / 2);
         assert!(is_kept(&caller));
+    }
+
+    #[test]
+    fn and_so_has_each_of_its_connections_beside_many_that_sit_still() {
+        let (strangers, now) = (Strangers::new(16, RESPITE), Instant::now());
+        let _sitting = flood(&strangers, now);
+        let callers = [(); 6].map(|()| from(&strangers, "10.0.0.1", now + RESPITE));
+        let _one_more = from(&strangers, "fd01::1", now + RESPITE);
+        assert!(callers.iter().all(|it| it.as_ref().is_some_and(is_kept)));
+    }
+
+    #[test]
+    fn a_quick_flood_from_one_address_pushes_out_no_slow_caller_from_another() {
+        let (strangers, now) = (Strangers::new(16, RESPITE), Instant::now());
+        let caller = from(&strangers, "10.0.0.1", now).unwrap();
+        let _flood = [(); 99].map(|()| from(&strangers, "fd00::1", now + RESPITE));
+        assert!(is_kept(&caller));
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 69:")]
+    fn a_caller_gets_a_place_beside_a_flood_that_looks_just_like_it() {
+        let is_refused = |host: fn(usize) -> String| {
+            let (strangers, now) = (Strangers::new(2_048, RESPITE), Instant::now());
+            let _flood = Vec::from_iter((0..2_048).map(|it| from(&strangers, &host(it), now)));
+            from(&strangers, "10.0.0.1", now + RESPITE / 2).is_none()
+        };
+        let refused =
+            [is_refused(|_| "10.0.0.1".into()), is_refused(|it| format!("fd00:{it:x}::1"))];
+        assert_eq!(refused, [false; 2], "bug 69: a flood has kept a caller out");
     }
 
     #[test]
