@@ -37,3 +37,7 @@ version's lines, that voided the claim, before or after its last correction. It 
 voided. A new `id` now counts before the lines. And if each version had an identifier of its own, the first voided the claim for good, and the last was refused.
 A correction now counts through the cancelled Claims that lead to it, so all three are refused and the claim stands:
 `fhir_nor_does_one_with_the_lines_of_its_correction_or_with_an_identifier_of_its_own`.
+
+**Found by a sixth check.** Such a version stood in for the original, so it still voided the claim if its file had the original too, as when a mistaken
+correction is cancelled and made again before the first export. Only a version that was saved can now be in its file:
+`fhir_nor_does_one_whose_file_has_the_original_too`. The cost is that a true void with a `related` and a new `id` must come without its claim's corrections.

@@ -239,7 +239,10 @@ impl Bill {
         // A version that was made and replaced between two exports has never been saved, whatever its lines.
         let is_unseen = self.has_new_id(story) && fhir::is_correction(&self.submit.document);
         let place = if is_unseen { Some(0) } else { meant.map(|(place, _)| place) };
-        place.is_some_and(|place| self.entry.comes_with_correction_of(place, trail, &names))
+        place.is_some_and(|place| {
+            (is_unseen || !self.entry.comes_with(place, trail))
+                && self.entry.comes_with_correction_of(place, trail, &names)
+        })
     }
 
     async fn void(&self, transaction: &Transaction, ids: &[Earlier]) -> Result<Billed, Error> {

@@ -313,14 +313,18 @@ impl Entry {
         (mark.entry.name == self.known.name).then_some(edition)
     }
 
-    /// Whether it is a Claim whose file lacks the version at `place`, and has a later correction. One that
+    /// Whether its file has the version at `place`.
+    pub fn comes_with(&self, place: usize, trail: &Trail) -> bool {
+        trail.makers[place].is_some_and(|mark| self.delivery.place_of(&mark.entry).is_some())
+    }
+
+    /// Whether it is a Claim whose file has a correction that is later than the version at `place`. One that
     /// is not saved yet is known by naming the claim by one of its `names`.
     pub fn comes_with_correction_of(&self, place: usize, trail: &Trail, names: &[Name]) -> bool {
         let is_here = |mark: &Mark| self.delivery.place_of(&mark.entry).is_some();
         let (earlier, later) = trail.makers.split_at(place + 1);
         let is_new = |name: &Name| earlier.iter().flatten().all(|it| it.entry.name != *name);
         matches!(self.arrival, Arrival::Alone { .. })
-            && !earlier[place].iter().any(is_here)
             && (later.iter().flatten().any(is_here)
                 || self.delivery.corrections_of(names).any(is_new))
     }

@@ -316,3 +316,20 @@ fn fhir_nor_does_one_with_the_lines_of_its_correction_or_with_an_identifier_of_i
     });
     assert_eq!(Vec::from_iter(stands), [true; 6]);
 }
+
+/// The first correction was a mistake, and was cancelled before any export. The original is sent again as it was.
+#[test]
+fn fhir_nor_does_one_whose_file_has_the_original_too() {
+    let desk = Desk::open();
+    let stands = [[0, 1, 2], [0, 2, 1]].into_iter().zip(1..).map(|(order, case)| {
+        let name = format!("A{case}");
+        let correction = |dollars| replacing(&name, resource(&name, dollars));
+        let mut all = [resource(&name, 1000), correction(50), correction(500)];
+        all.iter_mut().zip(1..).for_each(|(it, at)| it["id"] = format!("{case}-{at}").into());
+        all[1]["status"] = "cancelled".into();
+        let claim = desk.bill("fhir", String::from_iter(order.map(|it| all[it].to_string())));
+        let latest = desk.latest(&claim);
+        latest["stage"] == "submitted" && latest["billed_cents"] == 50_000
+    });
+    assert_eq!(Vec::from_iter(stands), [true; 2]);
+}
