@@ -51,3 +51,21 @@ line's charge, and what a middle plan had paid on a line without giving its shar
 bundled into, $50 for $200, and nothing of a deductible that had come off a FHIR `payment`. Each plan now gives, for each line, what it paid, what it left
 unexplained and its share, and one function carries the line's limit from plan to plan, for both formats:
 `a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_write_off`. Where no plan says which line an amount is of, it still goes to the first that has room.
+
+**Found by a model.** After five checks had each found new amounts, a sixth wrote down what the documents promise (`crates/harbor/src/pricing/drawn.rs`). It draws
+a claim with up to three lines and three earlier plans, leaves figures out at random, and tries every history that has the rest. Whichever lines are denied, what is
+paid must have been left in one of those histories, must be no less than one of them leaves, and must not take the plans together over the bill or over what any has left.
+Of 10,000 claims in each format, about 5% were wrong:
+
+- What a plan had paid on the lines that it did not show was paid again on them.
+- A line that was adjusted in full as `OA` or `PI` was paid what was left of another.
+- A deductible for the whole claim was paid on lines that it cannot have come off, and in FHIR was lost beside the items' own shares.
+- A FHIR response with only some of the items had its total ignored.
+- What a later plan had paid came off the total and off its line, but not off what an earlier plan had left of no one line.
+
+What each plan leaves is now a budget, and every later payment comes out of every earlier budget (`crates/x12/src/remainder.rs`). That replaces the rules for merging
+one plan's lines with the next. Two kinds of claim that do not say what was paid on each line are rejected, which is the cost: see
+[the guide](../../docs/x12.md#secondary-claims). The test keeps 10,000 claims in each format, and 400,000 were run once.
+
+The model has no `addItem`, no bundled line, no negative amount and no figures that contradict each other. Those have only the tests above. Where the figures fit several
+histories, as when a plan gives only totals and a line is then denied, what is left still goes to the first line that can have it.

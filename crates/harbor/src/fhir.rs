@@ -17,6 +17,8 @@ pub use bill::{Flaw, is_claim, patient_named};
 pub(crate) use bill::{id_of, is_copy, is_correction, is_same, without_system};
 pub use case::{Action, Settle};
 pub use file::{File, Receive, Rejected, read, read_all};
+#[cfg(test)]
+pub(crate) use resource::Resource;
 pub(crate) use resource::{passes_for_claim, shown_by};
 pub use response::ClaimResponse;
 pub use served::{claim_named, claim_resource, claim_summary, number_in, resource_id};

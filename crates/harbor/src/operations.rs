@@ -8,7 +8,7 @@ use ledgerline_client::{Client, Key, Options, Saved, Transaction};
 use crate::amending::reverse_from;
 use crate::document::{self, Shown};
 use crate::enrolment::{Plan, first_under};
-use crate::pricing::Unpaid;
+use crate::pricing;
 use crate::story::{first_version, lineage};
 use crate::{
     CROSSOVER_FEE, Cents, Claim, ClaimId, Contract, Coverage, CoverageId, Dated, Denial, Error,
@@ -148,7 +148,7 @@ impl Adjudicate {
         let Shown { remainder, days } =
             if is_denied { Shown::default() } else { document::check_lineage(lineage)? };
         let lapsed = plan.as_ref().map_or_else(Vec::new, |it| it.lapsed(lineage, first, &days));
-        let mut unpaid = Unpaid::new(claim, remainder);
+        let mut unpaid = pricing::unpaid(claim, remainder);
         let denied = |code| LineRuling::denied(Reason::new(Group::Contractual, code));
         let rule = |(place, line): (usize, &Line)| match (
             self.denial_of(place + 1),

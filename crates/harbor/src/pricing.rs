@@ -1,5 +1,8 @@
 //! Who owes what for a claim.
 
+#[cfg(test)]
+mod drawn;
+
 use ledgerline_x12::Remainder;
 
 use crate::{Cents, Claim, Deductible, FeeSchedule, Line, LineRuling};
@@ -17,28 +20,9 @@ impl FeeSchedule {
 }
 
 /// What the patient's other plans have left of a bill. The insurer and the patient never owe more.
-pub(crate) struct Unpaid {
-    remainder: Remainder,
-    /// The part of it that is of no one line, and goes to the lines in order.
-    loose: Cents,
-}
-
-impl Unpaid {
-    pub fn new(claim: &Claim, remainder: Option<Remainder>) -> Unpaid {
-        let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
-        let remainder = remainder.unwrap_or(Remainder { cents, ..Remainder::default() });
-        Unpaid { loose: remainder.loose(), remainder }
-    }
-
-    /// How much is still owed of what is allowed for the line at `place`.
-    pub fn take(&mut self, place: usize, allowed: Cents) -> Cents {
-        let own = self.remainder.lines.get(place).copied().unwrap_or(0);
-        let room = self.remainder.room.get(place).copied().unwrap_or(Cents::MAX);
-        let owed = allowed.min(room).min(own.saturating_add(self.loose)).min(self.remainder.cents);
-        self.remainder.cents -= owed;
-        self.loose -= owed.saturating_sub(own);
-        owed
-    }
+pub(crate) fn unpaid(claim: &Claim, remainder: Option<Remainder>) -> Remainder {
+    let cents = claim.lines.iter().map(|line| line.billed).fold(0, Cents::saturating_add);
+    remainder.unwrap_or(Remainder::of(cents))
 }
 
 impl Deductible {

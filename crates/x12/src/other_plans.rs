@@ -10,86 +10,10 @@
 use crate::claim::{cents, find, until};
 use crate::fault::{Code, Wrong};
 use crate::values::scaled;
-use crate::{Claim, Fault, Segment, Service};
+use crate::{Claim, Fault, Left, LeftOfLine, Remainder, Segment, Service};
 
 /// The codes of `SBR01`, in the order in which plans pay.
 const ORDER: [&str; 11] = ["P", "S", "T", "A", "B", "C", "D", "E", "F", "G", "H"];
-
-/// What the patient still owes after the other plans: not what they have paid, nor what they have
-/// made the hospital write off.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Remainder {
-    pub cents: u32,
-    /// How much of it is known to be of each line, if that is known of any.
-    pub lines: Vec<u32>,
-    /// The most that can be left of each line.
-    pub room: Vec<u32>,
-}
-
-/// What one plan has left of a claim.
-pub struct Left {
-    pub cents: u32,
-    /// How much of it may be of any line, since it has come off what the lines are said to be paid.
-    pub of_any: u32,
-    pub lines: Vec<LeftOfLine>,
-}
-
-pub struct LeftOfLine {
-    pub paid: u32,
-    /// What the plan has neither paid nor written off of the charge.
-    pub unexplained: u32,
-    /// What it leaves to the patient, if it says.
-    pub share: Option<u32>,
-}
-
-impl Left {
-    fn shares(&self) -> Option<Vec<u32>> {
-        let has_any = self.lines.iter().any(|line| line.share.is_some());
-        has_any.then(|| self.lines.iter().map(|line| line.share.unwrap_or(0)).collect())
-    }
-
-    fn loose(&self) -> u32 {
-        self.lines.iter().filter_map(|line| line.share).fold(self.cents, u32::saturating_sub)
-    }
-
-    /// The most that it can have left of each line, given the same from `before`. What is of no one line
-    /// raises a share only if the lines without one cannot account for it.
-    fn room(&self, before: Vec<u32>) -> Vec<u32> {
-        let (loose, of_any) = (self.loose(), self.of_any);
-        let open = self.lines.iter().filter(|line| line.share.is_none());
-        let spare = open.map(|line| line.unexplained).fold(loose, u32::saturating_sub);
-        let room = |(line, before): (&LeftOfLine, u32)| {
-            let most = line.unexplained.saturating_add(of_any);
-            let raised = |share: u32| share + spare.max(of_any.min(loose));
-            let own = line.share.map_or(most.min(loose), |share| most.clamp(share, raised(share)));
-            own.min(before.saturating_sub(line.paid.saturating_sub(of_any)))
-        };
-        self.lines.iter().zip(before).map(room).collect()
-    }
-}
-
-impl Remainder {
-    /// What is left after all the `plans`, of at most `cents`. The last shares count, but raise none that
-    /// an earlier plan gave, and what they are cut by is left of no other line either.
-    pub fn after(cents: u32, plans: &[Left]) -> Remainder {
-        let least =
-            |a: Vec<u32>, b: Vec<u32>| a.into_iter().zip(b).map(|(a, b)| a.min(b)).collect();
-        let unlimited = vec![u32::MAX; plans.first().map_or(0, |plan| plan.lines.len())];
-        let room = plans.iter().fold(unlimited, |before, plan| plan.room(before));
-        let Some(last) = plans.iter().rev().find_map(Left::shares) else {
-            return Remainder { cents, lines: Vec::new(), room };
-        };
-        let shared = plans.iter().filter_map(Left::shares).fold(last.clone(), least);
-        let loose = plans.iter().filter(|plan| plan.shares().is_some()).map(Left::loose);
-        let most = shared.into_iter().chain(loose).fold(0, u32::saturating_add);
-        Remainder { cents: cents.min(most), lines: least(last, room.clone()), room }
-    }
-
-    /// The part of it that is of no one line.
-    pub fn loose(&self) -> u32 {
-        self.lines.iter().copied().fold(self.cents, u32::saturating_sub)
-    }
-}
 
 struct Plan<'a> {
     /// From its `SBR` on.
@@ -126,7 +50,10 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
     if ruled < place {
         return Err(unsaid(&run[0]));
     }
-    Ok((ruled > 0).then(|| Remainder::after(clamped(left.min(unpaid)), &shares)))
+    let why = "with several earlier plans, none may take a share of the whole claim off its lines' payments";
+    let remainder = Remainder::after(clamped(left.min(unpaid)), &shares);
+    let remainder = remainder.ok_or_else(|| run[0].fault(Code::UnexpectedSegment, why))?;
+    Ok((ruled > 0).then_some(remainder))
 }
 
 fn clamped(cents: i64) -> u32 {
@@ -242,6 +169,15 @@ impl Plan<'_> {
 
     /// Which lines it has `left` so much of, having `paid` so much in all.
     fn by_line(&self, claim: &Claim, paid: i64, left: i64) -> Result<Left, Fault> {
+        let taken_off = paid_by(self.rulings())?.unwrap_or(paid) - paid;
+        if taken_off < 0 && self.lines.iter().any(Vec::is_empty) {
+            let why = "this plan has ruled on only some lines, and has paid more than they show";
+            return Err(self.own[0].fault(Code::UnexpectedSegment, why));
+        }
+        // What it leaves may include lines that it has only turned away, if the others cannot account for that.
+        let others = self.adjusted(None)?.unwrap_or(0) - self.adjusted(Some("PR"))?.unwrap_or(0);
+        let billed: i64 = claim.services.iter().map(|service| i64::from(service.cents)).sum();
+        let leaves_more = left > billed - paid - others;
         let of_line = |(place, service): (usize, &Service)| {
             let line = self.lines.get(place).map_or(&[][..], Vec::as_slice);
             let paid = paid_by(line.iter().copied())?.unwrap_or(0);
@@ -252,15 +188,14 @@ impl Plan<'_> {
             let less = |adjustments| clamped(i64::from(service.cents) - paid - adjustments);
             // A line that others are bundled into has their charges as a negative adjustment.
             let most = less(contractual.min(others));
-            let is_turned_away = paid == 0 && contractual == 0;
+            let is_turned_away = leaves_more && paid == 0 && contractual == 0;
             let unexplained = if is_turned_away { most } else { less(others) };
             let share = share_of(line)?.map(|share| clamped(share).min(most));
             Ok(LeftOfLine { paid: clamped(paid), unexplained, share })
         };
         let lines = claim.services.iter().enumerate().map(of_line).collect::<Result<_, _>>()?;
-        let taken_off = paid_by(self.rulings())?.unwrap_or(0) - paid;
-        let of_any = adjusted(self.own, Some("PR"))?.unwrap_or(0).min(taken_off);
-        Ok(Left { cents: clamped(left), of_any: clamped(of_any), lines })
+        let taken_off = clamped(adjusted(self.own, Some("PR"))?.unwrap_or(0).min(taken_off));
+        Ok(Left { paid: clamped(paid), cents: clamped(left), taken_off, recoded: 0, lines })
     }
 
     /// What it says that the patient owes. If it does not say, what it leaves unexplained of what

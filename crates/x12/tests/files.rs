@@ -181,8 +181,9 @@ fn left(place: &str, plans: &str, [first, second]: [&str; 2]) -> Option<(u32, Ve
         "NM1*85*2*H*****XX*1~SBR*{place}~NM1*IL*1*A*B****MI*1~NM1*PR*2*P*****PI*1~CLM*A*150***11:B:1~\
          {plans}LX*1~SV1*HC:1*100*UN*1~{first}LX*2~SV1*HC:2*50*UN*1~{second}"
     );
-    let remainder = Claim::from_text(&text)?.remainder.expect("another plan has ruled");
-    Some((remainder.cents / 100, remainder.lines.iter().map(|cents| cents / 100).collect()))
+    let mut remainder = Claim::from_text(&text)?.remainder.expect("another plan has ruled");
+    let lines = Vec::from_iter((0..2).map(|place| remainder.take(place, u32::MAX) / 100));
+    Some((lines.iter().sum(), lines))
 }
 
 #[test]

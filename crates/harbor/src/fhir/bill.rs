@@ -79,6 +79,10 @@ pub enum Flaw {
          its Bundle, that is complete, says what was paid, and has no item that the Claim lacks"
     )]
     Secondary,
+    #[error(
+        "an earlier plan's items do not add up to what it has paid, so what is left of each is in doubt"
+    )]
+    PaidOnItems,
     #[error("its `payee` is not its provider, and no one else can be paid")]
     Payee,
     #[error("a Bundle may have at most {ENTRIES} entries")]

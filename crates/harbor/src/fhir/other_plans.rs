@@ -79,17 +79,22 @@ pub(super) fn remainder(
         let response = response_of(plan, contained).filter(|it| it.is_certain(claim));
         let response = response.ok_or(Flaw::Secondary)?;
         let paid = response.paid().ok_or(Flaw::Secondary)?;
+        if response.lacks_items(claim)
+            && response.of_some_items(benefit).is_some_and(|it| it < paid)
+        {
+            return Err(Flaw::PaidOnItems);
+        }
         unpaid = unpaid.saturating_sub(paid);
         let most = billed.saturating_sub(paid + response.written_off());
         let left = response.patients_share(claim).map_or(most, |share| share.min(most));
         // No later plan undoes its write-off, unless it has only turned the claim away.
         if paid > 0 || left > 0 {
             unpaid = unpaid.min(left);
-            shares.push(response.by_item(claim, left));
+            shares.push(response.by_item(claim, paid, left));
         }
         cents = Some(capped(left.min(unpaid)));
     }
-    Ok(cents.map(|cents| Remainder::after(cents, &shares)))
+    cents.map(|cents| Remainder::after(cents, &shares).ok_or(Flaw::PaidOnItems)).transpose()
 }
 
 fn capped(cents: u64) -> Cents {
@@ -206,6 +211,11 @@ impl Response {
             && amounts.chain(self.payment.as_ref().map(|it| &it.amount)).all(is_exact)
     }
 
+    /// Whether some billed item has no ruling, and nothing in its place.
+    fn lacks_items(&self, claim: &Resource) -> bool {
+        self.add_item.is_empty() && claim.item.iter().any(|it| self.item_for(it).is_none())
+    }
+
     fn items(&self) -> impl Iterator<Item = &[Adjudication]> {
         let added = self.add_item.iter().map(|it| &it.adjudication[..]);
         self.item.iter().map(|it| &it.adjudication[..]).chain(added)
@@ -249,25 +259,30 @@ impl Response {
     }
 
     fn patients_share(&self, claim: &Resource) -> Option<u64> {
-        // It may be the sum of the items' shares, or be beside them.
-        if let Some(whole) = self.of_whole(stated) {
-            return Some(whole.max(self.of_some_items(stated).unwrap_or(0)));
-        }
         let added = self.add_item.iter().map(|it| patients_share(&it.adjudication));
         let shares = self.item.iter().map(|it| it.share(claim)).chain(added);
         let by_item = shares.flatten().reduce(|sum, next| sum + next);
-        if self.of_all_items(liability).is_some() {
+        // It may be the sum of the items' shares. It is beside them if it has come off their benefits.
+        if let Some(whole) = self.of_whole(stated) {
+            let beside = match self.taken_off() {
+                0 => self.of_some_items(stated).unwrap_or(0),
+                taken_off => taken_off + by_item.unwrap_or(0),
+            };
+            return Some(whole.max(beside));
+        }
+        let has_all = !self.lacks_items(claim);
+        if has_all && self.of_all_items(liability).is_some() {
             return by_item;
         }
-        let eligible = self.of_whole(eligible).or_else(|| self.of_all_items(eligible));
+        let eligible = self.of_whole(eligible).or(self.of_all_items(eligible).filter(|_| has_all));
         let unpaid =
             self.of_whole(liability).or_else(|| Some(eligible?.saturating_sub(self.paid()?)));
         let unpaid = unpaid.map(|it| it.min(self.most_of_items(claim)));
         unpaid.or_else(|| self.of_whole(cost_sharing)).or(by_item)
     }
 
-    /// Which items it has `left` so much of.
-    fn by_item(&self, claim: &Resource, left: u64) -> Left {
+    /// Which items it has `left` so much of, having `paid` so much in all.
+    fn by_item(&self, claim: &Resource, paid: u64, left: u64) -> Left {
         let of_item = |billed| {
             let item = self.item_for(billed);
             LeftOfLine {
@@ -277,8 +292,9 @@ impl Response {
             }
         };
         let added = self.add_item.iter().filter_map(|it| patients_share(&it.adjudication));
-        let of_any = capped(self.taken_off() + added.sum::<u64>());
-        Left { cents: capped(left), of_any, lines: claim.item.iter().map(of_item).collect() }
+        let [paid, cents, taken_off, recoded] =
+            [paid, left, self.taken_off(), added.sum()].map(capped);
+        Left { paid, cents, taken_off, recoded, lines: claim.item.iter().map(of_item).collect() }
     }
 
     /// The most that the Claim's items can leave, if the plan has ruled on no others.

@@ -1,0 +1,310 @@
+//! Random secondary and later claims, in both formats, against a plain model.
+//!
+//! Each plan splits a line's charge into its payment, the patient's share and its adjustments. What is then left
+//! of the line is what was left before less that payment, and at most that share. A document gives only some of
+//! these figures. So the model tries every history that has those, which small amounts make possible.
+
+use std::collections::BTreeSet;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use super::*;
+use crate::fhir;
+
+const CLAIMS: u64 = 10_000;
+
+type Dollars = u32;
+
+/// What a plan has done with a line, or with all of them.
+#[derive(Clone, Copy, Default)]
+struct Split {
+    paid: Dollars,
+    share: Dollars,
+    adjusted: Dollars,
+}
+
+/// What a document says of that.
+#[derive(Clone, Copy)]
+struct Figures {
+    paid: Dollars,
+    share: Option<Dollars>,
+    adjusted: Option<Dollars>,
+}
+
+struct Report {
+    whole: Figures,
+    lines: Vec<Option<Figures>>,
+    /// It is for the whole claim, and the lines' payments are given as they were before it came off.
+    deductible: Dollars,
+}
+
+fn sum(lines: &[Split]) -> Split {
+    lines.iter().fold(Split::default(), |sum, it| Split {
+        paid: sum.paid + it.paid,
+        share: sum.share + it.share,
+        adjusted: sum.adjusted + it.adjusted,
+    })
+}
+
+fn splits(charge: Dollars, owed: Dollars) -> Vec<Split> {
+    let split = |paid, share| Split { paid, share, adjusted: charge - paid - share };
+    (0..=owed).flat_map(|paid| (0..=charge - paid).map(move |share| split(paid, share))).collect()
+}
+
+/// A plan that neither pays nor leaves anything has only turned the claim away, unless it is the last.
+fn left_after(owed: &[Dollars], lines: &[Split], is_last: bool) -> Vec<Dollars> {
+    let is_passed_over = !is_last && sum(lines).paid + sum(lines).share == 0;
+    let left = |(owed, it): (&Dollars, &Split)| (owed - it.paid).min(it.share);
+    if is_passed_over { owed.to_vec() } else { owed.iter().zip(lines).map(left).collect() }
+}
+
+impl Figures {
+    /// Adjustments that are given need not be all that there are.
+    fn fit(&self, split: &Split, deductible: Dollars) -> bool {
+        (split.paid..=split.paid + deductible).contains(&self.paid)
+            && self.share.is_none_or(|share| self.paid + share == split.paid + split.share)
+            && self.adjusted.is_none_or(|adjusted| adjusted <= split.adjusted)
+    }
+}
+
+impl Report {
+    fn draw(lines: &[Split], random: &mut StdRng) -> Report {
+        let [shown, shares, adjustments] =
+            [(); 3].map(|()| *[0., 0.5, 1., 1.].choose(random).unwrap());
+        let has_deductible = shown == 1. && random.random_bool(0.2);
+        let mut deductible = 0;
+        let mut figures = |split: &Split| {
+            let moved = if has_deductible { random.random_range(0..=split.share) } else { 0 };
+            deductible += moved;
+            let share = random.random_bool(shares).then_some(split.share - moved);
+            let adjusted = random.random_bool(adjustments).then_some(split.adjusted);
+            random.random_bool(shown).then_some(Figures {
+                paid: split.paid + moved,
+                share,
+                adjusted,
+            })
+        };
+        let (given, all) = (Vec::from_iter(lines.iter().map(&mut figures)), sum(lines));
+        let mut report = Report {
+            whole: Figures { paid: all.paid, share: None, adjusted: None },
+            lines: given,
+            deductible,
+        };
+        // Some shares without their total would pass for all, and so would some adjustments without any share.
+        let by_line = report.of_lines(|it| it.share);
+        let needs_share = deductible > 0 || by_line.is_some_and(|it| it < all.share);
+        report.whole.share = (needs_share || random.random()).then_some(all.share);
+        let lacks_some = report.of_lines(|it| it.adjusted).unwrap_or(0) < all.adjusted;
+        let needs_adjusted = lacks_some && report.whole.share.or(by_line).is_none();
+        report.whole.adjusted = (needs_adjusted || random.random()).then_some(all.adjusted);
+        report
+    }
+
+    fn of_lines(&self, figure: fn(&Figures) -> Option<Dollars>) -> Option<Dollars> {
+        self.lines.iter().flatten().filter_map(figure).reduce(|sum, next| sum + next)
+    }
+
+    /// Whether it leaves in doubt what was paid on each line, in a way for which a claim may be refused.
+    fn is_in_doubt(&self, is_alone: bool) -> bool {
+        self.of_lines(|it| Some(it.paid)).is_some_and(|paid| paid < self.whole.paid)
+            || (self.deductible > 0 && self.lines.len() > 1 && !is_alone)
+    }
+
+    /// Every way in which the plan can have ruled, if so much was `owed`.
+    fn readings(&self, charges: &[Dollars], owed: &[Dollars], share: Dollars) -> Vec<Vec<Split>> {
+        let mut all = vec![Vec::new()];
+        for (place, given) in self.lines.iter().enumerate() {
+            let mut line = splits(charges[place], owed[place]);
+            line.retain(|split| given.is_none_or(|it| it.fit(split, self.deductible)));
+            let longer = |start: &Vec<Split>| {
+                Vec::from_iter(line.iter().map(|it| [start, &[*it][..]].concat()))
+            };
+            all = all.iter().flat_map(longer).collect();
+        }
+        all.retain(|lines| (sum(lines).paid, sum(lines).share) == (self.whole.paid, share));
+        all
+    }
+}
+
+fn x12(
+    charges: &[Dollars],
+    reports: &[Report],
+    random: &mut StdRng,
+) -> (String, Option<Remainder>) {
+    let order = ["P", "S", "T", "A"];
+    let mut lines = Vec::from_iter(charges.iter().map(|it| format!("LX*1~SV1*HC:1*{it}*UN*1~")));
+    let mut text = format!(
+        "NM1*85*2*H*****XX*1~SBR*{}~NM1*IL*1*A*B****MI*1~NM1*PR*2*P*****PI*9~CLM*A*{}***11:B:1~",
+        order[reports.len()],
+        charges.iter().sum::<Dollars>()
+    );
+    let segment =
+        |start: &str, it: Option<Dollars>| it.map_or(String::new(), |it| format!("{start}*{it}~"));
+    for (plan, report) in order.iter().zip(reports) {
+        let group = *["CAS*CO*45", "CAS*PI*45", "CAS*OA*23"].choose(random).unwrap();
+        let share = *["CAS*PR*2", "AMT*EAF"].choose(random).unwrap();
+        let rest = |figure: fn(&Figures) -> _| {
+            Some(figure(&report.whole)? - report.of_lines(figure).unwrap_or(0))
+        };
+        text += &format!("SBR*{plan}~AMT*D*{}~", report.whole.paid);
+        text += &segment(group, rest(|it| it.adjusted));
+        text += &match random.random() {
+            true => segment("CAS*PR*1", rest(|it| it.share)),
+            false => {
+                segment("CAS*PR*1", Some(report.deductible).filter(|it| *it > 0))
+                    + &segment("AMT*EAF", report.whole.share)
+            }
+        };
+        text += &format!("NM1*PR*2*Q*****PI*{plan}~");
+        for (line, given) in lines.iter_mut().zip(&report.lines) {
+            let Some(it) = given else { continue };
+            *line += &format!(
+                "SVD*{plan}*{}~{}{}",
+                it.paid,
+                segment(group, it.adjusted),
+                segment(share, it.share)
+            );
+        }
+    }
+    text.extend(lines);
+    let remainder = ledgerline_x12::Claim::from_text(&text).and_then(|it| it.remainder);
+    (text, remainder)
+}
+
+fn entry(code: &str, dollars: Dollars) -> Value {
+    let system = if code.len() == 2 {
+        "https://x12.org/codes/claim-adjustment-group-codes"
+    } else {
+        "urn:other"
+    };
+    json!({ "category": { "coding": [{ "system": system, "code": code }] }, "amount": { "value": dollars } })
+}
+
+fn response(id: usize, report: &Report, random: &mut StdRng) -> Value {
+    let group = *["CO", "OA", "discount"].choose(random).unwrap();
+    let mut word = || *["PR", "memberliability", "eligible", "copay"].choose(random).unwrap();
+    let entries = |it: &Figures, word: &str| {
+        let share =
+            it.share.map(|share| entry(word, share + if word == "eligible" { it.paid } else { 0 }));
+        Value::from_iter(
+            [Some(entry("benefit", it.paid)), share, it.adjusted.map(|it| entry(group, it))]
+                .into_iter()
+                .flatten(),
+        )
+    };
+    let (mut whole, word, of_whole) = (report.whole, word(), word());
+    // Beside a share of the whole Claim, only a total that is called a share counts. It may go without saying.
+    if report.deductible > 0 && report.lines.iter().flatten().all(|it| it.share.is_some()) {
+        whole.share = whole.share.filter(|_| random.random());
+    }
+    let total = entries(&whole, if report.deductible > 0 { "PR" } else { of_whole });
+    let item = |(it, at): (&Option<Figures>, u8)| {
+        Some(json!({ "itemSequence": at, "adjudication": entries(it.as_ref()?, word) }))
+    };
+    json!({
+        "resourceType": "ClaimResponse", "id": id.to_string(), "total": total,
+        "item": Value::from_iter(report.lines.iter().zip(1..).filter_map(item)),
+        "adjudication": Value::from_iter((report.deductible > 0).then(|| entry("PR", report.deductible))),
+    })
+}
+
+fn fhir(
+    charges: &[Dollars],
+    reports: &[Report],
+    random: &mut StdRng,
+) -> (String, Option<Remainder>) {
+    let item = |(charge, at): (_, u8)| json!({ "sequence": at, "net": { "value": charge }, "productOrService": {} });
+    let plan = |id| json!({ "claimResponse": { "reference": format!("#{id}") } });
+    let party = json!({ "reference": "Any/1" });
+    let claim = json!({
+        "resourceType": "Claim", "id": "1", "status": "active", "use": "claim", "type": {},
+        "patient": party, "provider": party, "insurer": party,
+        "item": Value::from_iter(charges.iter().zip(1..).map(item)),
+        "insurance": Value::from_iter((0..reports.len()).map(plan).chain([json!({ "focal": true })])),
+        "contained": Value::from_iter(reports.iter().enumerate().map(|(id, it)| response(id, it, random))),
+    });
+    let text = claim.to_string();
+    let remainder = fhir::Resource::parse(text.as_bytes()).ok().and_then(|it| it.remainder);
+    (text, remainder)
+}
+
+/// One claim, and what its plans have done.
+struct Case {
+    charges: Vec<Dollars>,
+    reports: Vec<Report>,
+    /// What is left of each line, in every history that has those reports.
+    possible: BTreeSet<Vec<Dollars>>,
+    /// The least that any plan has left in all, or that was billed, less all that has been paid since.
+    most: Dollars,
+}
+
+impl Case {
+    fn draw(random: &mut StdRng) -> Case {
+        let charges =
+            Vec::from_iter((0..random.random_range(1..=3)).map(|_| random.random_range(1..=4)));
+        let (mut owed, mut possible) = (charges.clone(), BTreeSet::from([charges.clone()]));
+        let (mut reports, mut most) = (Vec::new(), charges.iter().sum::<Dollars>());
+        for later in (0..random.random_range(1..=3)).rev() {
+            let draw = |(charge, owed): (&_, &_)| *splits(*charge, *owed).choose(random).unwrap();
+            let lines = Vec::from_iter(charges.iter().zip(&owed).map(draw));
+            let (report, all) = (Report::draw(&lines, random), sum(&lines));
+            let next = |owed: &Vec<_>| {
+                let readings = report.readings(&charges, owed, all.share);
+                Vec::from_iter(readings.iter().map(|lines| left_after(owed, lines, later == 0)))
+            };
+            possible = possible.iter().flat_map(next).collect();
+            owed = left_after(&owed, &lines, later == 0);
+            most = left_after(&[most], &[all], later == 0)[0];
+            reports.push(report);
+        }
+        Case { charges, reports, possible, most }
+    }
+
+    /// Prices the lines at these `places`, as if the others were denied.
+    fn check(&self, places: &[usize], mut remainder: Remainder, text: &str) {
+        let Case { charges, possible, most, .. } = self;
+        let paid =
+            Vec::from_iter(places.iter().map(|it| remainder.take(*it, 100 * charges[*it]) / 100));
+        let total: Dollars = paid.iter().sum();
+        let left = || possible.iter().map(|left| places.iter().map(|it| left[*it]));
+        let was_left = left().any(|left| left.zip(&paid).all(|(left, paid)| *paid <= left));
+        let is_enough = left().any(|left| left.sum::<Dollars>() <= total);
+        assert!(
+            total <= *most && was_left && is_enough,
+            "{paid:?} on {places:?} of {possible:?}: {text}"
+        );
+    }
+}
+
+/// Writes a claim, and reads it as an insurer does.
+type Format = fn(&[Dollars], &[Report], &mut StdRng) -> (String, Option<Remainder>);
+
+fn check(format: Format) {
+    for seed in 0..CLAIMS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let case = Case::draw(random);
+        let (text, remainder) = format(&case.charges, &case.reports, random);
+        let Some(remainder) = remainder else {
+            let is_alone = case.reports.len() == 1;
+            assert!(case.reports.iter().any(|it| it.is_in_doubt(is_alone)), "refused: {text}");
+            continue;
+        };
+        for denied in 0..1 << case.charges.len() {
+            let places = (0..case.charges.len()).filter(|place| denied >> place & 1 == 0);
+            case.check(&Vec::from_iter(places), remainder.clone(), &text);
+        }
+    }
+}
+
+#[test]
+fn an_837_is_paid_what_its_earlier_plans_can_have_left() {
+    check(x12);
+}
+
+#[test]
+fn a_fhir_claim_is_paid_what_its_earlier_plans_can_have_left() {
+    check(fhir);
+}
