@@ -1,6 +1,6 @@
 # 104. A crowd that deserts the largest parts stalled a shard
 
-**Open in part.** It broke promise 4. Nothing was lost, and no answer was wrong.
+It broke promise 4. Nothing was lost, and no answer was wrong.
 
 **How it showed.** 102 members sent parts that read 1,000 keys each, a fifth of them with a value of 1 MiB, as fast as they could, and deserted them.
 An honest member that wrote keys of its own saved nothing for 13 s.
@@ -33,10 +33,24 @@ the replicas' time then goes on copying, decrypting and hashing, and most of wha
 **Cost.** While a crowd holds what is shared, an honest member has only one large part under way in a shard, or 256 KiB, where it had 4 MiB. With no
 attack it may have 32 MiB, where it could earn 84. A part that only some replicas refuse splits their votes, and takes longer or is tried again.
 
-**Still open.** Beside that crowd, a member that writes 500 KB at a time saved all of 41 such calls, each within 0.8 s. With 8 at once, 13 of 74 were refused
-with no effect. With 100 at once, about 15 end as unknown. With no crowd none does, and 7 of 654 were refused. The likely cause is that the client sends more than
-its [share of the wire](../../docs/protocol/stalls.md#the-wire) carries in 5 s, since its concurrency limit counts attempts and not bytes. That has not been confirmed,
-and no fix has been tried. `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown`, among the slow tests, is expected to fail.
+**A second cause, in the client.** Beside that crowd, a member that started 100 writes of 500 KB at once had about 15 end as unknown. Its concurrency limit
+counted attempts, so it sent eight at once, and eight more each second as their slots lapsed. That is 4 MB a second, and the first 4 MB alone took 2.4 s to be
+decided on eight cores. All but one were refused, and the inquiries that would have ended them waited behind the later parts.
+
+Now [bulky attempts](../../docs/protocol/stalls.md#overload) are also limited by their bytes. On four cores, five runs of each side by side:
+
+| | sent | saved | unknown | slowest attempt |
+|---|---|---|---|---|
+| before | 24 to 26 | 0 or 1 | 17 to 23 | 4.0 s |
+| now | 3 or 4 | 2 or 3 | 0 | 1.4 s |
+
+The rest of the 100 fail with no effect. With no crowd all are saved, in 0.6 to 0.7 s, against 0.5 to 0.7 s before. A client now begins with 512 KiB under way, and needs
+a few round trips to reach its full speed. That has not been timed over a distance. What it had already sent when a flood began can still end as unknown, as in any stall.
+The tests are `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown`, among the slow tests, and three of bulk in the client's `concurrency.rs`.
+
+**An independent check** made every part large, and asserted in each tick that what is counted is just the undecided parts that the replica holds. That held in 400 seeds and
+in the simulator's tests of recovery, exhaustion and voting. It found one gap, by reading. A shard with two replicas down, and a liar that answers probes but does
+not vote, has no quorum and is not found to be down. Large parts that name it then go on counting in other shards, until it is back or they are spilled.
 
 **What did not work.**
 

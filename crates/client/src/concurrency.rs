@@ -11,6 +11,9 @@
 //!
 //! A limit follows its round trips. Each that is quicker than the target adds up to one slot,
 //! and each that is slower takes up to half of one, so the limit can double or halve in a round trip.
+//!
+//! A few attempts of many bytes can fill the way to a shard for seconds. So these are also counted by their
+//! bytes, under a limit of their own that small ones do not wait for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -41,6 +44,9 @@ const HEADROOM: f64 = 8.0;
 
 /// The lowest that the limit on all attempts goes in an overload. A shard's goes down to 1.
 const WHOLE_FLOOR: f64 = 3.0;
+
+/// An attempt that is longer than this is **bulky**, and takes a slot of [`Scope::Bulk`] for every so many bytes.
+const BULK_SLOT_BYTES: usize = 64 << 10;
 
 /// More than a hiccup leaves in the line of a client that asks for little.
 const LONG_LINE: usize = 16;
@@ -93,13 +99,25 @@ pub(crate) enum Scope {
     Whole,
     /// It binds when that shard is behind, and leaves the others their traffic.
     Shard(ShardId),
+    /// The bulky attempts in that shard, of which this one takes so many slots.
+    Bulk(ShardId, usize),
 }
 
 impl Scope {
+    /// For an attempt of so many `bytes` in all, if it is bulky.
+    fn bulk(shard: ShardId, bytes: usize) -> Option<Scope> {
+        (bytes > BULK_SLOT_BYTES).then(|| Scope::Bulk(shard, bytes.div_ceil(BULK_SLOT_BYTES)))
+    }
+
+    fn slots(self) -> usize {
+        if let Scope::Bulk(_, slots) = self { slots } else { 1 }
+    }
+
     fn place(self) -> usize {
         match self {
             Scope::Whole => 0,
-            Scope::Shard(shard) => usize::from(shard.0) + 1,
+            Scope::Shard(shard) => 2 * usize::from(shard.0) + 1,
+            Scope::Bulk(shard, _) => 2 * usize::from(shard.0) + 2,
         }
     }
 }
@@ -168,12 +186,22 @@ impl ConcurrencyLimit {
 
     /// Admits nothing to a shard for as long as it `is_behind`, and then begins again with one slot.
     pub fn note_behind(&self, shard: ShardId, is_behind: bool) {
-        self.lock().note_behind(Scope::Shard(shard), is_behind, Instant::now());
+        for scope in [Scope::Shard(shard), Scope::Bulk(shard, 0)] {
+            self.lock().note_behind(scope, is_behind, Instant::now());
+        }
     }
 
     /// Notes a round trip that no other transaction held up.
     pub fn observe(&self, scope: Scope, trip: Trip, took: Duration) {
         self.lock().observe(scope, trip, took, Instant::now());
+    }
+
+    /// The same, of an attempt of so many `bytes` in one of its shards. It counts once for each slot.
+    pub fn observe_sent(&self, shard: ShardId, bytes: usize, trip: Trip, took: Duration) {
+        let (mut state, now) = (self.lock(), Instant::now());
+        for scope in Scope::bulk(shard, bytes).into_iter().chain([Scope::Shard(shard)]) {
+            (0..scope.slots()).for_each(|_| state.observe(scope, trip, took, now));
+        }
     }
 
     /// Notes how long an attempt was under way, however it ended. Even one that waited for a key, and so
@@ -208,9 +236,21 @@ impl ConcurrencyLimit {
 impl Slots {
     /// Adds a slot in each of `shards` where it has none, waiting for no longer than `patience`.
     pub async fn cover(&self, shards: &[ShardId], patience: Duration) -> Result<(), Outage> {
+        self.cover_sending(shards, 0, patience).await
+    }
+
+    /// The same, for an attempt that is about to send so many `bytes`.
+    pub async fn cover_sending(
+        &self,
+        shards: &[ShardId],
+        bytes: usize,
+        patience: Duration,
+    ) -> Result<(), Outage> {
         let give_up = tokio::time::Instant::now() + patience;
         let mut priority = self.priority.lock().await;
-        let scopes = Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
+        let mut scopes =
+            Vec::from_iter(shards.iter().copied().map(Scope::Shard).chain([Scope::Whole]));
+        scopes.extend(shards.iter().filter_map(|shard| Scope::bulk(*shard, bytes)));
         loop {
             if let Some(ticket) = self.stand_in_line(*priority, &scopes, give_up).await {
                 *priority = Priority { rank: Rank::Begun, ticket: Some(ticket) };
@@ -270,7 +310,7 @@ impl Drop for Slots {
 impl State {
     fn new(shards: usize) -> State {
         let whole = Gate { floor: WHOLE_FLOOR, ..Gate::default() };
-        let gates = [whole].into_iter().chain((0..shards).map(|_| Gate::default())).collect();
+        let gates = [whole].into_iter().chain((0..2 * shards).map(|_| Gate::default())).collect();
         let reserve = (Duration::ZERO, Instant::now());
         State { gates, admitted: BTreeMap::new(), last_ticket: 0, reserve }
     }
@@ -343,7 +383,7 @@ impl State {
         let ticket = ticket.unwrap_or(self.last_ticket);
         let (_, held) = self.admitted.entry(ticket).or_insert((now, BTreeSet::new()));
         for scope in scopes.into_iter().filter(|scope| held.insert(*scope)) {
-            self.gates[scope.place()].in_use += 1;
+            self.gates[scope.place()].in_use += scope.slots();
         }
         ticket
     }
@@ -357,14 +397,19 @@ impl State {
 
     fn revoke(&mut self, ticket: Ticket) -> BTreeSet<Scope> {
         let scopes = self.admitted.remove(&ticket).map(|(_, scopes)| scopes).unwrap_or_default();
-        scopes.iter().for_each(|scope| self.gate(*scope).in_use -= 1);
+        scopes.iter().for_each(|scope| self.gate(*scope).in_use -= scope.slots());
         scopes
     }
 
     fn lapse(&mut self, now: Instant) {
-        while let Some((ticket, (admitted_at, _))) = self.admitted.first_key_value()
+        while let Some((ticket, (admitted_at, scopes))) = self.admitted.first_key_value()
             && now - *admitted_at >= SLOT_LASTS
         {
+            // Its bytes may still be on their way, and as many again would only wait behind them.
+            for scope in scopes.iter().filter(|it| matches!(it, Scope::Bulk(..))) {
+                let gate = &mut self.gates[scope.place()];
+                gate.limit = gate.floor;
+            }
             self.release(*ticket, now);
         }
     }
@@ -653,6 +698,50 @@ mod tests {
         let mut covered = Box::pin(slots.cover(&[ShardId(0)], Duration::from_secs(600)));
         assert!(futures::poll!(&mut covered).is_pending());
         limit.lock().move_lines(A, Instant::now() + LONG_WAIT);
+        assert!(futures::poll!(&mut covered).is_pending());
+        limit.note_behind(ShardId(0), false);
+        assert_eq!(covered.await, Ok(()));
+    }
+
+    async fn is_admitted(slots: &Slots, shard: u16, bytes: usize) -> bool {
+        let shards = [ShardId(shard)];
+        futures::poll!(Box::pin(slots.cover_sending(&shards, bytes, LONG_WAIT))).is_ready()
+    }
+
+    #[tokio::test]
+    async fn bulky_attempts_wait_for_each_other_by_their_bytes_and_small_ones_do_not() {
+        let limit = ConcurrencyLimit::new(2);
+        let attempts = [(); 4].map(|()| limit.slots(Rank::New));
+        assert!(is_admitted(&attempts[0], 0, 8 << 20).await, "however long the first is");
+        assert!(!is_admitted(&attempts[1], 0, 500_000).await);
+        assert!(is_admitted(&attempts[2], 0, BULK_SLOT_BYTES).await);
+        assert!(is_admitted(&attempts[3], 1, 500_000).await);
+    }
+
+    #[tokio::test]
+    async fn the_limit_on_bulk_doubles_with_a_quick_round_trip_and_begins_again_after_a_lapse() {
+        let limit = ConcurrencyLimit::new(1);
+        let attempts = [(); 3].map(|()| limit.slots(Rank::New));
+        assert!(is_admitted(&attempts[0], 0, 500_000).await);
+        limit.observe_sent(ShardId(0), 500_000, Trip::Votes, ms(5));
+        assert!(is_admitted(&attempts[1], 0, 500_000).await);
+        assert!(!is_admitted(&attempts[2], 0, 500_000).await);
+
+        limit.lock().lapse(Instant::now() + SLOT_LASTS);
+        let attempts = [(); 2].map(|()| limit.slots(Rank::Begun));
+        assert!(is_admitted(&attempts[0], 0, 100_000).await);
+        assert!(!is_admitted(&attempts[1], 0, 100_000).await);
+    }
+
+    #[tokio::test]
+    async fn a_bulky_attempt_that_has_its_turn_is_not_admitted_to_a_shard_that_is_behind() {
+        let (limit, shards) = (ConcurrencyLimit::new(1), [ShardId(0)]);
+        let [first, second] = [(); 2].map(|()| limit.slots(Rank::New));
+        assert!(is_admitted(&first, 0, 500_000).await);
+        let mut covered = Box::pin(second.cover_sending(&shards, 500_000, LONG_WAIT));
+        assert!(futures::poll!(&mut covered).is_pending());
+        limit.note_behind(ShardId(0), true);
+        drop(first);
         assert!(futures::poll!(&mut covered).is_pending());
         limit.note_behind(ShardId(0), false);
         assert_eq!(covered.await, Ok(()));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ledgerline_commit::{Done, Session};
-use ledgerline_protocol::{Draft, Reason, Refusal, ShardId, Submission, Timestamp, Version};
+use ledgerline_protocol::{Draft, Reason, Refusal, ShardId, Submission, Timestamp, Version, Write};
 
 use crate::concurrency::{Scope, Slots, Trip};
 use crate::driver::in_time;
@@ -13,6 +13,17 @@ use crate::{Client, Commit, Error, Outage};
 
 /// Long enough to dial a shard that is back. Much later, what led a transaction to it may be stale.
 pub(crate) const QUORUM_AWAITED_FOR: Duration = Duration::from_secs(1);
+
+pub(crate) fn bytes_of(submission: &Submission) -> usize {
+    submission.parts.iter().map(|(_, part)| part.bytes()).sum()
+}
+
+/// About what its parts will come to, once they are built.
+pub(crate) fn bytes_to_send(draft: &Draft) -> usize {
+    let keys = draft.reads.keys().chain(draft.writes.keys()).map(|key| key.as_str().len());
+    let value = |write: &Write| if let Write::Put(value) = write { value.len() } else { 0 };
+    keys.chain(draft.writes.values().map(value)).sum()
+}
 
 impl Client {
     /// Says whether `shard` came to seem to have its quorum in time.
@@ -82,7 +93,7 @@ impl Client {
         took: Duration,
     ) {
         use Reason::{Abandoned, Closed, Throttled};
-        let limit = self.concurrency();
+        let (limit, bytes) = (self.concurrency(), bytes_of(submission));
         if !matches!(done, Ok(Done::Committed { held_up: false, fast: true, .. })) {
             limit.observe_outcome(took);
         }
@@ -90,7 +101,7 @@ impl Client {
             Ok(Done::Committed { waits, held_up, fast, after_votes, .. }) => {
                 let trip = if *fast { Trip::Votes } else { Trip::Confirmations };
                 for (shard, took) in waits {
-                    limit.observe(Scope::Shard(*shard), trip, *took);
+                    limit.observe_sent(*shard, bytes, trip, *took);
                 }
                 // Only this is timed by the caller, whose thread may be further behind than the
                 // driver's. The votes take two round trips, and a liar chooses how many follow.
@@ -100,7 +111,7 @@ impl Client {
             }
             Ok(Done::Aborted { reason: Some(Throttled | Closed | Abandoned), .. }) => {
                 for shard in submission.header.shards() {
-                    limit.observe(Scope::Shard(shard), Trip::Votes, Duration::MAX);
+                    limit.observe_sent(shard, bytes, Trip::Votes, Duration::MAX);
                 }
             }
             _ => {}

@@ -11,7 +11,7 @@ use crate::concurrency::Rank;
 use crate::driver::now;
 use crate::reading::Reading;
 use crate::run::{Effect, Run};
-use crate::sending::QUORUM_AWAITED_FOR;
+use crate::sending::{QUORUM_AWAITED_FOR, bytes_of};
 use crate::setback::Setback;
 use crate::{Client, Error, Outage, Transaction};
 
@@ -226,7 +226,9 @@ impl Client {
             let submission = submission.clone();
             let shards = submission.header.shards().filter(|it| self.charter().has_shard(*it));
             let slots = self.concurrency().slots(Rank::Begun);
-            slots.cover(&Vec::from_iter(shards), sent_by.since(now())).await?;
+            slots
+                .cover_sending(&Vec::from_iter(shards), bytes_of(&submission), sent_by.since(now()))
+                .await?;
             let sent = self
                 .send(slots, sent_by + QUORUM_AWAITED_FOR, deadline, |_, _| Ok(submission))
                 .await;

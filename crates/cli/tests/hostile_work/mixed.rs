@@ -242,7 +242,6 @@ async fn a_crowd_that_deserts_the_largest_parts_as_fast_as_it_may_pauses_no_one(
 /// An honest member offers 50 MB at once, which is more than it can get through beside that crowd.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "it is timed"]
-#[should_panic(expected = "bug 104:")]
 async fn a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bulk_load_unknown() {
     let cluster = &TestCluster::start(&Plan::new(1, MEMBERS).with_liars(|_| "mixed".into()));
     let (honest, loader) = (cluster.client(CROWD).await, cluster.client(CROWD + 1).await);

@@ -22,6 +22,7 @@ use crate::idempotency::Idempotency;
 use crate::queues::Ticket;
 use crate::read_write_set::ReadWriteSet;
 use crate::reading::{Reading, Recall};
+use crate::sending::bytes_to_send;
 use crate::setback::Setback;
 use crate::{Client, Commit, Error, Options, Outage, Transaction};
 
@@ -274,7 +275,9 @@ impl<'a> Run<'a> {
         }
         let slots = self.slots.clone();
         let slots = slots.unwrap_or_else(|| self.client.concurrency().slots(Rank::Begun));
-        slots.cover(&shards, self.deadlines.sending.since(now())).await?;
+        slots
+            .cover_sending(&shards, bytes_to_send(draft), self.deadlines.sending.since(now()))
+            .await?;
         self.await_calm(&shards).await?;
         Ok(slots)
     }
