@@ -52,6 +52,9 @@ The tests are `a_crowd_that_deserts_the_largest_parts_leaves_no_outcome_of_a_bul
 in the simulator's tests of recovery, exhaustion and voting. It found one gap, by reading. A shard with two replicas down, and a liar that answers probes but does
 not vote, has no quorum and is not found to be down. Large parts that name it then go on counting in other shards, until it is back or they are spilled.
 
+The bound also broke the set-up of two tests of a wiped replica that rejoins beside large transactions, in which 8 members each left two of 7 MiB at once.
+Now 16 members leave one each. The transactions, and all that is asserted of them, are the same.
+
 **What did not work.**
 
 - To count only keys would have left each member its three writes of 1 MiB. Then parts of 1 MiB paused the honest member for 4.6 s, and of 30 values for 6.8 s.

@@ -95,15 +95,15 @@ fn a_liars_hand_over_is_limited_by_the_memory_that_it_takes() {
 /// While R's disk is dead and the liar is silent, members leave 16 transactions with values of this
 /// size at `holders`. Only a dead shard could decide them. Then R comes back.
 fn rejoin_beside_ties(value_bytes: usize, holders: &[ReplicaId]) {
-    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    let mut world = World::new(Setup { shards: 2, members: 16, ..Setup::default() });
     let [l, r, ..] = cast();
     hold_up_seals(&mut world);
     world.wipe(r);
     world.take_over(l);
     let value = Value::from(vec![7; value_bytes]);
-    for (author, number) in (0..8).flat_map(|it| (0..2).map(move |n| (MemberId(it), n))) {
-        let write =
-            |key| (format!("rec/r0/{}-{number}/{key}", author.0).into(), Write::Put(value.clone()));
+    // A member is sure of only one large part at a time.
+    for author in (0..16).map(MemberId) {
+        let write = |key| (format!("rec/r0/{}/{key}", author.0).into(), Write::Put(value.clone()));
         let writes = (0..7).map(write).chain([("rec/r1/g/x".into(), Write::Delete)]);
         let draft = Draft { writes: writes.collect(), ..Draft::default() };
         // The other shard keeps its decision, so that no abort can be logged here.
