@@ -11,3 +11,7 @@ transactions under way and a window of four. The client took that for the cause,
 **Test.** `throttling_is_not_blamed_for_a_conflict_in_another_shard`, and that seed.
 
 **Cost.** None.
+
+**A check that was wrong.** Seed 500002021453 failed with the same words, and there the throttling was the cause. But no attacker was: the member had sent 22 rival
+transactions in 50 ms, and the last waited out its time behind the member's own, as [a window](../../docs/protocol/stalls.md) is meant to make it. The simulator now
+blames attackers only for an attempt that was sent behind fewer than 8 of its member's.

@@ -28,6 +28,9 @@ const WINDOW_REOPENS: Duration = Duration::from_secs(2);
 
 const ATTEMPTS: u32 = 3;
 
+/// Twice the least window. A part waits for one holder of its slot, and behind so many it may meet two.
+const OWN_QUEUE: usize = 8;
+
 /// Two of either fill a page or a slice of the replica's.
 const LARGE_VALUE_BYTES: usize = 600 << 10;
 const MANY_KEYS: u64 = 900;
@@ -50,6 +53,8 @@ pub struct Operation {
     draft: Draft,
     reading: Vec<(Ticket, Target)>,
     attempt: u32,
+    /// While it is being committed: how many others of its member's were, when it was sent.
+    sent_behind: Option<usize>,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
     beginning: Beginning,
@@ -64,7 +69,7 @@ pub struct Operation {
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (beginning, at, pauses, bill) = Default::default();
+        let (beginning, at, pauses, bill, sent_behind) = Default::default();
         Operation {
             member,
             kind,
@@ -72,6 +77,7 @@ impl Operation {
             draft,
             reading,
             attempt,
+            sent_behind,
             unknown,
             beginning,
             at,
@@ -328,6 +334,10 @@ impl Run {
     }
 
     fn submit(&mut self, index: usize) {
+        let member = self.operations[index].member;
+        let awaited = self.tickets.values().map(|other| &self.operations[*other]);
+        let under_way =
+            awaited.filter(|it| it.member == member && it.sent_behind.is_some()).count();
         let operation = &mut self.operations[index];
         if let Some(bill) = &operation.bill {
             operation.draft = bill.draft(operation.attempt);
@@ -353,6 +363,7 @@ impl Run {
                 let submission =
                     operation.draft.build(&chain, operation.member, ts, self.dice.bytes());
                 let submission = submission.expect("every key has a shard");
+                operation.sent_behind = Some(under_way);
                 self.tickets.insert(self.world.start_commit(&submission), index);
             }
             Kind::Hostile(misbehaviour) => {
@@ -373,6 +384,7 @@ impl Run {
     pub(super) fn continue_operation(&mut self, ticket: Ticket) {
         let Some(index) = self.tickets.remove(&ticket) else { return };
         let operation = &mut self.operations[index];
+        let is_in_its_own_way = operation.sent_behind.take() >= Some(OWN_QUEUE);
         match self.world.done(ticket).expect("it has finished").clone() {
             Done::Read(answer) => {
                 let Some(place) = operation.reading.iter().position(|(own, _)| *own == ticket)
@@ -411,6 +423,7 @@ impl Run {
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
             Done::Aborted { reason, refusal, .. } => {
                 let framed = self.plan.is_fair
+                    && !is_in_its_own_way
                     && (reason == Some(Reason::Throttled) || refusal == Some(Refusal::Throttled));
                 assert!(!framed, "attackers have got honest {:?} throttled", operation.member);
                 self.coverage.add(Path::Abort);
