@@ -31,6 +31,9 @@ const ATTEMPTS: u32 = 3;
 /// Twice the least window. A part waits for one holder of its slot, and behind so many it may meet two.
 const OWN_QUEUE: usize = 8;
 
+/// For how long after its `ts` a part waits for a slot, at least.
+const SLOT_WAIT_GRACES: f64 = 2.5;
+
 /// Two of either fill a page or a slice of the replica's.
 const LARGE_VALUE_BYTES: usize = 600 << 10;
 const MANY_KEYS: u64 = 900;
@@ -53,8 +56,8 @@ pub struct Operation {
     draft: Draft,
     reading: Vec<(Ticket, Target)>,
     attempt: u32,
-    /// While it is being committed: how many others of its member's were, when it was sent.
-    sent_behind: Option<usize>,
+    /// While it is being committed: when it was sent, and how many others of its member's then were.
+    sent: Option<(Timestamp, usize)>,
     /// Its latest transaction, if the outcome of that is not known.
     unknown: Option<Header>,
     beginning: Beginning,
@@ -69,7 +72,7 @@ pub struct Operation {
 impl Operation {
     fn new(member: MemberId, kind: Kind) -> Operation {
         let (to_read, draft, reading, attempt, unknown) = Default::default();
-        let (beginning, at, pauses, bill, sent_behind) = Default::default();
+        let (beginning, at, pauses, bill, sent) = Default::default();
         Operation {
             member,
             kind,
@@ -77,7 +80,7 @@ impl Operation {
             draft,
             reading,
             attempt,
-            sent_behind,
+            sent,
             unknown,
             beginning,
             at,
@@ -336,8 +339,7 @@ impl Run {
     fn submit(&mut self, index: usize) {
         let member = self.operations[index].member;
         let awaited = self.tickets.values().map(|other| &self.operations[*other]);
-        let under_way =
-            awaited.filter(|it| it.member == member && it.sent_behind.is_some()).count();
+        let under_way = awaited.filter(|it| it.member == member && it.sent.is_some()).count();
         let operation = &mut self.operations[index];
         if let Some(bill) = &operation.bill {
             operation.draft = bill.draft(operation.attempt);
@@ -363,7 +365,7 @@ impl Run {
                 let submission =
                     operation.draft.build(&chain, operation.member, ts, self.dice.bytes());
                 let submission = submission.expect("every key has a shard");
-                operation.sent_behind = Some(under_way);
+                operation.sent = Some((self.world.now(), under_way));
                 self.tickets.insert(self.world.start_commit(&submission), index);
             }
             Kind::Hostile(misbehaviour) => {
@@ -384,7 +386,10 @@ impl Run {
     pub(super) fn continue_operation(&mut self, ticket: Ticket) {
         let Some(index) = self.tickets.remove(&ticket) else { return };
         let operation = &mut self.operations[index];
-        let is_in_its_own_way = operation.sent_behind.take() >= Some(OWN_QUEUE);
+        let slot_wait = self.plan.setup.timing.grace().mul_f64(SLOT_WAIT_GRACES);
+        let has_queued_behind_itself = operation.sent.take().is_some_and(|(at, behind)| {
+            behind >= OWN_QUEUE && self.world.now().since(at) + ms(self.plan.skew_ms) >= slot_wait
+        });
         match self.world.done(ticket).expect("it has finished").clone() {
             Done::Read(answer) => {
                 let Some(place) = operation.reading.iter().position(|(own, _)| *own == ticket)
@@ -423,8 +428,8 @@ impl Run {
             Done::Committed { .. } => self.coverage.add(Path::SlowCommit),
             Done::Aborted { reason, refusal, .. } => {
                 let framed = self.plan.is_fair
-                    && !is_in_its_own_way
-                    && (reason == Some(Reason::Throttled) || refusal == Some(Refusal::Throttled));
+                    && (reason == Some(Reason::Throttled) && !has_queued_behind_itself
+                        || refusal == Some(Refusal::Throttled));
                 assert!(!framed, "attackers have got honest {:?} throttled", operation.member);
                 self.coverage.add(Path::Abort);
                 operation.attempt += 1;
