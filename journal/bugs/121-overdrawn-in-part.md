@@ -11,3 +11,6 @@ finished early, and a part that is held back got an abort vote as soon as finish
 **Test.** `nor_is_it_aborted_because_someone_waits_for_it_in_another_shard`, and that seed.
 
 **Cost.** A staller that is overdrawn only in some shards can hold a key there for the second half of a grace, and elsewhere for the first. That is as long as anyone may without being charged.
+
+**An independent check** measured that: such a staller kept a writer waiting until 108 ms after its `ts`, where it had been 31 ms, and one that has never been charged
+manages 100 ms. It also found that readers could still keep an overdrawn member from writing, with or without this fix: [bug 122](122-overdrawn-and-overtaken.md).

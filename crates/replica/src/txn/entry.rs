@@ -67,6 +67,8 @@ pub(super) struct Pending {
     pub verdict: Option<Verdict>,
     /// Whether the policy has put off its vote.
     pub is_held_back: bool,
+    /// Whether it has ever done so because the author is overdrawn.
+    pub was_deferred: bool,
     /// Whether its author has asked for an abort vote.
     pub is_withdrawn: bool,
     /// The last writer of a version that it read for which we have asked our peers.

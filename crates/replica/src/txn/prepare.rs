@@ -285,8 +285,9 @@ impl Transactions {
         let work_bytes = cx.ledger.locks().take_work_bytes() + cx.ledger.take_work_bytes();
         let (stamp, author) = (header.stamp(), Party::Member(header.author()));
         cx.policy.spend(author, Work::Checking, work_bytes, cx.now);
-        self.load_or_add(cx, header).pending.is_held_back =
-            matches!(ruling, Err(Objection::HoldBack(_) | Objection::Defer(_)));
+        let pending = &mut self.load_or_add(cx, header).pending;
+        pending.is_held_back = matches!(ruling, Err(Objection::HoldBack(_) | Objection::Defer(_)));
+        pending.was_deferred |= matches!(ruling, Err(Objection::Defer(_)));
         let ruling = match ruling {
             Ok(ruling) => ruling,
             Err(Objection::Abort(reason)) => Ruling::Cast(Ballot::abort(reason)),

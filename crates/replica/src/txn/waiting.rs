@@ -139,12 +139,15 @@ impl Transactions {
 
     /// A part that has waited is aborted. Once its grace is over, the liar and one replica that lacks it can do
     /// that, while it waits for a reader here or at any other replica. Any sooner, it was its author's
-    /// doing or another shard's denial, which must not shut readers out.
+    /// doing or another shard's denial, which must not shut readers out. But one that was deferred held no
+    /// key meanwhile, so readers could overtake it at any replica at any time.
     pub(super) fn keep_place_if_cut_short(&self, cx: &mut Context, header: &Header) {
         let known = &self.table[&header.stamp()];
-        if let (Lock::Queued | Lock::Prepared, Some(part)) = (known.lock, &known.part)
+        let has_waited = matches!(known.lock, Lock::Queued | Lock::Prepared)
             && cx.policy.may_have_waited(&known.pending.tab, cx.now)
-            && cx.is_past_grace(header)
+            && cx.is_past_grace(header);
+        if let Some(part) = &known.part
+            && (has_waited || known.pending.was_deferred)
         {
             keep_place(cx, header, part);
         }

@@ -293,6 +293,43 @@ fn nor_is_it_aborted_because_someone_waits_for_it_in_another_shard() {
     }
 }
 
+/// Its write holds no key while it is held back. Each attempt is overtaken at two replicas, and the next at
+/// two others, so that the key is never reserved at all of them at once.
+#[test]
+fn nor_can_readers_overtake_it_at_one_pair_of_replicas_after_another() {
+    for after in [10, 80, 150, 185] {
+        let mut world = World::new(Setup { shards: 2, members: 100, ..Setup::default() });
+        let stranded = world.build(HONEST, &draft([], [(Y, put("")), ("rec/r1/g/y", put(""))]));
+        world.prepare(&stranded, seats(0));
+        world.run(RIVAL, draft([], [(Y, put("waits"))]));
+        let [honest @ .., liar] = seats(0);
+        world.lie(liar, LiarKind::Abort);
+        let read = draft([(X, Absent)], []);
+        world.run(ATTACKER, read.clone());
+
+        let (began, mut targets) = (world.now(), honest.into_iter().cycle().zip(20..));
+        for failures in 0.. {
+            let ts = world.aim(HONEST, failures);
+            let write = world.build_at(HONEST, &draft([], [(X, Write::Delete)]), ts);
+            let ticket = world.start_commit(&write);
+            world.run_for((ts + ms(after)).since(world.now()));
+            for (target, member) in targets.by_ref().take(2) {
+                let reader = world.build_at(MemberId(member), &read, world.now());
+                world.send(raw(MemberId(member)), target, prepare(&reader));
+                world.run_for(ms(1));
+                world.send(liar, target, inquire(&write.header));
+            }
+            let (done, took) = (world.wait(ticket), world.now().since(began));
+            assert!(took < ms(2_000), "{after}: {took:?} for {} attempts", failures + 1);
+            if matches!(done, Done::Committed { .. }) {
+                break;
+            }
+        }
+        assert!(world.count(honest[0], Event::HeldBack) > 0);
+        world.settle();
+    }
+}
+
 #[test]
 fn a_write_whose_wait_runs_out_turns_away_the_readers_that_are_waiting_for_other_keys() {
     let (mut world, all) = one_shard();
