@@ -76,7 +76,7 @@ paths! {
 }
 
 /// What a run with a liar and an outage together never draws.
-const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
+const NOT_BESIDE_AN_OUTAGE: [Path; 14] = [
     Path::Twins,
     Path::ReplacedBesideTraitor,
     Path::Blackout,
@@ -89,6 +89,8 @@ const NOT_BESIDE_AN_OUTAGE: [Path; 12] = [
     Path::DamagedStore,
     Path::CorruptStore,
     Path::OldRows,
+    Path::TwoLossesDuringARotation,
+    Path::LossDuringTwoRotations,
 ];
 
 /// A count for every path, reached or not.
