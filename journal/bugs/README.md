@@ -129,6 +129,6 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [103. Members could keep a replica from catching up](103-members-ahead-of-pages.md)
 - [104. A crowd that deserts the largest parts stalled a shard](104-largest-parts.md)
 - [105. A liar could have a reader keep a stale total](105-total-taken-back.md)
-- [120. A conflict was reported as a used-up budget](120-conflict-called-throttling.md)
-- [121. A member that was overdrawn at only some replicas could be kept from writing](121-overdrawn-in-part.md)
-- [122. Readers could overtake an overdrawn member's write again and again](122-overdrawn-and-overtaken.md)
+- [106. A conflict was reported as a used-up budget](106-conflict-called-throttling.md)
+- [107. A member that was overdrawn at only some replicas could be kept from writing](107-overdrawn-in-part.md)
+- [108. Readers could overtake an overdrawn member's write again and again](108-overdrawn-and-overtaken.md)

@@ -1,4 +1,4 @@
-# 120. A conflict was reported as a used-up budget
+# 106. A conflict was reported as a used-up budget
 
 **How it showed.** Seed 1500000001165 failed: "attackers have got an honest member throttled". Four replicas of one shard had found a read stale, and the
 abort was logged on their votes. Before it was confirmed, two replicas of another shard gave up waiting for a slot, since the member had ten

@@ -1,4 +1,4 @@
-# 121. A member that was overdrawn at only some replicas could be kept from writing
+# 107. A member that was overdrawn at only some replicas could be kept from writing
 
 **How it showed.** Seed 500002004734 failed: after the storm, an honest member's update was aborted six times in a row, with no rival. Lost packets had
 left it overdrawn at some replicas, which can last for three minutes. It is a twin of [bug 86](86-overdrawn-writer.md).
@@ -13,4 +13,4 @@ finished early, and a part that is held back got an abort vote as soon as finish
 **Cost.** A staller that is overdrawn only in some shards can hold a key there for the second half of a grace, and elsewhere for the first. That is as long as anyone may without being charged.
 
 **An independent check** measured that: such a staller kept a writer waiting until 108 ms after its `ts`, where it had been 31 ms, and one that has never been charged
-manages 100 ms. It also found that readers could still keep an overdrawn member from writing, with or without this fix: [bug 122](122-overdrawn-and-overtaken.md).
+manages 100 ms. It also found that readers could still keep an overdrawn member from writing, with or without this fix: [bug 108](108-overdrawn-and-overtaken.md).

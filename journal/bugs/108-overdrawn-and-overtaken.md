@@ -1,6 +1,6 @@
-# 122. Readers could overtake an overdrawn member's write again and again
+# 108. Readers could overtake an overdrawn member's write again and again
 
-**How it showed.** In a scripted attack on [the fix for bug 121](121-overdrawn-in-part.md), members that only read a key, and a liar, kept an overdrawn
+**How it showed.** In a scripted attack on [the fix for bug 107](107-overdrawn-in-part.md), members that only read a key, and a liar, kept an overdrawn
 member from writing it for 3.5 s and 15 attempts. The promise is 2 s. It was the same before that fix.
 
 **Cause.** Such a write holds no key while it is held back. A later reader that is shown to two replicas has it aborted, and its keys were reserved only at those two.
