@@ -231,7 +231,8 @@ impl Policy {
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        match header.ts().max(tab.paused_at) + self.outlasting(self.grace.mul_f64(IDLE_GRACES)) {
+        let wait = self.grace.mul_f64(IDLE_GRACES).max(self.longest_stall());
+        match header.ts().max(tab.paused_at) + wait {
             _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
             until if clock < until => Err(Objection::HoldBack(until)),
             _ => Err(Objection::Abort(Reason::Throttled)),
@@ -341,11 +342,6 @@ impl Policy {
     /// A `wait` for other replicas, stretched if they are slow to answer.
     pub fn paced(&self, wait: Duration) -> Duration {
         wait.max(self.round_trip * PATIENT_ROUND_TRIPS)
-    }
-
-    /// The same for a `wait` that must outlast the finishing of a transaction.
-    fn outlasting(&self, wait: Duration) -> Duration {
-        wait.max(self.round_trip * FINISHING_ROUND_TRIPS)
     }
 
     /// The author can have the liar lead view 1. So of that view's time, only a part is given to the proposal,

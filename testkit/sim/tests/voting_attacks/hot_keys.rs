@@ -2,7 +2,7 @@
 
 use ledgerline_commit::{Breadth, Done, PARKED_FOR};
 use ledgerline_protocol::{Answer, MemberId, Query, Reason, Request, Submission, Target, Version};
-use ledgerline_sim::{Rule, Ticket, World, ms, raw};
+use ledgerline_sim::{Rule, Ticket, Weather, World, ms, raw};
 
 use crate::script::*;
 
@@ -37,6 +37,27 @@ fn an_author_whose_window_is_full_gets_an_abort_before_its_deadline() {
     let held_back = world.put(HONEST, X, "in a hurry");
     assert_eq!(world.abort_reason(&held_back), Reason::Overtaken);
     world.lift(held);
+    world.settle();
+}
+
+/// At a round trip of 50 ms, a holder may wait for a key for 800 ms, and then take as long to be finished.
+#[test]
+fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
+    let (mut world, all) = one_shard();
+    world.set_weather(Weather { latency: ms(25), ..Weather::default() });
+    world.run_for(ms(5_000));
+    let held = hold_finishers(&mut world);
+    for number in 0..8 {
+        let undecided = world.put(HONEST, &format!("rec/r0/g/{number}"), "takes a slot");
+        all.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&undecided)));
+    }
+    world.run_for(ms(1));
+    let held_back = world.put(HONEST, X, "patient");
+    let ticket = world.start_commit(&held_back);
+    world.run_for(ms(1_000));
+    world.lift(held);
+    let done = world.wait(ticket);
+    assert!(matches!(done, Done::Committed { .. }), "{done:?}");
     world.settle();
 }
 

@@ -1,0 +1,12 @@
+# 109. A wait for a slot ended before its holder could
+
+**How it showed.** Seed 1500002005090 failed: beside a liar and an outage, an honest member that sent seven transactions at once had one of them throttled.
+
+**Cause.** A part is meant to outlast one holder of its slot. Where round trips are long beside the grace it waited for 16 of them, which is what finishing takes. But a holder
+may wait for a key first.
+
+**Fix.** It waits for the longest stall, as a finisher does.
+
+**Test.** `a_wait_for_a_slot_outlasts_its_slowest_holder`, and that seed.
+
+**Cost.** None at a round trip of under 6 ms. Beyond that, a part whose member's window stays full gets its abort vote up to 800 ms later. It holds no key meanwhile.
