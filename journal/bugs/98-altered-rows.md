@@ -38,19 +38,46 @@ set back so by about 30 epochs, beyond what their logs had kept, copied those be
 again. `backup check` has no key, and checks no MAC. Snapshots and feeds ask three replicas, where they asked two, and a
 snapshot that only two working replicas still have is refused.
 
-## What is open
+## A lost row beside two laggards
 
-An honest replica R loses a sealed write W, row by row and not with the rest of its disk. The liar follows suit, two sound replicas
-have heard neither of W nor of its seal, and the other two are silent. Then those four vote for a transaction that has not seen W,
-or confirm a read that lacks it. `and_although_two_have`, in `old_rows.rs`, is expected to fail. We know of no failure of a disk
-that still does this to R: it takes bad memory, a bug in RocksDB, or someone who edits its files.
+**How it showed.** An honest replica R lost a sealed write W, row by row and not with the rest of its disk. The liar followed suit, two sound
+replicas had heard neither of W nor of its seal, and the other two were silent. Those four voted for a transaction that had not seen W,
+and confirmed a read that lacked it.
 
-*Why no rule of voting mends it.* Say that W was never made, that one of the silent two is the liar and the other is down. The four
-hold and say exactly the same, and promise 4 obliges them to commit. So only R can tell the two apart, by finding that its own row
-is not the newest.
+**Cause.** An old row has a true MAC, and a missing one has none, so R could not tell. And a replica voted however far it was behind the seals.
 
-*What that would take.* An old row has a true MAC, and a missing one has none, so R must hold each row that it reads against a
-digest of the whole store: a Merkle tree over 375 million keys, with a path read for each key that is voted on and rewritten for
-each write. That is another storage engine, and was not built. Two cheaper ways fall short. A sum over all rows' MACs shows the loss
-only after reading the whole store, which is what the scrub does. And R cannot keep in memory what was written since five replicas
-last said that they had caught up: beside a liar and an outage that has no end, and a restart forgets it.
+**Fix.** [A watermark](../../docs/protocol/sealed-data.md#rows-that-are-lost). No replica finds a read current unless it has applied what its
+peers knew to be sealed 5 s before. And each holds its rows against what the history wrote since, which is about 10 s of keys.
+
+**Test.** `and_although_two_have` and those after it, in `old_rows.rs`: votes, late votes and sealed checks at every moment, puts, deletes, scans, counters, copies and
+restarts. Each part of the fix has a planted bug.
+
+**Cost.** Wire version 6 and disk format 6. These figures are from one shard on 7 cores of a busy machine, in turns with the version before.
+
+| | before | after |
+|---|---|---|
+| at 4,000/s, in 3 runs: replicas' CPU for a transaction | 918 to 982 µs | 995 to 1,024 µs |
+| the median latency | 37 to 42 ms | 46 to 52 ms |
+| the largest replica | 455 to 464 MB | 492 to 531 MB |
+| at 2,000/s beside a silent liar, with all restarted every 4 s, in 3 runs: serving after, in the median | 1.1 s | 1.2 s |
+| the share that was saved | 89 to 99% | 90 to 96% |
+
+No replica doubted a read in those restarts, so the loss there is that of processor time. Beyond that:
+
+- A replica that is over 5 s behind the seals votes abort on whatever reads, where it used to vote by what it had heard. Two such beside a
+  liar leave no quorum for a commit. The event `read_doubted` counts those votes.
+- A replica whose own clock is over 4 s ahead clears no sealed check. Such a check that takes over 3 s gives way to a vote.
+- While held-up seals resume, memory has every counter that was written in the hold-up. A restart then reads that history, and so does the late vote
+  on a transaction that is still undecided 10 s later. Neither was measured.
+
+**What it does not cover.** The spill has no seal to be held against. Every start writes it anew, so only a running process can lose a row of it,
+which is that shard's one fault. A retention period of under about 15 s prunes history that a restart would need.
+
+**Failed attempts.**
+
+- *Doubting what was written since five replicas last caught up.* Beside a liar and an outage that has no end. The laggards have to be bound too.
+- *A digest of the whole store.* A sum of the MACs shows a loss only after reading everything, and a Merkle tree over 375 million keys is another storage engine.
+- *Timing the watermark by the shard's clock.* That stands still for a replica that hears no beacons, so its watermark came too soon.
+- *A watermark that each replica works out alone.* One that returned after hours held in memory every key that it copied.
+- *Storing only the watermarks in force.* A shard that restarted every few seconds never moved them, and each restart read more history.
+  One such run saved 76%, where its control saved 99.7%.

@@ -43,6 +43,8 @@ pub(crate) struct Share {
     /// The newest write to the keys that each replica has voted for or applied.
     newest: Tally<Timestamp>,
     began: Timestamp,
+    /// No clearance was given before this, or before it began.
+    cleared_since: Timestamp,
     asks_again_at: Timestamp,
     gives_up_at: Timestamp,
     result: Option<Result<(), Doubt>>,
@@ -159,10 +161,15 @@ impl Share {
             counters: cleared.iter().map(|seat| (*seat, Vec::new())).collect(),
             newest: cleared.iter().map(|seat| (*seat, Timestamp::default())).collect(),
             began: Timestamp::NEVER,
+            cleared_since: Timestamp::NEVER,
             asks_again_at: Timestamp::default(),
             gives_up_at: Timestamp::default(),
             result: None,
         }
+    }
+
+    pub fn cleared_since(self, cleared_since: Timestamp) -> Share {
+        Share { cleared_since, ..self }
     }
 
     fn count(&self, finding: Finding) -> usize {
@@ -205,10 +212,16 @@ impl Share {
         let (now, hedge) = (context.now, context.scores.hedge_after(self.shard));
         let patience = context.scores.retry_after(self.shard, 0);
         if self.began == Timestamp::NEVER {
+            if now.since(self.cleared_since) > Check::SEALED_SPAN / 3 {
+                *self = Share::new(self.shard, self.check.clone(), self.order, &[]);
+            }
             if !self.check.is_sealed && !context.scores.has_five(self.shard, now) {
                 return Some(Err(Doubt::TooFew));
             }
             (self.began, self.asks_again_at, self.gives_up_at) = (now, now + hedge, now + patience);
+        }
+        if self.check.is_sealed && now > self.began.min(self.cleared_since) + Check::SEALED_SPAN {
+            return Some(Err(Doubt::TooFew));
         }
         if let Some(result) = self.conclude(round, context) {
             return Some(result);

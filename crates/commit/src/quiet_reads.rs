@@ -19,6 +19,7 @@ const KEPT: usize = 512;
 /// The replicas that gave one version of a key as the newest, and had no write of it prepared.
 pub(crate) struct QuietRead {
     pub tag: Tag,
+    pub asked_at: Timestamp,
     pub shard: ShardId,
     pub key: Key,
     pub version: Version,
@@ -61,10 +62,20 @@ impl QuietReads {
         (has_only_records && charter.epoch_of(newest) <= sealed?).then_some(newest)
     }
 
+    /// When the first of the reads that [`witnesses`](Self::witnesses) could count was sent.
+    pub fn first_asked(&self, check: &Check, after: Tag) -> Timestamp {
+        let reads = self.since(after).filter(|read| check.keys().any(|key| *key == read.key));
+        reads.map(|read| read.asked_at).min().unwrap_or(Timestamp::NEVER)
+    }
+
+    fn since(&self, after: Tag) -> impl Iterator<Item = &QuietRead> + Clone {
+        let recent = self.reads.iter().rev().take_while(move |(ended, _)| *ended > after);
+        recent.map(|(_, read)| read).filter(move |read| read.tag > after)
+    }
+
     /// The replicas that found all of one shard's sealed `check` quiet, in reads that began `after` a tag.
     pub fn witnesses(&self, check: &Check, after: Tag) -> impl Iterator<Item = Seat> {
-        let recent = self.reads.iter().rev().take_while(move |(ended, _)| *ended > after);
-        let recent = recent.map(|(_, read)| read).filter(move |read| read.tag > after);
+        let recent = self.since(after);
         Seat::all().filter(move |seat| {
             check.is_sealed
                 && check.reads.iter().all(|(key, version)| {

@@ -200,7 +200,8 @@ impl Read {
         let agree = Seat::all().zip(self.exchanges).filter(|(_, it)| it.digest == Some(accepted));
         let witnesses =
             agree.filter_map(|(seat, exchange)| Some((seat, exchange.quiet?))).collect();
-        Some(QuietRead { tag: self.tag, shard: self.shard, key: key.clone(), version, witnesses })
+        let (tag, asked_at, shard) = (self.tag, self.started, self.shard);
+        Some(QuietRead { tag, asked_at, shard, key: key.clone(), version, witnesses })
     }
 
     /// Why there is no answer, when the time is up.

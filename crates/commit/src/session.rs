@@ -266,7 +266,9 @@ impl Session {
         let rounds = if check.needs_second_round(shares.len()) { 2 } else { 1 };
         let share = |(shard, check): (ShardId, Check)| {
             let cleared = Vec::from_iter(self.quiet_reads.witnesses(&check, after));
-            Share::new(shard, Arc::new(check), self.scores.readers(shard, self.last_step), &cleared)
+            let since = self.quiet_reads.first_asked(&check, after);
+            let order = self.scores.readers(shard, self.last_step);
+            Share::new(shard, Arc::new(check), order, &cleared).cleared_since(since)
         };
         let (shares, pause) =
             (shares.into_iter().map(share).collect(), check.long_pause(self.charter.timing()));

@@ -1,6 +1,7 @@
 //! How a transaction that only reads asks whether what it read still holds, without a vote.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -90,6 +91,10 @@ pub enum Finding {
 }
 
 impl Check {
+    /// A sealed check names no time of its own, so all its clearances in a shard must come within this.
+    /// A replica then knows how far behind the others that cleared it can have been.
+    pub const SEALED_SPAN: Duration = Duration::from_secs(3);
+
     /// A check at `at`, or as soon after it as puts the reader behind every record that it read.
     pub fn new(at: Timestamp, reads: BTreeMap<Key, Version>, scans: Vec<Scan>) -> Check {
         let written_at = |version: &Version| match version {

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits;
 
 /// Changes whenever frames, messages or proofs change incompatibly. Two ends talk only if theirs match.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed encoding: {0}")]

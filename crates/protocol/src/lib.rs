@@ -65,7 +65,9 @@ pub use message::{
     Health, Message, Phase, Reason, Refusal, Reply, Request, Stranded, Subject, Tag,
 };
 pub use part::{Contents, Part, Salt};
-pub use peer::{Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Welcome};
+pub use peer::{
+    Beacon, HandOver, Listed, Memory, Page, PageQuery, Peer, Selection, Watermark, Welcome,
+};
 pub use poll::{Poll, Strength, VoteKind};
 pub use proof::{Proof, ShardProof};
 pub use proof_kind::ProofKind;

@@ -145,12 +145,23 @@ pub struct Beacon {
     pub clock: Timestamp,
     /// The newest epoch that the sender knows to be sealed.
     pub sealed: Epoch,
+    /// The shard's clock, if it cannot have forgotten a later seal, nor a predecessor have known of one.
+    pub sealed_as_of: Option<Timestamp>,
     /// The newest sealed epoch that is in its store, and would be again after a power cut.
     pub applied: Epoch,
     /// The oldest epoch that it keeps the history of.
     pub oldest: Epoch,
     /// It has closed this epoch, and holds nothing undecided in it or before it.
     pub settled: Epoch,
+    /// The two that it goes by. A replica that has been away knows of none so late.
+    pub watermarks: [Watermark; 2],
+}
+
+/// From `time` on, no honest replica finds a read current unless it has all that committed through `epoch`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Watermark {
+    pub time: Timestamp,
+    pub epoch: Epoch,
 }
 
 /// A question about the store as it was at a seal, which all honest replicas answer alike.

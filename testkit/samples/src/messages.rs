@@ -8,7 +8,7 @@ use ledgerline_protocol::{
     Evidence, FeedPage, FeedQuery, Finding, Garbled, HandOver, Header, Health, Item, Justification,
     KeyRange, LastViews, Listed, Memory, Message, Page, PageQuery, Part, Past, Peer, Phase, Place,
     Position, Query, Reason, Refusal, Reply, Request, Row, Scan, Seal, Selection, ShardId, Signed,
-    Statement, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Welcome,
+    Statement, Stranded, Subject, Tallies, Target, Version, Violation, Walk, Watermark, Welcome,
 };
 
 use crate::{
@@ -227,9 +227,11 @@ fn on_restarts() -> Named<Peer> {
     let beacon = Beacon {
         clock: TS,
         sealed: Epoch(3),
+        sealed_as_of: Some(TS),
         applied: Epoch(2),
         oldest: Epoch(1),
         settled: Epoch(3),
+        watermarks: [Watermark::default(), Watermark { time: TS, epoch: Epoch(1) }],
     };
     let hand_over = HandOver {
         fence: TS,

@@ -2,7 +2,7 @@
 
 /// Changes whenever a record of the vote log or a row of the store does. A replica takes what it
 /// cannot decode for damage and throws it away, so its driver must check this before opening either.
-pub const DISK_FORMAT: u32 = 5;
+pub const DISK_FORMAT: u32 = 6;
 
 #[cfg(test)]
 mod tests {
@@ -11,7 +11,7 @@ mod tests {
     use ledgerline_protocol::Decision::{Abort, Commit};
     use ledgerline_protocol::{
         Digest, Epoch, Key, LastViews, Past, Position, Reason, Seat, Selection, ShardId, Statement,
-        Write, encode,
+        Watermark, Write, encode,
     };
     use ledgerline_samples::{TS, contradiction, payment, receipt, replica, signed};
 
@@ -80,6 +80,7 @@ mod tests {
         (metadata.oldest, metadata.copying) =
             (Epoch(2), Some(Selection::Data { after: Some(key.clone()) }));
         metadata.scrubbing = Some(Selection::History { epoch: Epoch(2), row: 1 });
+        metadata.watermarks.in_memory = Watermark { time: TS, epoch: Epoch(1) };
         let data_row = schema::keyed(schema::DATA, key.as_str());
         vec![
             ("record", data_row.clone(), data(Write::Put(Digest([1; 32]).0.into()))),

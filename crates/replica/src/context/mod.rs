@@ -4,6 +4,7 @@ mod background;
 mod format;
 mod guards;
 mod screen;
+mod watermark;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use crate::policy::{Policy, Rota, Stopwatch, Work};
 use crate::safety::read_rules::Marks;
 use crate::safety::sign_gate::Gate;
 use crate::safety::vote_rules::Vote;
-use crate::state::{Ledger, Reach};
+use crate::safety::watermark::{Standing, Timeline};
+use crate::state::{Ledger, Reach, Watermarks};
 pub(crate) use background::{Finding, PAGES_AT_ONCE};
 pub use format::DISK_FORMAT;
 pub use screen::{Screen, Screened};
@@ -51,6 +53,8 @@ pub(crate) struct Context<S: ?Sized = dyn Store> {
     background: background::Background,
     pub gate: Gate,
     pub marks: Marks,
+    pub standing: Standing,
+    timeline: Timeline,
     pub policy: Policy,
     pub ledger: Ledger<S>,
 }
@@ -62,6 +66,8 @@ impl<S: Store> Context<S> {
             Some(_) => Arc::new(mac_keys.following(charter.clone())),
             None => mac_keys,
         };
+        let ledger = Ledger::open(store, seed);
+        let Watermarks { oldest, in_memory, next } = ledger.metadata().watermarks;
         Context {
             me: mac_keys.owner(),
             peers: Peers::new(mac_keys.owner().seat),
@@ -80,7 +86,9 @@ impl<S: Store> Context<S> {
             wake: Timestamp::default(),
             background: background::Background::default(),
             marks: Marks::new(seed),
-            ledger: Ledger::open(store, seed),
+            standing: Standing::default(),
+            timeline: Timeline::new(oldest, &[in_memory, next]),
+            ledger,
         }
     }
 }

@@ -13,6 +13,7 @@ use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS};
 use crate::context::Context;
 use crate::io::{Change, Event, Rows};
 use crate::safety::seal_rules::RUN_EPOCHS;
+use crate::state::LastWrite;
 use crate::state::schema::{self, Stored};
 use crate::txn::Transactions;
 
@@ -79,6 +80,11 @@ fn apply_slice(cx: &mut Context, txns: &mut Transactions, slice: &CutSlice, plac
     for writes in slices::by_key(&writes) {
         schema::push_data(&mut rows, writes[0].0, stored_after(cx, &slice.stamps, writes).as_ref());
     }
+    let epoch = cx.ledger.applied_or_applying();
+    for writes in slices::by_key(&writes) {
+        let last = LastWrite::new(epoch, &slice.stamps, &slices::net_effect(writes));
+        cx.ledger.note_written(writes[0].0, last);
+    }
     rows.push((place, Some(&slice.history_row)));
     let firsts = slices::by_key(&writes).map(|writes| writes[0]);
     let keys = firsts.filter(|(key, by, _)| !creates(parts[usize::from(*by)], key));
@@ -95,7 +101,8 @@ fn creates(part: &Part, key: &Key) -> bool {
 /// What one key holds after its writes. Only an add depends on what it held before.
 fn stored_after(cx: &Context, stamps: &[Stamp], writes: &[PlacedWrite]) -> Option<Stored> {
     let (key, _, first) = writes[0];
-    let mut stored = if matches!(first, Write::Add(_)) { cx.ledger.stored(key) } else { None };
+    let mut stored =
+        if matches!(first, Write::Add(_)) { cx.ledger.counter_to_add_to(key) } else { None };
     for (_, by, write) in writes {
         stored = Stored::after(stored, stamps[usize::from(*by)], write);
     }

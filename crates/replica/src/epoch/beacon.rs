@@ -27,9 +27,11 @@ impl Epochs {
         let beacon = Beacon {
             clock: cx.now,
             sealed: self.newest_seal(cx).map(|seal| seal.report.epoch).unwrap_or_default(),
+            sealed_as_of: (cx.gate.stage() == Stage::Running).then_some(cx.clock),
             applied,
             oldest: cx.ledger.metadata().oldest,
             settled: self.settled,
+            watermarks: cx.ledger.metadata().watermarks.both(),
         };
         for peer in cx.me.peers() {
             cx.effects.tell_after_sync(peer, Peer::Beacon(beacon));

@@ -90,7 +90,7 @@ pub(super) fn by_key<'a>(
 }
 
 /// Of one key's writes. It owes nothing to the store, so an altered row changes no report.
-fn net_effect(writes: &[PlacedWrite]) -> Written {
+pub(super) fn net_effect(writes: &[PlacedWrite]) -> Written {
     let add = |(_, by, write): &PlacedWrite| match write {
         Write::Add(amount) => Some((*by, *amount)),
         _ => None,

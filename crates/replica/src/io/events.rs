@@ -38,6 +38,8 @@ events! {
     Withdrawn "withdrawn",
     /// A transaction had read a version that was not here yet.
     Behind "behind",
+    /// Voted abort on a read that matched, because it was seconds behind the seals or its own row was old.
+    ReadDoubted "read_doubted",
     /// Voted abort on a transaction whose part never came.
     Abandoned "abandoned",
     /// Put off a vote, because the author's window was full or it was overdrawn.

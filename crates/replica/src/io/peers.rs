@@ -4,7 +4,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use ledgerline_protocol::quorum::{REPLICAS, VOUCH};
-use ledgerline_protocol::{Beacon, Epoch, Seat, Tally, Timestamp};
+use ledgerline_protocol::{Beacon, Epoch, Seat, Tally, Timestamp, Watermark};
 
 use crate::safety::lease::LEASE;
 
@@ -54,6 +54,10 @@ impl Peers {
     /// The epoch through which each peer says that it has settled everything.
     pub fn settled(&self) -> Tally<Epoch> {
         self.beacons.by(|beacon| Some(beacon.settled))
+    }
+
+    pub fn watermarks(&self) -> Tally<[Watermark; 2]> {
+        self.beacons.by(|beacon| Some(beacon.watermarks))
     }
 
     /// The clock of each peer that last said that it had not seen `epoch` sealed, when it said so.

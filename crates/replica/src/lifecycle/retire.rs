@@ -67,8 +67,23 @@ impl Lifecycle {
             let before = cx.charter.at(from);
             let changed =
                 cx.me.peers().filter(|it| before.replica(*it).key != seated.replica(*it).key);
+            changed.clone().for_each(|peer| cx.standing.forget(peer.seat));
             cx.gate.change_seats(seated.begins(), changed.map(|peer| peer.seat));
         }
+    }
+
+    /// An old key speaks only for its own time, since it may never hear of what its successor seals.
+    pub fn note_standing(
+        &self,
+        cx: &mut Context,
+        peer: ReplicaId,
+        sealed: Epoch,
+        as_of: Timestamp,
+    ) {
+        let seated = cx.charter.at(cx.now.max(cx.clock).max(cx.gate.hard_state().seats_from));
+        let is_old = self.seats(cx).replica(peer).key != seated.replica(peer).key;
+        let as_of = if is_old { as_of.min(seated.rekeyed_at()) } else { as_of };
+        cx.standing.hear(peer.seat, sealed, as_of, cx.ledger.applied());
     }
 
     /// Whether a message that has just arrived vouches for a seat that is no longer its sender's.

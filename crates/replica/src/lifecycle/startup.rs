@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ledgerline_protocol::quorum::{CONSULTED, REPLICAS, VOUCH};
 use ledgerline_protocol::{
-    Charter, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Seat, Tag, Tally, Timestamp,
-    Welcome,
+    Charter, Epoch, Memory, Peer, Position, PublicKey, ReplicaId, Seal, Seat, Tag, Tally,
+    Timestamp, Welcome,
 };
 
 use super::Lifecycle;
@@ -163,8 +163,14 @@ impl Lifecycle {
             startup.proven = startup.proven.max(ours.unwrap_or_default());
         }
         let answer = Answer { key, clock, memory, knows_us, is_understood, seal };
+        let sealed = answer.seal.as_ref().map_or(Epoch(0), |seal| seal.report.epoch);
         startup.answers.insert(peer.seat, answer);
         cx.hear_clock(peer, clock);
+        // Our first vote may come before its first beacon.
+        if memory == Memory::Whole {
+            let as_of = clock.min(cx.clock);
+            self.note_standing(cx, peer, sealed, as_of);
+        }
     }
 
     pub fn start_up(&mut self, cx: &mut Context, txns: &mut Transactions, epochs: &mut Epochs) {

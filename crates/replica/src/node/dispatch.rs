@@ -247,7 +247,12 @@ impl<S: Store> Replica<S> {
         match message {
             Peer::Hello { nonce } => lifecycle.on_hello(cx, epochs, peer, nonce),
             Peer::Welcome(welcome) => lifecycle.on_welcome(cx, peer, welcome),
-            Peer::Beacon(beacon) => epochs.on_beacon(cx, peer, beacon),
+            Peer::Beacon(beacon) => {
+                if let Some(as_of) = beacon.sealed_as_of {
+                    lifecycle.note_standing(cx, peer, beacon.sealed, as_of);
+                }
+                epochs.on_beacon(cx, peer, beacon);
+            }
             Peer::WantPage { tag, query, full } => syncer.on_want_page(cx, peer, tag, query, full),
             _ if cx.is_starting() => {}
             Peer::WantHandOver { .. } if cx.is_retired() => {}

@@ -19,6 +19,7 @@ impl<S: Store> Replica<S> {
                     self.epochs.prune_history(cx);
                 }
                 cx.ledger.age_snapshots(cx.now);
+                cx.advance_watermarks();
             }
         }
         cx.wake_by(self.next_beat);

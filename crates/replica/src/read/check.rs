@@ -235,6 +235,12 @@ impl Inspection<'_> {
             None => inspection.weigh_writes(key, Sight::Open),
         })?;
         check.scans.iter().try_for_each(|scan| inspection.range(scan, reach))?;
+        // Any other check takes 5 replicas, which include a sound voter of whatever has committed.
+        if check.is_sealed
+            && !cx.may_vouch(None, check.reads.iter().map(|(key, _)| key), &[], reach)?
+        {
+            inspection.note(Finding::Stale);
+        }
         Ok(inspection)
     }
 
@@ -272,7 +278,7 @@ impl Inspection<'_> {
         let ledger = &self.cx.ledger;
         let written = ledger.locks().written_in(&scan.range);
         written.for_each(|key| self.weigh_writes(key, Sight::Everything));
-        if self.finding == Finding::Clear && !ledger.still_holds(scan, reach)? {
+        if self.finding == Finding::Clear && ledger.confirm(scan, reach)?.is_none() {
             self.note(Finding::Stale);
         }
         Ok(())

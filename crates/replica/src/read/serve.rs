@@ -122,7 +122,9 @@ pub(super) fn refuse_scan(cx: &mut Context, from: Address) -> Refusal {
 /// Whether the answer will also do as the clearance of a check whose time is sealed.
 fn is_quiet(cx: &Context, query: &Query) -> bool {
     let (Target::Key(key), None) = (&query.target, query.at) else { return false };
-    is_past_fence(cx) && cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
+    is_past_fence(cx)
+        && cx.ledger.locks().changes(key).all(|(_, lock)| lock != Lock::Prepared)
+        && cx.may_vouch(None, [key].into_iter(), &[], cx.reach(0)).unwrap_or(false)
 }
 
 pub(super) fn last_write(cx: &Context, key: &Key) -> Option<Stamp> {

@@ -13,6 +13,7 @@
 //! | a replica learns only true outcomes | [`finality`] |
 //! | a seal is exactly what committed | [`seal_rules`] |
 //! | a replica that lost its disk contradicts nothing | [`sign_gate`], [`lease`], [`clearing`] |
+//! | a store that lost a row misleads no one | [`watermark`] |
 //! | nothing commits under the wrong charter | [`tenure`] |
 
 pub(crate) mod clearing;
@@ -25,3 +26,4 @@ pub(crate) mod tenure;
 pub(crate) mod txn_state;
 pub(crate) mod view_change;
 pub(crate) mod vote_rules;
+pub(crate) mod watermark;

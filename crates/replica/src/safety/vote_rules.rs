@@ -97,6 +97,8 @@ pub(crate) enum Freshness {
     Ahead(Stamp),
     /// A counter, a range or an absence differs. A transaction that is prepared may yet explain it.
     Different,
+    /// It is our version, but we are behind the seals, or our row is. See [`watermark`](super::watermark).
+    Doubtful,
     /// It was too much work to find out.
     Unknown,
     Stale,
@@ -209,7 +211,7 @@ pub(crate) fn rule(
     };
     let stale = Ruling::Cast(Ballot::abort(Reason::StaleRead));
     match (reads(), earlier) {
-        (Freshness::Stale, _) => stale,
+        (Freshness::Stale | Freshness::Doubtful, _) => stale,
         (Freshness::Unknown, _) => Ruling::Cast(Ballot::abort(Reason::Throttled)),
         (_, Some(earlier)) => Ruling::WaitFor(earlier),
         (Freshness::Current, None) => Ruling::Cast(Ballot(Vote::Commit)),
@@ -274,7 +276,7 @@ pub(crate) enum LateRuling {
     WaitFor(Stamp),
     /// It may have read a write that we do not have.
     Behind,
-    /// A scan was cut short, and has to be made again.
+    /// A scan was cut short, or we doubt our rows. It has to be tried again.
     Unknown,
     Never,
 }
@@ -297,7 +299,7 @@ pub(crate) fn rule_late(
             None => LateRuling::Unknown,
         },
         Freshness::Ahead(_) | Freshness::Different => LateRuling::Behind,
-        Freshness::Unknown => LateRuling::Unknown,
+        Freshness::Doubtful | Freshness::Unknown => LateRuling::Unknown,
         Freshness::Stale => LateRuling::Never,
     }
 }
@@ -356,6 +358,7 @@ mod tests {
             (None, Freshness::Different, stale()),
             (None, Freshness::Stale, stale()),
             (None, Freshness::Unknown, Ruling::Cast(Ballot::abort(Reason::Throttled))),
+            (None, Freshness::Doubtful, Ruling::Cast(Ballot::abort(Reason::StaleRead))),
             (earlier, Freshness::Current, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Different, Ruling::WaitFor(at(1))),
             (earlier, Freshness::Stale, stale()),
@@ -373,6 +376,7 @@ mod tests {
             (None, Freshness::Current, Some(true), LateRuling::Never),
             (None, Freshness::Current, None, LateRuling::Unknown),
             (None, Freshness::Unknown, Some(false), LateRuling::Unknown),
+            (None, Freshness::Doubtful, Some(false), LateRuling::Unknown),
             (None, Freshness::Stale, Some(false), LateRuling::Never),
             (None, Freshness::Ahead(at(1)), Some(false), LateRuling::Behind),
             (None, Freshness::Different, Some(false), LateRuling::Behind),

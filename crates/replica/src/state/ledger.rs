@@ -16,6 +16,7 @@ use super::bloom::Bloom;
 use super::conflicts::Locks;
 use super::debits::Debits;
 use super::ranges::{CutShort, Reach};
+use super::recent::{Recent, Watermarks};
 use super::row_cache::RowCache;
 use super::schema::{self, History, Metadata, Need, RecordRow, Stored};
 use super::subtotals::Subtotals;
@@ -47,6 +48,7 @@ pub(crate) struct Ledger<S: ?Sized> {
     /// With them are the committed writes that are not in the store's data yet, nor spilled.
     locks: Locks,
     debits: Debits,
+    pub(super) recent: Recent,
     /// Exactly what the store's data holds now, for some keys. Of a long row it has only the outline,
     /// until someone reads the rest: six replicas vote on a read, and only two answer it.
     cache: RefCell<RowCache>,
@@ -86,6 +88,7 @@ impl<S: Store> Ledger<S> {
             not_yet_durable: None,
             locks: Locks::default(),
             debits: Debits::default(),
+            recent: Recent::default(),
             cache: RowCache::new(seed).into(),
             fetching: HashSet::default(),
             spilled_through: None,
@@ -104,6 +107,7 @@ impl<S: Store> Ledger<S> {
         ledger.metadata = ledger.get(None, &schema::start(schema::METADATA)).unwrap_or_default();
         // The log has all that was spilled, and replaying it will spill again.
         ledger.clear_spill();
+        ledger.recall_recent();
         if ledger.metadata.frontier == ledger.applied() && ledger.metadata.copying.is_none() {
             ledger.pin();
         }
@@ -138,6 +142,10 @@ impl<S: Store + ?Sized> Ledger<S> {
 
     pub(super) fn undo_mut(&mut self) -> &mut Undo {
         &mut self.metadata.undo
+    }
+
+    pub(super) fn watermarks_mut(&mut self) -> &mut Watermarks {
+        &mut self.metadata.watermarks
     }
 
     pub fn applied(&self) -> Epoch {
@@ -382,8 +390,11 @@ impl<S: Store + ?Sized> Ledger<S> {
         }
         let copying = Some(Selection::Data { after: None });
         self.note_copy();
-        self.metadata = Metadata { base: at, frontier: at, copying, ..Metadata::default() };
+        let watermarks = self.metadata.watermarks;
+        self.metadata =
+            Metadata { base: at, frontier: at, copying, watermarks, ..Metadata::default() };
         self.metadata.undo.lose_through(at);
+        self.recent = Recent::default();
         self.inherited = Some(Default::default());
         let spaces = [schema::DATA, schema::HISTORY].into_iter().chain(schema::REPLACED);
         self.write(spaces.map(schema::clear).collect());
@@ -400,6 +411,14 @@ impl<S: Store + ?Sized> Ledger<S> {
     /// What the store's data holds for a key now.
     pub fn stored(&self, key: &Key) -> Option<Stored> {
         self.with_row(key, Need::Whole, |row| self.parse(row))
+    }
+
+    /// The last writer of the store's row for a key.
+    pub(super) fn stored_stamp(&self, key: &Key) -> Option<Stamp> {
+        self.with_row(key, Need::Outline, |row| match RecordRow::of(row) {
+            Some(record) => Some(record.stamp),
+            None => self.parse(row).as_ref().map(Stored::stamp),
+        })
     }
 
     fn with_row<T>(
@@ -579,7 +598,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     }
 
     /// In serial order: all of a counter's adds that are in memory, but only the last of a record's writes.
-    fn unsealed_writes(&self, key: &Key) -> Vec<(Stamp, Write)> {
+    pub(super) fn unsealed_writes(&self, key: &Key) -> Vec<(Stamp, Write)> {
         let mut writes = Vec::new();
         let mut take = |stamp: Stamp, write: Write| {
             let earlier_ones_count = matches!(write, Write::Add(_));

@@ -60,6 +60,12 @@ impl Reach {
 #[derive(Debug)]
 pub(crate) struct CutShort;
 
+/// All the records in a range, in order, each with its writer.
+pub(crate) struct Found<'a> {
+    pub(super) range: &'a KeyRange,
+    pub(super) records: Vec<(Key, Stamp)>,
+}
+
 /// The rows of one space that lie in a range, and that a scan has yet to come to.
 struct Cursor {
     space: u8,
@@ -245,10 +251,12 @@ impl<S: Store + ?Sized> Ledger<S> {
         first_records(keys, limit, |key| self.inherited_entry(snapshot, key))
     }
 
-    /// Whether a range holds just what a transaction found there.
-    pub fn still_holds(&self, scan: &Scan, reach: Reach) -> Result<bool, CutShort> {
+    /// What a range holds, if that is just what a transaction found there.
+    pub fn confirm<'a>(&self, scan: &'a Scan, reach: Reach) -> Result<Option<Found<'a>>, CutShort> {
         let (rows, more) = self.scan(None, &scan.range, limits::SCAN_ROWS, reach)?;
-        Ok(!more && scan_version(&rows) == scan.version)
+        let still_holds = !more && scan_version(&rows) == scan.version;
+        let records = rows.into_iter().map(|row| (row.key, row.stamp));
+        Ok(still_holds.then(|| Found { range: &scan.range, records: records.collect() }))
     }
 
     /// The keys in a range that may have unsealed writes, as far as the usual reach.

@@ -13,6 +13,7 @@ use ledgerline_protocol::{
     Version, Write, encode, limits,
 };
 
+use super::recent::Watermarks;
 use super::undo::Undo;
 use crate::io::{Change, Rows};
 
@@ -440,6 +441,7 @@ pub(crate) struct Metadata {
     /// When the epoch of `seal` ended, so that a backup can tell its age without a charter.
     pub applied_until: Timestamp,
     pub undo: Undo,
+    pub watermarks: Watermarks,
 }
 
 impl Metadata {

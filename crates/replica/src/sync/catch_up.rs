@@ -311,6 +311,11 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
             replay.history = after.expect("the page is as sealed");
             replay.complete_at = (replay.history.epoch > query.at).then_some(query.at);
             changes = replay.wanted.replay(cx, &page);
+            for (place, row) in &page.rows {
+                if let Some(((epoch, 1..), row)) = schema::history_place(place).zip(row.as_ref()) {
+                    cx.ledger.note_history(epoch, row);
+                }
+            }
         }
     }
     if page.more {

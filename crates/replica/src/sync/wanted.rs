@@ -50,8 +50,10 @@ impl Replayed {
             }
             Written::Deleted => None,
             Written::Added(adds) => {
-                let counter =
-                    self.counters.entry(key).or_insert_with_key(|it| cx.ledger.stored(it));
+                let counter = self
+                    .counters
+                    .entry(key)
+                    .or_insert_with_key(|it| cx.ledger.counter_to_add_to(it));
                 for (by, amount) in adds {
                     *counter = Stored::after(counter.take(), stamp(by), &Write::Add(amount));
                 }

@@ -275,7 +275,7 @@ impl Transactions {
             false => vote_rules::rule_late(
                 admitted,
                 cx.ledger.locks().obstacle_before(passed, stamp, part),
-                || freshness(cx, part, reach),
+                || freshness(cx, stamp, part, reach),
                 || cx.ledger.is_overtaken_by_spilled(stamp, part, reach).ok(),
             ),
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    Address, Decision, Header, Item, Kind, Part, Party, Phase, Proposal, Reason, Refusal,
+    Access, Address, Decision, Header, Item, Kind, Part, Party, Phase, Proposal, Reason, Refusal,
     ReplicaId, Stamp, Version,
 };
 
@@ -27,7 +27,7 @@ use crate::state::{CutShort, Reach};
 const VERSION_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The worst among all of a part's reads.
-pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
+pub(super) fn freshness(cx: &Context, stamp: Stamp, part: &Part, reach: Reach) -> Freshness {
     let mut worst = Freshness::Current;
     let reads = part.items.iter().filter_map(|item| Some((&item.key, (item, item.read?))));
     let looked = cx.ledger.look_at_each(reads, reach, |_, (item, read)| {
@@ -40,14 +40,26 @@ pub(super) fn freshness(cx: &Context, part: &Part, reach: Reach) -> Freshness {
     if let Err(CutShort) = looked {
         return worst.max(Freshness::Unknown);
     }
+    let mut ranges = Vec::new();
     for scan in &part.scans {
-        match cx.ledger.still_holds(scan, reach) {
-            Ok(true) => {}
-            Ok(false) => worst = worst.max(Freshness::Different),
+        match cx.ledger.confirm(scan, reach) {
+            Ok(Some(found)) => ranges.push(found),
+            Ok(None) => worst = worst.max(Freshness::Different),
             Err(CutShort) => return worst.max(Freshness::Unknown),
         }
     }
-    worst
+    let has_read = !part.scans.is_empty() || part.items.iter().any(|item| item.read.is_some());
+    if worst != Freshness::Current || !has_read {
+        return worst;
+    }
+    // A debit is held against the counters that it adds to, so those count as well.
+    let counts = |item: &&Item| item.read.is_some() || item.access() == Access::Add;
+    let keys = part.items.iter().filter(counts).map(|item| &item.key);
+    match cx.may_vouch(Some(stamp.ts), keys, &ranges, reach) {
+        Ok(true) => Freshness::Current,
+        Ok(false) => Freshness::Doubtful,
+        Err(CutShort) => Freshness::Unknown,
+    }
 }
 
 /// Which record that a part creates is there already, of those that its author may not read.
@@ -372,7 +384,13 @@ impl Transactions {
         let mut rivals = Rivals::of(cx, stamp, part);
         rivals.obstacle = rivals.obstacle.max(appealed.map(Obstacle::Earlier));
         let reach = cx.reach(part.scans.len());
-        match vote_rules::rule(admitted, rivals.obstacle, || freshness(cx, part, reach)) {
+        let mut reads = None;
+        let look = || *reads.insert(freshness(cx, stamp, part, reach));
+        let ruling = vote_rules::rule(admitted, rivals.obstacle, look);
+        if reads == Some(Freshness::Doubtful) {
+            cx.events.note(Event::ReadDoubted);
+        }
+        match ruling {
             Ruling::Behind(writer) if !may_await(cx, header, writer, awaited) => {
                 abort(Reason::StaleRead)
             }

@@ -44,7 +44,9 @@ impl Rivals {
 /// Keeps new readers from what a part writes until its author tries again, if it could have committed.
 pub(super) fn keep_place(cx: &mut Context, header: &Header, part: &Part) {
     let may_check = cx.policy.check(Party::Member(header.author()), part, cx.now).is_ok();
-    if may_check && freshness(cx, part, cx.reach(part.scans.len())) == Freshness::Current {
+    if may_check
+        && freshness(cx, header.stamp(), part, cx.reach(part.scans.len())) == Freshness::Current
+    {
         cx.policy.reservations(cx.now).reserve(header.author(), part, cx.now);
     }
 }

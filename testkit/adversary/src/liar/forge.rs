@@ -7,7 +7,7 @@ use ledgerline_protocol::quorum::OVERLAP;
 use ledgerline_protocol::{
     Address, Beacon, Decision, Entry, Evidence, HandOver, Header, Justification, Membership,
     Message, Page, Part, Peer, Position, Receipt, Reply, Report, Request, Seal, SealedIds, Signed,
-    Statement, TransactionId, View,
+    Statement, TransactionId, View, Watermark,
 };
 
 use super::Tactic;
@@ -76,8 +76,15 @@ impl Forge {
         match &mut peer {
             Peer::Beacon(beacon) => {
                 let (clock, epoch) = (beacon.clock + YEAR, beacon.sealed + 1_000_000);
-                *beacon =
-                    Beacon { clock, sealed: epoch, applied: epoch, oldest: epoch, settled: epoch };
+                *beacon = Beacon {
+                    clock,
+                    sealed: epoch,
+                    sealed_as_of: Some(clock),
+                    applied: epoch,
+                    oldest: epoch,
+                    settled: epoch,
+                    watermarks: beacon.watermarks.map(|it| Watermark { epoch, ..it }),
+                };
             }
             Peer::Witnessed(position) => {
                 position.sequence = position.sequence.saturating_add(1_000)

@@ -2,6 +2,7 @@
 
 use ledgerline_adversary::{Liar, LiarKind};
 use ledgerline_protocol::ReplicaId;
+use ledgerline_replica::{Change, Store};
 
 use super::settle::is_record_row;
 use crate::disk::MemoryLog;
@@ -174,6 +175,17 @@ impl World {
         self.note(|| format!("{replica}'s store has an old row for {key}"));
         let is_it = |name: &[u8]| name == format!("d{key}").as_bytes();
         assert!(self.node(replica).store.alter(is_it, |bytes| *bytes = row.to_vec()));
+    }
+
+    /// Silently gives a faulty replica's store that row for a key, or none.
+    pub fn set_row(&mut self, replica: ReplicaId, key: &str, row: Option<Vec<u8>>) {
+        assert!(self.is_faulty(replica), "its store would be found to be wrong");
+        let key = format!("d{key}").into_bytes();
+        let change = match row {
+            Some(value) => Change::Put { key, value },
+            None => Change::Delete { key },
+        };
+        self.node(replica).store.clone().write(vec![change]);
     }
 
     /// Flips a bit of a record in its store, which nothing detects. Returns false if it has no

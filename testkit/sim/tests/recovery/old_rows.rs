@@ -1,21 +1,31 @@
 //! One disk has silently gone back to an old row, which no MAC can show, and the liar follows suit.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
-    Address, Answer, Draft, Entry, Epoch, FeedQuery, MemberId, Message, Peer, Place, Query,
-    ReplicaId, Request, Stamp, Target, Version, Write,
+    Address, Answer, Check, Decision, Draft, Entry, Epoch, FeedQuery, Finding, Key, KeyRange,
+    MemberId, Message, Peer, Phase, Place, Query, Reason, ReplicaId, Reply, Request, Scan, Stamp,
+    Submission, Target, Timestamp, Version, VoteKind, Write, scan_version,
 };
-use ledgerline_sim::{Fate, Rule, World, ms};
+use ledgerline_replica::Event;
+use ledgerline_sim::{Fate, Rule, World, ms, raw};
 
 use crate::script::*;
 
 /// Saves a second value of [`KEY`], and has L and R go back to the first. Returns the stamps of both.
 fn lose_a_write(world: &mut World, unaware: &[ReplicaId]) -> [Stamp; 2] {
+    lose_a_write_after(world, |world| keep_in_the_dark(world, unaware, Epoch(0)))
+}
+
+fn lose_a_write_after(world: &mut World, darken: impl FnOnce(&mut World)) -> [Stamp; 2] {
     let [l, r, a, ..] = cast();
     let Entry::Record { stamp, .. } = world.get(OTHER, KEY) else { panic!("it is not there") };
     let row = world.stored_row(r, KEY).unwrap();
     world.corrupt(l);
-    keep_in_the_dark(world, unaware);
+    darken(world);
     let lost = save(world, KEY, "later").stamp();
     let epoch = world.charter().epoch_of(lost.ts);
     world.run_until(|world| [l, r, a].iter().all(|it| world.health(*it).applied >= epoch));
@@ -31,11 +41,12 @@ fn lose_a_write(world: &mut World, unaware: &[ReplicaId]) -> [Stamp; 2] {
     [stamp, lost]
 }
 
-/// They keep their leases, and hear of nothing that [`AUTHOR`] does, nor of any seal.
-fn keep_in_the_dark(world: &mut World, unaware: &[ReplicaId]) {
+/// They keep their leases, and hear of nothing that [`AUTHOR`] does, nor of any seal `from` an epoch on.
+fn keep_in_the_dark(world: &mut World, unaware: &[ReplicaId], from: Epoch) {
     let unaware = unaware.to_vec();
     world.drop_if(move |packet| {
         let is_harmless = match packet.peer() {
+            Some(Peer::Seal(seal)) => seal.report.epoch < from,
             Some(peer) => {
                 matches!(peer, Peer::Position(_) | Peer::Witnessed(_) | Peer::Hello { .. })
             }
@@ -114,9 +125,7 @@ fn is_overwritten(unaware: &[ReplicaId], unheard: &'static [usize]) -> bool {
     unheard.iter().for_each(|seat| _ = world.isolate(cast()[*seat]));
     let update = world.build(OTHER, &draft);
     world.prepare(&update, cast());
-    let commits = |it: &&ReplicaId| {
-        world.vote(**it, &update.header) == Some(ledgerline_protocol::Decision::Commit)
-    };
+    let commits = |it: &&ReplicaId| world.vote(**it, &update.header) == Some(Decision::Commit);
     cast().iter().filter(commits).count() >= 4
 }
 
@@ -125,9 +134,372 @@ fn an_update_of_the_old_row_fails_although_one_more_replica_has_missed_the_write
     assert!(!is_overwritten(&cast()[5..], &[2, 3]));
 }
 
-/// To those four it is the same as if the write had never been made, and then they must commit.
 #[test]
-#[should_panic(expected = "bug 98:")]
 fn and_although_two_have() {
     assert!(!is_overwritten(&cast()[4..], &[2, 3]), "bug 98: four have voted to lose an update");
+}
+
+const ACCOUNTS: [&str; 2] = ["acct/m6/from", "acct/m6/to"];
+const UNTOUCHED: &str = "rec/r0/h/untouched";
+
+fn reading(key: &str, version: Version) -> Draft {
+    let mut draft = Draft::default();
+    draft.reads.insert(key.into(), version);
+    draft.writes.insert(format!("{key}-was-read").as_str().into(), Write::Put("".into()));
+    draft
+}
+
+fn commit_voters(world: &mut World, draft: &Draft, asked: &[ReplicaId]) -> Vec<ReplicaId> {
+    let submission = world.build(OTHER, draft);
+    world.prepare(&submission, asked.iter().copied());
+    let commits = |it: &ReplicaId| world.vote(*it, &submission.header) == Some(Decision::Commit);
+    asked.iter().copied().filter(commits).collect()
+}
+
+/// Whether a replica gives a record's version as quiet, and whether it clears a sealed check of it.
+fn confirms(world: &mut World, replica: ReplicaId, stamp: Stamp) -> [bool; 2] {
+    let query = Query { target: Target::Key(KEY.into()), at: None };
+    let read = Request::Read { tag: 1, query, full: false };
+    let reads = vec![(KEY.into(), Version::Written(stamp))];
+    let check = Check { at: stamp.ts, reads, is_sealed: true, ..Check::default() }.into();
+    [read, Request::Check { tag: 2, round: 0, check }].map(|request| {
+        match world.ask(raw(OTHER), replica, request).pop() {
+            Some(Reply::Answer { quiet, .. }) => quiet.is_some(),
+            Some(Reply::Checked { finding, .. }) => finding == Finding::Clear,
+            other => panic!("{other:?}"),
+        }
+    })
+}
+
+fn lose_a_write_that_two_only_just_miss(world: &mut World) -> [Stamp; 2] {
+    let epoch = world.charter().epoch_of(world.now());
+    lose_a_write_after(world, |world| keep_in_the_dark(world, &cast()[4..], epoch))
+}
+
+/// R doubts its row for a few seconds, and the two doubt theirs from before that ends.
+#[test]
+fn at_no_moment_do_r_and_the_two_all_vouch_for_the_old_row() {
+    let (mut world, [_, r, _, _, c, d]) = (with_a_sealed_record(), cast());
+    stop_finishers(&mut world);
+    let [first, _] = lose_a_write_that_two_only_just_miss(&mut world);
+    let mut seen = Vec::new();
+    for _ in 0..60 {
+        let [of_r, of_c, of_d] = [r, c, d].map(|it| confirms(&mut world, it, first));
+        assert!(of_r == [false; 2] || [of_c, of_d] == [[false; 2]; 2], "bug 98: a stale read");
+        seen.push([of_r, of_c]);
+        world.run_for(ms(200));
+    }
+    let (yes, no) = ([true; 2], [false; 2]);
+    assert_eq!([seen[0], seen[59]], [[no, yes], [yes, no]]);
+    let update = reading(KEY, Version::Written(first));
+    assert_eq!(commit_voters(&mut world, &update, &[r, c, d]), [r], "bug 98: a lost update");
+}
+
+/// The author shows each to R as late as it can.
+#[test]
+fn nor_do_they_all_vote_for_a_reader_of_it_whenever_that_is_stamped() {
+    let (mut world, [_, r, _, _, c, d]) = (with_a_sealed_record(), cast());
+    stop_finishers(&mut world);
+    let [first, _] = lose_a_write_that_two_only_just_miss(&mut world);
+    let mut readers = Vec::new();
+    for number in 0..50_usize {
+        let writes = [(format!("{UNTOUCHED}{number}").as_str().into(), Write::Put("".into()))];
+        let draft = Draft { writes: writes.into(), ..reading(KEY, Version::Written(first)) };
+        // One author's window would be full.
+        readers.push(world.build(MemberId(number as u16 % AUTHOR.0), &draft));
+        world.prepare(&readers[number], [c, d]);
+        if let Some(earlier) = number.checked_sub(8) {
+            world.prepare(&readers[earlier], [r]);
+        }
+        world.run_for(ms(200));
+    }
+    let commits = |by, it: &Submission| world.vote(by, &it.header) == Some(Decision::Commit);
+    let last_of_the_two = readers.iter().rposition(|it| commits(c, it) || commits(d, it));
+    let first_of_r = readers.iter().position(|it| commits(r, it));
+    assert!(last_of_the_two.unwrap() < first_of_r.unwrap(), "bug 98: a lost update");
+    assert_eq!(world.count(c, Event::Throttled), 0);
+}
+
+fn scanning(world: &mut World) -> Draft {
+    let range = KeyRange::prefix("rec/r0/g/");
+    let rows = Target::Range { range: range.clone().into(), limit: 10 };
+    let Answer::Rows { rows, .. } = answer_to(world, OTHER, rows, None) else { panic!("no rows") };
+    let scans = vec![Scan { range, version: scan_version(&rows) }];
+    Draft { scans, ..reading(UNTOUCHED, Version::Absent) }
+}
+
+fn seal_at_r(world: &mut World, key: &str, write: Write, has_copied: bool) {
+    let r = cast()[1];
+    world.corrupt(r);
+    let dark = has_copied.then(|| world.isolate(r));
+    let writes = [(key.into(), write)].into();
+    let lost = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+    assert_saved(&world.commit(&lost));
+    let epoch = world.charter().epoch_of(lost.header.ts());
+    world.run_until(|world| world.health(cast()[2]).applied >= epoch);
+    dark.into_iter().for_each(|rule| world.lift(rule));
+    world.run_until(|world| world.health(r).applied >= epoch);
+    world.run_for(ms(1_500));
+}
+
+/// Has R lose a `write` that is sealed, and returns what a transaction would have read before it.
+fn lose_at_r(world: &mut World, key: &str, write: Write, has_copied: bool) -> [Draft; 2] {
+    let [_, r, ..] = cast();
+    let scan = scanning(world);
+    let (read, row) = (reading(key, world.get(OTHER, key).version()), world.stored_row(r, key));
+    seal_at_r(world, key, write, has_copied);
+    world.crash(r);
+    world.set_row(r, key, row);
+    start_and_await(world, r);
+    [read, scan]
+}
+
+#[test]
+fn r_votes_on_no_key_or_range_that_lacks_a_recent_write_of_any_kind() {
+    let (put, r) = (Write::Put("later".into()), cast()[1]);
+    for (key, write) in [(KEY, put.clone()), (KEY, Write::Delete), ("rec/r0/g/new", put)] {
+        for has_copied in [false, true] {
+            let mut world = with_a_sealed_record();
+            for draft in lose_at_r(&mut world, key, write.clone(), has_copied) {
+                assert_eq!(commit_voters(&mut world, &draft, &[r]), [], "{draft:?}, {has_copied}");
+            }
+            let sound = reading(UNTOUCHED, Version::Absent);
+            assert_eq!(commit_voters(&mut world, &sound, &[r]), [r]);
+        }
+    }
+}
+
+/// Its stamp would then be the newest, and its total that of a replica which had missed just that add.
+#[test]
+fn no_add_is_made_to_a_counter_that_has_lost_a_recent_one() {
+    let (mut world, [_, r, a, ..]) = (with_a_sealed_record(), cast());
+    let first = pay(&mut world);
+    world.run_until_sealed(first);
+    let row = world.stored_row(r, ACCOUNTS[1]).unwrap();
+    let lost = pay(&mut world);
+    world.run_until_sealed(lost);
+    // Until its store has been flushed, its log would bring the add back.
+    world.run_for(ms(3_000));
+    world.crash(r);
+    world.put_back_row(r, ACCOUNTS[1], &row);
+    start_and_await(&mut world, r);
+    assert_eq!(world.stored_row(r, ACCOUNTS[1]), Some(row));
+    let is_scrub = |peer: &Peer| matches!(peer, Peer::WantPage { .. });
+    let no_pages = world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_scrub));
+    let last = pay(&mut world);
+    let epoch = world.charter().epoch_of(last);
+    world.run_for(ms(5_000));
+    assert_eq!(world.stored_row(r, ACCOUNTS[1]), None, "its store has been emptied");
+    world.lift(no_pages);
+    world.run_until(|world| {
+        [r, a].iter().all(|it| world.is_running(*it) && world.health(*it).applied >= epoch)
+    });
+    assert_eq!(world.stored_row(r, ACCOUNTS[1]), world.stored_row(a, ACCOUNTS[1]));
+    world.settle();
+}
+
+/// No one is behind the seals while there are none, so the two can vote long after the write.
+#[test]
+fn r_casts_no_late_vote_on_a_row_whose_write_it_no_longer_has_in_memory() {
+    let (mut world, [l, r, _, _, c, d]) = (with_a_sealed_record(), cast());
+    let (first, row) = (world.get(OTHER, KEY).version(), world.stored_row(r, KEY).unwrap());
+    world.corrupt(l);
+    stop_finishers(&mut world);
+    let held_up = stop_seals(&mut world);
+    world.run_for(ms(1_000));
+    keep_in_the_dark(&mut world, &[c, d], Epoch(0));
+    save(&mut world, KEY, "later");
+    world.run_for(ms(20_000));
+    let [stale, sound]: [Submission; 2] =
+        [reading(KEY, first), reading(UNTOUCHED, Version::Absent)]
+            .map(|draft| world.build(OTHER, &draft));
+    world.prepare(&stale, [r, c, d]);
+    world.prepare(&sound, [l, c, d]);
+    world.run_for(ms(1_000));
+    world.ask(raw(OTHER), r, Request::Inquire { header: sound.header.clone() });
+    world.lift(held_up);
+    world.run_for(ms(25_000));
+    assert_eq!(world.health(r).applied + 1, world.charter().epoch_of(stale.header.ts()));
+
+    let is_scrub = |peer: &Peer| matches!(peer, Peer::WantPage { .. });
+    world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_scrub));
+    world.crash(r);
+    world.put_back_row(r, KEY, &row);
+    start_and_await(&mut world, r);
+    assert_eq!(value_at(&mut world, r, KEY).as_deref(), Some("saved"));
+    for (submission, has_late_vote) in [(stale, false), (sound, true)] {
+        let (header, part) = (submission.header, submission.parts[0].1.clone());
+        world.send(raw(OTHER), r, world.appeal(&header, SHARD));
+        world.run_for(ms(5));
+        world.send(l, r, Peer::Part { header: header.clone(), part });
+        world.run_for(ms(1_000));
+        assert_eq!(world.vote_kinds(r, &header).contains(&VoteKind::Slow), has_late_vote);
+    }
+}
+
+/// By the time that R is asked, it may have ceased to doubt a row that the two had vouched for.
+#[test]
+fn a_sealed_check_counts_no_answer_that_is_seconds_old() {
+    for (pause_ms, expected) in [(0, 0), (3_000, 4)] {
+        let (mut world, checks) = (with_a_sealed_record(), Rc::new(Cell::new(0)));
+        world.get(OTHER, KEY);
+        let counted = checks.clone();
+        world.drop_if(move |packet| {
+            let is_sealed =
+                matches!(packet.request(), Some(Request::Check { check, .. }) if check.is_sealed);
+            counted.set(counted.get() + usize::from(is_sealed));
+            false
+        });
+        let beginning = world.beginning(OTHER);
+        let reads = [(KEY.into(), world.get(OTHER, KEY).version())].into();
+        world.run_for(ms(pause_ms));
+        let check = Check::new(world.clock_of(OTHER), reads, Vec::new());
+        let ticket = world.start_check_from(OTHER, check, beginning);
+        assert!(matches!(world.wait(ticket), Done::Checked(Ok(_))));
+        assert_eq!(checks.get(), expected, "after {pause_ms} ms");
+    }
+}
+
+/// Its cache still has the row, and a scan does not look there.
+#[test]
+fn r_votes_on_no_range_from_which_a_row_has_gone_while_it_ran() {
+    for has_copied in [false, true] {
+        let (mut world, r) = (with_a_sealed_record(), cast()[1]);
+        let scan = scanning(&mut world);
+        seal_at_r(&mut world, "rec/r0/g/new", Write::Put("later".into()), has_copied);
+        world.set_row(r, "rec/r0/g/new", None);
+        assert_eq!(commit_voters(&mut world, &scan, &[r]), [], "{has_copied}");
+        let sound = reading(UNTOUCHED, Version::Absent);
+        assert_eq!(commit_voters(&mut world, &sound, &[r]), [r]);
+    }
+}
+
+fn pay(world: &mut World) -> Timestamp {
+    let writes = ACCOUNTS.map(Key::from).into_iter().zip([-1, 1].map(Write::Add)).collect();
+    let submission = world.build(AUTHOR, &Draft { writes, ..Draft::default() });
+    assert_saved(&world.commit(&submission));
+    submission.header.ts()
+}
+
+#[test]
+fn r_votes_for_no_reader_of_a_counter_that_has_lost_a_recent_add() {
+    let (mut world, r, account) = (with_a_sealed_record(), cast()[1], ACCOUNTS[1]);
+    let first = pay(&mut world);
+    world.run_until_sealed(first);
+    let (row, old) = (world.stored_row(r, account).unwrap(), world.get(AUTHOR, account).version());
+    let lost = pay(&mut world);
+    world.run_until_sealed(lost);
+    // Until its store has been flushed, its log would bring the add back.
+    world.run_for(ms(3_000));
+    world.crash(r);
+    world.put_back_row(r, account, &row);
+    start_and_await(&mut world, r);
+    let unused = ("acct/m6/unused", world.get(AUTHOR, "acct/m6/unused").version());
+    for ((key, version), expected) in
+        [((account, old), Decision::Abort), (unused, Decision::Commit)]
+    {
+        let draft =
+            Draft { reads: [(key.into(), version)].into(), ..reading(KEY, Version::Absent) };
+        let submission = world.build(AUTHOR, &draft);
+        world.prepare(&submission, [r]);
+        assert_eq!(world.vote(r, &submission.header), Some(expected));
+    }
+}
+
+/// By how many epochs the older watermark in R's beacons trails the seals, two seconds after R `returns`.
+fn watermark_lag_after(returns: impl FnOnce(&mut World, ReplicaId)) -> u64 {
+    let (mut world, [_, r, a, ..]) = (with_a_sealed_record(), cast());
+    let watermark = Rc::new(Cell::new(Epoch(0)));
+    let seen = watermark.clone();
+    world.drop_if(move |packet| {
+        if let (true, Some(Peer::Beacon(beacon))) = (packet.is_from(r), packet.peer()) {
+            seen.set(beacon.watermarks[0].epoch);
+        }
+        false
+    });
+    world.crash(r);
+    world.run_for(ms(60_000));
+    returns(&mut world, r);
+    world.run_for(ms(2_000));
+    world.health(a).applied.0 - watermark.get().0
+}
+
+/// Or it would hold in memory every key that it copies.
+#[test]
+fn a_replica_that_returns_takes_its_watermark_from_its_peers() {
+    assert!(watermark_lag_after(|world, r| world.start(r)) < 12);
+    let with_no_disk = |world: &mut World, r| {
+        world.wipe(r);
+        world.start(r);
+    };
+    assert!(watermark_lag_after(with_no_disk) < 12);
+    let with_a_wild_clock = |world: &mut World, r| {
+        world.corrupt(r);
+        world.set_clock(r, 3_600_000);
+        world.start(r);
+        world.run_for(ms(30_000));
+    };
+    assert!(watermark_lag_after(with_a_wild_clock) < 12);
+}
+
+/// No process lives to see a watermark that it has noted itself come due.
+#[test]
+fn the_watermark_moves_on_in_a_shard_that_restarts_every_three_seconds() {
+    let lag = watermark_lag_after(|world, r| {
+        world.start(r);
+        for _ in 0..40 {
+            world.run_for(ms(3_000));
+            cast().into_iter().for_each(|replica| world.restart(replica));
+        }
+    });
+    assert!(lag < 30, "{lag}");
+}
+
+/// The shard's clock stands still for a replica that hears no beacon, and seals come without them.
+#[test]
+fn a_replica_that_hears_no_clock_moves_its_watermark_no_sooner() {
+    let (mut world, [_, r, a, ..]) = (with_a_sealed_record(), cast());
+    let (earliest, charter) = (Rc::new(Cell::new(Duration::MAX)), world.charter().clone());
+    let seen = earliest.clone();
+    let is_beacon = |peer: &Peer| matches!(peer, Peer::Beacon(_));
+    let deaf = drop_peer_to(&mut world, r, is_beacon);
+    world.run_for(ms(40_000));
+    world.drop_if(move |packet| {
+        if let (true, Some(Peer::Beacon(beacon))) = (packet.is_from(r), packet.peer())
+            && let [_, watermark] = beacon.watermarks
+            && watermark.epoch > Epoch(0)
+        {
+            seen.set(seen.get().min(watermark.time.since(charter.end_of(watermark.epoch))));
+        }
+        false
+    });
+    world.lift(deaf);
+    world.run_for(ms(3_000));
+    assert_eq!(world.health(r).applied, world.health(a).applied);
+    assert!(earliest.get() > ms(8_000), "{:?}", earliest.get());
+}
+
+#[test]
+fn four_update_a_record_as_soon_as_the_fourth_is_back_from_a_long_absence() {
+    let (mut world, [l, r, .., d]) = (with_a_sealed_record(), cast());
+    world.crash(r);
+    save(&mut world, KEY, "later");
+    world.run_for(ms(60_000));
+    let version = world.get(OTHER, KEY).version();
+    world.start(r);
+    world.run_until(|world| world.phase(r) == Some(Phase::Serving));
+    [l, d].into_iter().for_each(|replica| world.crash(replica));
+    assert_eq!(commit_voters(&mut world, &reading(KEY, version), &cast()[1..5]), cast()[1..5]);
+}
+
+/// A client that is told that it is throttled sheds its load.
+#[test]
+fn a_replica_that_is_behind_does_not_blame_the_author() {
+    let (mut world, d) = (with_a_sealed_record(), cast()[5]);
+    keep_in_the_dark(&mut world, &[d], Epoch(0));
+    world.run_for(ms(7_000));
+    let submission = world.build(OTHER, &reading(UNTOUCHED, Version::Absent));
+    world.prepare(&submission, [d]);
+    let replies = world.ask(raw(OTHER), d, Request::Inquire { header: submission.header });
+    assert!(matches!(replies[..], [Reply::Signed { reason: Some(Reason::StaleRead), .. }]));
 }

@@ -1,0 +1,50 @@
+//! Whether our store may be believed about a read. The rules are in `safety/watermark.rs`.
+
+use std::time::Duration;
+
+use ledgerline_protocol::{Check, Key, Timestamp};
+
+use super::Context;
+use crate::io::Store;
+use crate::state::{CutShort, Found, Reach, Watermarks};
+
+/// A transaction that is older needs the history to be read for its late vote.
+const IN_MEMORY_FOR: Duration = Duration::from_secs(10);
+
+impl<S: Store + ?Sized> Context<S> {
+    /// No honest clock is past this. The shard's alone would not do, since late beacons hold it back.
+    fn latest_clock(&self) -> Timestamp {
+        self.now.max(self.clock) + self.charter.timing().skew() * 2
+    }
+
+    pub fn advance_watermarks(&mut self) {
+        self.timeline.note_seal(self.sealed(), self.latest_clock(), self.charter.timing());
+        self.timeline.hear(&self.peers.watermarks());
+        let open_from = self.charter.end_of(self.closed()).min(self.clock - Check::SEALED_SPAN);
+        let unsealed_from = self.charter.end_of(self.sealed()).min(open_from);
+        let in_memory_from = (self.clock - IN_MEMORY_FOR).min(open_from).max(unsealed_from);
+        let in_memory_from = in_memory_from.max(self.ledger.metadata().watermarks.in_memory.time);
+        let [oldest, in_memory] = [unsealed_from, in_memory_from].map(|it| self.timeline.at(it));
+        let next = self.timeline.after(in_memory);
+        self.ledger.advance_watermarks(Watermarks { oldest, in_memory, next });
+        self.timeline.forget_before(unsealed_from);
+    }
+
+    /// Whether we have all that is sealed of some keys and ranges, or else the other replicas that find them
+    /// current are sure to have it. A sealed check has no `time`, and they answer it at about this moment.
+    pub fn may_vouch<'a>(
+        &self,
+        time: Option<Timestamp>,
+        keys: impl Iterator<Item = &'a Key> + Clone,
+        ranges: &[Found],
+        reach: Reach,
+    ) -> Result<bool, CutShort> {
+        // The shard's clock can go back a little.
+        let in_memory_from = self.ledger.metadata().watermarks.in_memory.time;
+        let earliest = time.unwrap_or((self.clock - Check::SEALED_SPAN).max(in_memory_from));
+        let (latest, watermark) = (time.unwrap_or(self.latest_clock()), self.timeline.at(earliest));
+        let applied = self.ledger.applied_or_applying();
+        Ok(self.standing.is_abreast(applied, latest, self.charter.timing())
+            && self.ledger.shows_writes_after(watermark.epoch, keys, ranges, reach)?)
+    }
+}
