@@ -67,11 +67,25 @@ No replica doubted a read in those restarts, so the loss there is that of proces
 - A replica that is over 5 s behind the seals votes abort on whatever reads, where it used to vote by what it had heard. Two such beside a
   liar leave no quorum for a commit. The event `read_doubted` counts those votes.
 - A replica whose own clock is over 4 s ahead clears no sealed check. Such a check that takes over 3 s gives way to a vote.
-- While held-up seals resume, memory has every counter that was written in the hold-up. A restart then reads that history, and so does the late vote
-  on a transaction that is still undecided 10 s later. Neither was measured.
+- While held-up seals resume, memory has up to 262,144 of the counters that were written in the hold-up. A restart then reads that history, and so does the late vote
+  on a transaction that is still undecided 10 s later. In the simulator, with no disk, 10,000 parts took a restart 26 ms and a late vote 7 ms.
+  At that rate, an hour at 8,250 parts/s would take a restart 80 s, and such a vote a tick of 20 s.
 
-**What it does not cover.** The spill has no seal to be held against. Every start writes it anew, so only a running process can lose a row of it,
-which is that shard's one fault. A retention period of under about 15 s prunes history that a restart would need.
+**What an independent check found in the fix.** Both are mended.
+
+- Memory had *every* counter of a hold-up, and a member can add to any number. Each replica would have run out of it as the seals resumed, and
+  again at each restart (`the_counters_of_a_long_hold_up_do_not_fill_the_memory`).
+- A replica that fell 5 s behind while seals resumed applied at its peers' pace, and so voted abort on every read until they were done
+  (`a_replica_that_falls_behind_while_busy_seals_resume_is_soon_abreast_again`).
+
+**What is open.** Both cases take seals that are held up, beside the liar and the two laggards. Each has a test that is expected to fail.
+
+- The spill has no seal to be held against, and an index of it in memory would have no bound. Every start writes it anew, so only a running process can lose a row of it
+  (`r_and_the_two_do_not_all_vote_for_a_reader_that_has_missed_a_spilled_write`).
+- Beyond those 262,144 counters, one more add can hide a lost one from a late vote (`yet_each_can_be_held_against_its_last_add`). To refuse such
+  votes would stop the shard for good, since a seal may need one.
+
+The fix also needs a retention period of at least 15 s more than any hold-up, or history that it would read may have been pruned.
 
 **Failed attempts.**
 

@@ -13,6 +13,7 @@ use super::slices::{self, CutSlice, PlacedWrite, SLICE_TRANSACTIONS};
 use crate::context::Context;
 use crate::io::{Change, Event, Rows};
 use crate::safety::seal_rules::RUN_EPOCHS;
+use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::LastWrite;
 use crate::state::schema::{self, Stored};
 use crate::txn::Transactions;
@@ -32,6 +33,10 @@ const SPREAD_OVER: f64 = 0.7;
 /// on the clock, but applied all at once they would starve the voting.
 const SPREAD_WHEN_LATE: f64 = 0.4;
 
+/// The same while its peers have sealed several more. At their pace it would stay behind, and vote abort
+/// on every read, for as long as held-up seals resume.
+const SPREAD_WHEN_BEHIND: f64 = 0.1;
+
 /// Large parts are few messages and many slices. So once the next epoch has closed, and its seal is
 /// waiting for this one to be applied, a tick applies at least this many.
 const SLICES_WHEN_LATE: usize = 64;
@@ -49,7 +54,12 @@ fn is_late(cx: &Context) -> bool {
 }
 
 fn spread(cx: &Context) -> Duration {
-    cx.charter.timing().epoch().mul_f64(if is_late(cx) { SPREAD_WHEN_LATE } else { SPREAD_OVER })
+    let share = match is_late(cx) {
+        _ if cx.sealed() > cx.ledger.applied() + TOLERATED_LAG_EPOCHS => SPREAD_WHEN_BEHIND,
+        true => SPREAD_WHEN_LATE,
+        false => SPREAD_OVER,
+    };
+    cx.charter.timing().epoch().mul_f64(share)
 }
 
 /// Whether a verified seal may go into our store. If it is a later one, and cannot follow from our last,

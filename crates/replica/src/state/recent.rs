@@ -11,6 +11,9 @@ use super::ranges::{CutShort, Found, Reach};
 use super::schema::{self, History, Stored, Written};
 use crate::io::Store;
 
+/// Of the counters that stay in memory for longer. A member can add to any number while seals are held up.
+const OLD_COUNTERS: usize = 1 << 18;
+
 /// How far back the store's rows are in doubt. It is stored, and a restart reads the history from there.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Watermarks {
@@ -62,9 +65,9 @@ impl LastWrite {
     }
 
     /// A counter stays for longer. Once another add was made to its old row, no history would show the loss.
-    fn is_in_memory(&self, watermarks: Watermarks) -> bool {
-        let is_counter = self.effect == Effect::Added;
-        self.epoch > if is_counter { watermarks.oldest } else { watermarks.in_memory }.epoch
+    fn is_in_memory(&self, watermarks: Watermarks, has_room: impl FnOnce() -> bool) -> bool {
+        self.epoch > watermarks.in_memory.epoch
+            || (self.effect == Effect::Added && self.epoch > watermarks.oldest.epoch && has_room())
     }
 }
 
@@ -87,6 +90,20 @@ impl Recent {
         let from = self.present.range::<str, _>((range.start(), Bound::Unbounded));
         let within = from.take_while(|(key, _)| range.contains(key.as_str()));
         within.filter(|(_, last)| last.effect == Effect::Put)
+    }
+
+    fn note(&mut self, key: &Key, write: LastWrite, watermarks: Watermarks) {
+        let has_room = || self.present.len() < OLD_COUNTERS || self.present.contains_key(key);
+        if write.is_in_memory(watermarks, has_room) {
+            self.insert(key, write);
+        }
+    }
+
+    fn forget_old(&mut self, watermarks: Watermarks) {
+        let mut room = 0..OLD_COUNTERS;
+        for writes in [&mut self.present, &mut self.deleted] {
+            writes.retain(|_, write| write.is_in_memory(watermarks, || room.next().is_some()));
+        }
     }
 
     fn insert(&mut self, key: &Key, write: LastWrite) {
@@ -114,9 +131,7 @@ fn writes_in(epoch: Epoch, slice: History) -> Vec<(Key, LastWrite)> {
 impl<S: Store + ?Sized> Ledger<S> {
     /// Notes a write that is going into the history.
     pub fn note_written(&mut self, key: &Key, write: LastWrite) {
-        if write.is_in_memory(self.metadata().watermarks) {
-            self.recent.insert(key, write);
-        }
+        self.recent.note(key, write, self.metadata().watermarks);
     }
 
     /// The same for all that a row of an epoch's history wrote.
@@ -137,9 +152,7 @@ impl<S: Store + ?Sized> Ledger<S> {
     pub fn advance_watermarks(&mut self, watermarks: Watermarks) {
         let before = std::mem::replace(self.watermarks_mut(), watermarks);
         if before.both().map(|it| it.epoch) != watermarks.both().map(|it| it.epoch) {
-            for writes in [&mut self.recent.present, &mut self.recent.deleted] {
-                writes.retain(|_, write| write.is_in_memory(watermarks));
-            }
+            self.recent.forget_old(watermarks);
         }
     }
 
@@ -233,5 +246,50 @@ impl<S: Store + ?Sized> Ledger<S> {
             writes.for_each(|(key, write)| older.insert(&key, write));
         }
         Ok(older)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ADDS_IN_AN_EPOCH: u64 = 20_000;
+    const EPOCHS: u64 = 30;
+
+    fn counter(number: u64) -> Key {
+        format!("acct/m6/{number:07}").into()
+    }
+
+    /// Every add is to a new counter. The older watermark stays where the hold-up began.
+    fn after_a_hold_up(is_restart: bool) -> Recent {
+        let (mut recent, mut watermarks) = (Recent::default(), Watermarks::default());
+        for epoch in (1..=EPOCHS).map(Epoch) {
+            watermarks.in_memory.epoch = if is_restart { Epoch(EPOCHS) } else { epoch } - 1;
+            let add = LastWrite { epoch, stamp: Stamp::default(), effect: Effect::Added };
+            for number in (epoch.0 - 1) * ADDS_IN_AN_EPOCH..epoch.0 * ADDS_IN_AN_EPOCH {
+                recent.note(&counter(number), add, watermarks);
+            }
+            if !is_restart {
+                recent.forget_old(watermarks);
+            }
+        }
+        recent
+    }
+
+    #[test]
+    fn the_counters_of_a_long_hold_up_do_not_fill_the_memory() {
+        for is_restart in [false, true] {
+            let recent = after_a_hold_up(is_restart);
+            assert_eq!(recent.present.len(), OLD_COUNTERS + ADDS_IN_AN_EPOCH as usize);
+            assert!(recent.get(&counter(EPOCHS * ADDS_IN_AN_EPOCH - 1)).is_some());
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 98:")]
+    fn yet_each_can_be_held_against_its_last_add() {
+        let recent = after_a_hold_up(false);
+        let is_known = |number| recent.get(&counter(number)).is_some();
+        assert!((0..EPOCHS * ADDS_IN_AN_EPOCH).all(is_known), "bug 98: an add could hide a loss");
     }
 }

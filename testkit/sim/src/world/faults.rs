@@ -188,6 +188,13 @@ impl World {
         self.node(replica).store.clone().write(vec![change]);
     }
 
+    /// Silently takes the spilled writes of records from a faulty replica's store.
+    pub fn lose_spilled_writes(&mut self, replica: ReplicaId) {
+        assert!(self.is_faulty(replica), "its store would be found to be wrong");
+        let all = Change::DeleteRange { from: b"w".to_vec(), before: b"x".to_vec() };
+        self.node(replica).store.clone().write(vec![all]);
+    }
+
     /// Flips a bit of a record in its store, which nothing detects. Returns false if it has no
     /// record, or is corrupt already.
     pub fn corrupt_store(&mut self, replica: ReplicaId) -> bool {

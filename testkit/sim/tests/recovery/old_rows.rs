@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use ledgerline_adversary::LiarKind;
 use ledgerline_commit::{Breadth, Done};
 use ledgerline_protocol::{
     Address, Answer, Check, Decision, Draft, Entry, Epoch, FeedQuery, Finding, Key, KeyRange,
@@ -11,7 +12,7 @@ use ledgerline_protocol::{
     Submission, Target, Timestamp, Version, VoteKind, Write, scan_version,
 };
 use ledgerline_replica::Event;
-use ledgerline_sim::{Fate, Rule, World, ms, raw};
+use ledgerline_sim::{Fate, Rule, Setup, World, ms, raw};
 
 use crate::script::*;
 
@@ -502,4 +503,74 @@ fn a_replica_that_is_behind_does_not_blame_the_author() {
     world.prepare(&submission, [d]);
     let replies = world.ask(raw(OTHER), d, Request::Inquire { header: submission.header });
     assert!(matches!(replies[..], [Reply::Signed { reason: Some(Reason::StaleRead), .. }]));
+}
+
+/// No one is behind the seals while there are none, and the spill has no seal to be held against.
+#[test]
+#[should_panic(expected = "bug 98:")]
+fn r_and_the_two_do_not_all_vote_for_a_reader_that_has_missed_a_spilled_write() {
+    let (mut world, [_, r, _, _, c, d]) = (with_a_sealed_record(), cast());
+    let first = world.get(OTHER, KEY).version();
+    world.corrupt(r);
+    stop_seals(&mut world);
+    world.run_for(ms(8_000));
+    keep_in_the_dark(&mut world, &[c, d], Epoch(0));
+    save(&mut world, KEY, "later");
+    world.run_until(|world| world.count(r, Event::Spilled) > 0);
+    assert_eq!(commit_voters(&mut world, &reading(KEY, first), &[r]), []);
+    world.lose_spilled_writes(r);
+    let voters = commit_voters(&mut world, &reading(KEY, first), &[r, c, d]);
+    assert!(voters.len() < 3, "bug 98: with the liar, four have voted for a stale read");
+}
+
+/// How many of so many readers of different keys are saved, one after another.
+fn saved_readers(world: &mut World, count: usize) -> usize {
+    let is_saved = |_: &usize| {
+        let key = format!("{UNTOUCHED}{}", world.now().0);
+        let submission = world.build(OTHER, &reading(&key, Version::Absent));
+        matches!(world.commit(&submission), Done::Committed { proof: Some(_), .. })
+    };
+    (0..count).filter(is_saved).count()
+}
+
+/// Their two votes justify an abort, and come first.
+#[test]
+fn a_replica_that_is_behind_does_not_help_the_liar_to_abort_what_four_vote_for() {
+    let (mut world, [l, .., d]) = (with_a_sealed_record(), cast());
+    world.lie(l, LiarKind::Abort);
+    keep_in_the_dark(&mut world, &[d], Epoch(0));
+    world.run_for(ms(7_000));
+    world.rule(move |packet| match packet.reply() {
+        Some(_) if !packet.is_from(l) && !packet.is_from(d) => Fate::Delay(ms(20)),
+        _ => Fate::Pass,
+    });
+    assert_eq!(saved_readers(&mut world, 50), 50);
+    assert!(world.count(d, Event::ReadDoubted) > 0);
+}
+
+/// Its peers apply those epochs at the greatest pace that is allowed.
+#[test]
+fn a_replica_that_falls_behind_while_busy_seals_resume_is_soon_abreast_again() {
+    let (mut world, [_, _, a, .., d]) = (World::new(Setup::default()), cast());
+    world.run_for(ms(5_000));
+    let held_up = stop_seals(&mut world);
+    let writes = (0..512).map(|it| (format!("rec/r0/g/{it}").into(), Write::Put("".into())));
+    let draft = Draft { writes: writes.collect(), ..Draft::default() };
+    for _ in 0..100 {
+        let (next, submission) = (world.now() + ms(500), world.build(AUTHOR, &draft));
+        assert_saved(&world.commit(&submission));
+        world.run_for(next.since(world.now()));
+    }
+    world.lift(held_up);
+    world.run_for(ms(2_000));
+    world.pause(d);
+    world.run_for(ms(8_000));
+    world.resume(d);
+    world.run_for(ms(3_000));
+    for _ in 0..5 {
+        world.run_for(ms(1_000));
+        let reader = reading(&format!("{UNTOUCHED}{}", world.now().0), Version::Absent);
+        assert_eq!(commit_voters(&mut world, &reader, &[d]), [d]);
+    }
+    assert!(world.health(a).applied + 10 < world.health(a).closed, "they are still resuming");
 }
