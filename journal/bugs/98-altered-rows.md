@@ -78,6 +78,9 @@ No replica doubted a read in those restarts, so the loss there is that of proces
 - A replica that fell 5 s behind while seals resumed applied at its peers' pace, and so voted abort on every read until they were done
   (`a_replica_that_falls_behind_while_busy_seals_resume_is_soon_abreast_again`).
 
+**A test that changed.** `a_replica_with_an_altered_header_is_named` runs honest code on an altered store, with the scrub cut off. That code now found the alteration itself as it
+started, and never served, so there was no one to audit. The test first waits for the altered epoch to pass behind the watermark. What it asserts is the same.
+
 **What is open.** Both cases take seals that are held up, beside the liar and the two laggards. Each has a test that is expected to fail.
 
 - The spill has no seal to be held against, and an index of it in memory would have no bound. Every start writes it anew, so only a running process can lose a row of it

@@ -160,7 +160,14 @@ fn run_here<I: Intercept + Send + 'static>(
 }
 
 async fn assert_named(alter: impl FnMut(&[u8], &[u8]) -> Option<Change>, finding: &str) {
-    let (mut cluster, load) = start().await;
+    assert_named_in(start().await, alter, finding).await;
+}
+
+async fn assert_named_in(
+    (mut cluster, load): (TestCluster, Load),
+    alter: impl FnMut(&[u8], &[u8]) -> Option<Change>,
+    finding: &str,
+) {
     let _cheat = cheat(&mut cluster, replica(0, 2), alter);
     // The five others are enough to convict, and so are four.
     for dead in [None, Some(replica(0, 4))] {
@@ -205,7 +212,12 @@ async fn a_replica_with_an_altered_header_is_named() {
         slices += usize::from(is_slice);
         (is_slice && slices == 1).then(|| flipped(key, row, row.len() - 1))
     };
-    assert_named(alter_the_first, "its history differs").await;
+    // A replica that starts checks the history after its watermark, and the cheat's code is honest in that.
+    let (cluster, load) = start().await;
+    cluster.wait_until_sealed();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    (0..2).for_each(|_| cluster.wait_until_sealed());
+    assert_named_in((cluster, load), alter_the_first, "its history differs").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
