@@ -9,4 +9,7 @@ may wait for a key first.
 
 **Test.** `a_wait_for_a_slot_outlasts_its_slowest_holder`, and that seed.
 
-**Cost.** None at a round trip of under 6 ms. Beyond that, a part whose member's window stays full gets its abort vote up to 800 ms later. It holds no key meanwhile.
+**Cost.** None at a round trip of under 6 ms. Beyond that, a part whose member's window stays full gets its abort vote up to 800 ms later. It holds no key there meanwhile.
+
+**Found by an independent check.** It may hold them at one other replica, whose finisher alone does not end the wait. So the fix let a member keep a key there for 1.9 s at a round trip of 70 ms,
+where it had been 1.1 s. The old limit now applies once any replica has asked for the vote: `but_it_ends_sooner_if_even_one_replica_asks_for_the_vote`.

@@ -5,13 +5,16 @@ cores of an AMD EPYC. 213b7f9 is the version in which the bugs were listed. No o
 
 | rate | version | saved | p50 ms | p99 ms | replicas' µs for each | held |
 |---|---|---|---|---|---|---|
-| 2,500 | 213b7f9 | 100% | 14 to 16 | 32 to 100 | 3,660 to 3,770 | 3 of 3 |
-| | f1b7a4b | over 99.99% | 73 to 79 | 150 to 174 | 6,590 to 6,700 | 3 of 3 |
-| 5,000 | 213b7f9 | 100% | 20 to 21 | 42 to 50 | 2,310 to 2,370 | 3 of 3 |
-| | f1b7a4b | over 99.99% | 125 to 137 | 211 to 230 | 3,070 to 3,150 | 3 of 3 |
-| 10,000 | 213b7f9 | over 99.99% | 41 to 50 | 84 to 96 | 1,250 to 1,280 | 3 of 3 |
-| | f1b7a4b | 90 to 92% | 284 to 331 | over 1% were not saved | 2,150 to 2,230 | **0 of 3** |
+| 2,500 | 213b7f9 | 100% | 12 to 13 | 31 to 49 | 3,700 to 3,840 | 3 of 3 |
+| | b432ee3 | 100% | 77 to 80 | 159 to 221 | 6,570 to 6,620 | 3 of 3 |
+| 5,000 | 213b7f9 | 100% | 18 to 20 | 40 to 42 | 2,320 to 2,440 | 3 of 3 |
+| | b432ee3 | over 99.99% | 139 to 147 | 230 to 249 | 3,110 to 3,150 | 3 of 3 |
+| 10,000 | 213b7f9 | over 99.99% | 42 to 47 | 79 to 92 | 1,270 to 1,300 | 3 of 3 |
+| | b432ee3 | 88 to 89% | 367 to 385 | over 1% were not saved | 2,390 to 2,430 | **0 of 3** |
 
-So beside liars a commit takes five to seven times as long, and this machine holds half the rate or less. Nearly all that was not saved at 10,000 was refused as
+So beside liars a commit takes six to eight times as long, and this machine holds half the rate or less. Most of what was not saved at 10,000 was refused as
 an overload. Two fixes make most of the difference, and each page has its own measurement: [the commit on six votes](37-ties.md), and
 [the wait for witnesses](83-disk-under-a-second-old.md).
+
+[The watermark](98-altered-rows.md) came last. At f1b7a4b, before it, the same runs had a p99 of 211 to 230 ms at 5,000, and saved 90 to 92% of 10,000. On
+saturated cores, an independent check saw it save 5 to 12% fewer calls.

@@ -223,19 +223,24 @@ impl Policy {
         }
     }
 
-    /// A part may hold no key, nor queue for one, until it has a slot in its author's windows.
+    /// A part may hold no key, nor queue for one, until it has a slot in its author's windows. It waits for as
+    /// long as a holder can take, unless a replica `has_asked` for the vote, and so may hold its keys meanwhile.
     pub fn seat(
         &mut self,
         header: &Header,
         tab: &mut Tab,
+        has_asked: bool,
         now: Timestamp,
         clock: Timestamp,
     ) -> Result<(), Objection> {
-        let wait = self.grace.mul_f64(IDLE_GRACES).max(self.longest_stall());
-        match header.ts().max(tab.paused_at) + wait {
+        let (wait, reason) = match has_asked {
+            true => (self.round_trip * FINISHING_ROUND_TRIPS, Reason::Overtaken),
+            false => (self.longest_stall(), Reason::Throttled),
+        };
+        match header.ts().max(tab.paused_at) + wait.max(self.grace.mul_f64(IDLE_GRACES)) {
             _ if self.windows.take(header, &mut tab.slots, now) => Ok(()),
             until if clock < until => Err(Objection::HoldBack(until)),
-            _ => Err(Objection::Abort(Reason::Throttled)),
+            _ => Err(Objection::Abort(reason)),
         }
     }
 

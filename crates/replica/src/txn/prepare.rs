@@ -378,7 +378,8 @@ impl Transactions {
             .inspect_err(|_| self.say_blocked(cx, header, None))?;
         let pending = &mut self.load_or_add(cx, header).pending;
         cx.policy.check(author, part, cx.now)?;
-        cx.policy.seat(header, &mut pending.tab, cx.now, cx.clock)?;
+        let has_asked = pending.vote_askers.iter().any(|it| matches!(it, Address::Replica(_)));
+        cx.policy.seat(header, &mut pending.tab, has_asked, cx.now, cx.clock)?;
 
         let awaited = pending.awaited_writer;
         let mut rivals = Rivals::of(cx, stamp, part);

@@ -1,7 +1,9 @@
 //! Keys that many want at once, and not all of them honestly.
 
 use ledgerline_commit::{Breadth, Done, PARKED_FOR};
-use ledgerline_protocol::{Answer, MemberId, Query, Reason, Request, Submission, Target, Version};
+use ledgerline_protocol::{
+    Answer, Decision, MemberId, Query, Reason, Request, Submission, Target, Version,
+};
 use ledgerline_sim::{Rule, Ticket, Weather, World, ms, raw};
 
 use crate::script::*;
@@ -41,8 +43,7 @@ fn an_author_whose_window_is_full_gets_an_abort_before_its_deadline() {
 }
 
 /// At a round trip of 50 ms, a holder may wait for a key for 800 ms, and then take as long to be finished.
-#[test]
-fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
+fn with_a_full_window_far_apart() -> (World, Rule) {
     let (mut world, all) = one_shard();
     world.set_weather(Weather { latency: ms(25), ..Weather::default() });
     world.run_for(ms(5_000));
@@ -52,6 +53,12 @@ fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
         all.into_iter().for_each(|to| world.send(raw(HONEST), to, prepare(&undecided)));
     }
     world.run_for(ms(1));
+    (world, held)
+}
+
+#[test]
+fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
+    let (mut world, held) = with_a_full_window_far_apart();
     let held_back = world.put(HONEST, X, "patient");
     let ticket = world.start_commit(&held_back);
     world.run_for(ms(1_000));
@@ -59,6 +66,20 @@ fn a_wait_for_a_slot_outlasts_its_slowest_holder() {
     let done = world.wait(ticket);
     assert!(matches!(done, Done::Committed { .. }), "{done:?}");
     world.settle();
+}
+
+#[test]
+fn but_it_ends_sooner_if_even_one_replica_asks_for_the_vote() {
+    let (mut world, _) = with_a_full_window_far_apart();
+    let [holder, others @ ..] = seats(0);
+    let held_back = world.put(HONEST, X, "is in the way at one replica");
+    world.corrupt(holder);
+    for to in others {
+        world.send(raw(HONEST), to, prepare(&held_back));
+        world.send(holder, to, Request::Inquire { header: held_back.header.clone() });
+    }
+    world.run_for(ms(1_200));
+    assert_eq!(world.votes(&held_back.header)[1..], [Some(Decision::Abort); 5]);
 }
 
 #[test]
