@@ -1,5 +1,7 @@
 //! Answering auditors, without showing them a key or a value.
 
+use std::collections::BTreeMap;
+
 use ledgerline_protocol::lists::REPORTS;
 use ledgerline_protocol::{
     Address, AuditAnswer, AuditQuery, Digest, Epoch, Hasher, MemberId, PageQuery, Refusal, Reply,
@@ -14,11 +16,22 @@ use crate::state::page_format::Cut;
 const REPORT_WORK_BYTES: usize = 4 << 10;
 
 pub(super) struct Progress {
+    /// The number of our order for its page.
+    order: u64,
     walk: Walk,
     /// The page that was last answered, which may be asked for again.
     number: u64,
     this: Step,
     next: Option<Step>,
+}
+
+impl Progress {
+    /// Pages are cut side by side, so one that was asked for twice may be done after the next.
+    fn keep_in(self, walks: &mut BTreeMap<MemberId, Progress>, member: MemberId) {
+        if walks.get(&member).is_none_or(|kept| kept.order < self.order) {
+            walks.insert(member, self);
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -77,11 +90,17 @@ impl Syncer {
         }
     }
 
-    pub(super) fn tally_page(&mut self, cx: &mut Context, tallying: Tallying, page: Cut) {
+    pub(super) fn tally_page(
+        &mut self,
+        cx: &mut Context,
+        order: u64,
+        tallying: Tallying,
+        page: Cut,
+    ) {
         let Tallying { from, member, tag, walk, number, at, this } = tallying;
         let trail = Hasher::new("audit trail").with(&(this.trail, member, walk, at)).finish();
         let next = page.rest.map(|selection| Step { selection, trail });
-        self.walks.insert(member, Progress { walk, number, this, next });
+        Progress { order, walk, number, this, next }.keep_in(&mut self.walks, member);
 
         let macs = cx.mac_keys.tallies(cx.charter.end_of(at), trail, page.digest);
         let answer = Box::new(AuditAnswer::Page(Tallies { macs, more: page.more }));
@@ -101,5 +120,22 @@ impl Syncer {
             }
             _ => None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeated_page_that_is_done_late_does_not_set_a_walk_back() {
+        let (mut walks, member) = (BTreeMap::new(), MemberId(0));
+        let walk = Walk { nonce: Default::default(), history_from: None };
+        for (order, number) in [(0, 0), (2, 1), (1, 0)] {
+            let this =
+                Step { selection: Selection::Data { after: None }, trail: Digest::default() };
+            Progress { order, walk, number, this, next: None }.keep_in(&mut walks, member);
+        }
+        assert_eq!(walks[&member].number, 1);
     }
 }

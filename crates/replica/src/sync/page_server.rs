@@ -82,7 +82,7 @@ impl Syncer {
             Purpose::Peer { peer, tag, .. } => {
                 cx.effects.tell(peer, Peer::Page { tag, digest: cut.digest, page: cut.page });
             }
-            Purpose::Audit(tallying) => self.tally_page(cx, tallying, cut),
+            Purpose::Audit(tallying) => self.tally_page(cx, order, tallying, cut),
             Purpose::Scrub(query) => self.compare_page(cx, query, cut),
         }
     }
