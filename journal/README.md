@@ -2,11 +2,17 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, what we chose, and what we got wrong.
 
-**The baseline** is 5b92dd3: the first commit that settled claims on 16 shards and audited the result.
-On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5,000. Under attack it held 2,000, and 3,000 in one run of two, at
-7,900 µs of CPU and 107 verifications each. [The results](../docs/results.md) are those of the present version.
+**An entry describes the design of its day, and is not kept up to date.** Its figures, 60,000 a second among them, are not claimed for the present
+version. A note below marks each whose mechanism is gone. [The protocol](../docs/protocol.md) and [the results](../docs/results.md) are of the present one.
 
-[The bugs](bugs/README.md) have a page each, and an index of their own. Where a page below describes something that one of their fixes removed, it is history.
+*The baseline,* where an entry speaks of it, is 5b92dd3: the first commit that settled claims on 16 shards and audited the result. On 32 virtual cores it saved
+3,700 to 3,900 transactions a second when offered 5,000. Under attack it held 2,000, and 3,000 in one run of two, at 7,900 µs of CPU and 107 verifications each.
+
+## The bugs
+
+- [The index of bugs](bugs/README.md), with a page for each: how it showed, its cause, its fix and its test
+- [What the fixes cost](bugs/cost.md)
+- [Verdicts on what was admitted or glimpsed](bugs/verdicts.md)
 
 ## The job and the protocol
 
@@ -18,11 +24,11 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Rules that replicas enforce between members](declared-rules.md)
 - [Credit limits on an account that is never locked](credit-limits.md)
 - [Changing the charter](changing-the-charter.md)
-- [Transactions that no one may decide](stranded-transactions.md)
-- [A commit on five votes, and deciding with four replicas](four-replicas.md)
-- [A second fault that lasts, and the replica that comes back](coming-back.md)
+- [Transactions that no one may decide](stranded-transactions.md). *Gone:* deciding with five, and the waiver ([bug 37](bugs/37-ties.md))
+- [A commit on five votes, and deciding with four replicas](four-replicas.md). *Gone:* the commit on five votes, ties and the waiver ([bug 37](bugs/37-ties.md))
+- [A second fault that lasts, and the replica that comes back](coming-back.md). *Gone:* ties, and the planned stop ([bug 37](bugs/37-ties.md))
 - [A feed that is cut on demand](change-feed.md)
-- [Backup, audit and formats](backup-and-audit.md)
+- [Backup, audit and formats](backup-and-audit.md). *Gone:* backups from the middle of an epoch ([bug 15](bugs/15-lost-shard.md)), and the log that a restore wrote ([bug 2](bugs/02-empty-folders.md))
 - [Giving the replica rooms](replica-layout.md)
 - [Quotas that add up](long-ticks.md)
 
@@ -30,37 +36,38 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 
 - [Replicas check MACs, and only clients check signatures](relaying-macs.md)
 - [How long a tick should be](cadence.md)
-- [What a signature costs to verify](verifying.md)
+- [What a signature costs to verify](verifying.md). *Gone:* our own equation, for [libraries](libraries.md)
 - [What the disk costs, and what was done about it](store-costs.md)
-- [Reading less, and taking turns at a hot record](remembering-records.md)
+- [Reading less, and taking turns at a hot record](remembering-records.md). *Gone:* express connections, for [batches](batches.md)
 - [Couriers: built, measured and removed](couriers.md)
 - [Shaving the replica's processor time, and how little it gave](replica-cpu.md)
 - [What a transaction costs its client](client-cpu.md)
 - [Where each microsecond goes](where-the-time-goes.md)
-- [Three stages side by side](pipeline.md)
+- [Three stages side by side](pipeline.md). *Gone:* stages that meet at each beat, for [free ones](free-running-stages.md)
 - [Taking pure work off the thread that votes](screening.md)
 - [Less work for each part](less-for-each-part.md)
 - [Letting the stages run freely](free-running-stages.md)
 - [Counting packets, and sending fewer](packets.md)
 - [The benchmark across hosts](fleet.md)
 - [Earlier runs across machines](earlier-fleets.md)
-- [Verifying from tables, with arithmetic of our own](curve.md)
+- [Verifying from tables, with arithmetic of our own](curve.md). *Gone,* for [libraries](libraries.md)
 - [A hundred processes on one machine](sharing-one-machine.md)
-- [Passing over a replica that keeps lapsing](passing-over.md)
-- [When a client should hold back](admission.md)
+- [Passing over a replica that keeps lapsing](passing-over.md). *Gone* ([bug 37](bugs/37-ties.md))
+- [When a client should hold back](admission.md). *Gone,* for [one concurrency limit](concurrency-limit.md)
 - [The hottest record is the fleet's ceiling](hottest-record.md)
 - [Batches: many calls, one transaction](batches.md)
 - [The first touch of memory](first-touch.md)
 - [How the number fell on one machine](the-number-fell.md)
+- [The results with five votes](five-vote-results.md)
 
 ## Liars, overload and faults
 
 - [Liars that stay alive, and scripts that can fail](adversaries.md)
-- [Abusing the budgets](abusing-the-budgets.md)
-- [Overload, desertion and a contested record](overload.md)
+- [Abusing the budgets](abusing-the-budgets.md). *Gone:* blame and debts, for [windows](windows.md)
+- [Overload, desertion and a contested record](overload.md). *Gone:* strikes and suspensions, for [windows](windows.md); and the client's window, for [one concurrency limit](concurrency-limit.md)
 - [Windows in place of scores](windows.md)
-- [Hot keys: who waits, and who is kept out](hot-keys.md)
-- [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md)
+- [Hot keys: who waits, and who is kept out](hot-keys.md). *Gone:* trust and closed keys, for [windows](windows.md); and rests, for [turns](turns.md)
+- [Letting readers pass a waiting write, and shortening a hot update](early-timestamps.md). *Gone:* express connections, for [batches](batches.md)
 - [Reading without locks](reading-without-locks.md)
 - [Why a writer's reads still take locks](read-locks.md)
 - [Turns at a record that many members update](turns.md)
@@ -70,14 +77,14 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Attackers that work](raids.md)
 - [Liars and faults on 96 processes](faults-at-scale.md)
 - [Ending calls in time when every replica restarts](redialling.md)
-- [Reading the protocol as an attacker](protocol-review.md)
+- [Reading the protocol as an attacker](protocol-review.md). *Gone:* much of what it read, such as trust, strikes, passing over and the waiver. [The verdicts](bugs/verdicts.md#what-the-journal-left-open) close what it left open
 - [What hostile bytes can do to the decoders](hostile-bytes.md)
 - [Taking out our own cryptography, and a test that flickered](libraries.md)
 
 ## The parts
 
 - [The transport: one thread, rounds, and a share for each party](transport.md)
-- [What a message costs on a cold connection](cold-connections.md)
+- [What a message costs on a cold connection](cold-connections.md). *Gone:* our own TLS records, for [libraries](libraries.md)
 - [The vote log and the store](storage.md)
 - [Data that is not in memory](cold-data.md)
 - [Taking the store off the thread that votes](off-the-voting-thread.md)
@@ -92,8 +99,8 @@ On 32 virtual cores it saved 3,700 to 3,900 transactions a second when offered 5
 - [Lines, denials, corrections and voids](a-claims-life.md)
 - [Reading and writing X12](x12.md)
 - [A mirror that is of one moment](sql-mirror.md)
-- [FHIR Claims on Harbor's records, and over HTTP](fhir.md)
-- [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md)
+- [FHIR Claims on Harbor's records, and over HTTP](fhir.md). *Gone:* a claim for each item, for [one with lines](a-claims-life.md)
+- [What an operator can get wrong, and what a leaked key can do](what-an-operator-can-get-wrong.md). *Gone:* restoring a peer's backup ([bug 1](bugs/01-lent-backup.md))
 - [Naming the cause: clocks, seals and expired history](naming-the-cause.md)
 - [One request for each idempotency key](one-request-for-a-key.md)
 

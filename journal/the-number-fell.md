@@ -1,7 +1,7 @@
 # How the number fell on one machine
 
 We aimed at 1.75 times what 870e621 held under attack, and ended below it. These are the runs on the way.
-[The results](../docs/results.md) have the current ones, in which eefea63 holds 14,000 for 15 s and 12,000 for 30 s.
+[The results with five votes](five-vote-results.md) have the last ones, in which eefea63 holds 14,000 for 15 s and 12,000 for 30 s.
 
 **What we learned.** A host that keeps the VM's processors waiting for 2% of the time is enough to fail a rate that
 otherwise holds, so record that wait with every run. And 15 s flatters: 14,000 held three times for 15 s, and not for 30.

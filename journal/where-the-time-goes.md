@@ -1,6 +1,6 @@
 # Where each microsecond goes
 
-The target leaves 533 µs of CPU for a transaction. We spent about four times that under attack when we first took this account, and [later spent](#the-third-account) 2.5 times. [The results](../docs/results.md) say by how
+The target leaves 533 µs of CPU for a transaction. We spent about four times that under attack when we first took this account, and [later spent](#the-third-account) 2.5 times. [The results with five votes](five-vote-results.md) say by how
 much each figure is missed. This is the account of it, and of what is left to try.
 
 `perf record -a -g` for 3 s of `bench --rate 13000 --liars silent`, 16 shards, at 82f6a0b, on 32 busy virtual cores where one plain verification takes
