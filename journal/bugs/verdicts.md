@@ -27,7 +27,7 @@ The numbers are those of [the list](../../docs/promise-list.md#where-the-documen
 | 4 | Unknowns and refusals beside a quorum | **Fixed:** [66](66-shed-after-outage.md), [78](78-refused-after-a-stall.md), [95](95-overload-that-feeds-itself.md) |
 | | A starved client overruns its time | **No fix:** a thread that is not run can neither return nor hear an outcome. `outcome` settles it afterwards |
 | | Seals at any speed, large parts, greedy readers, lock time | See [below](#what-the-threat-model-does-not-promise) |
-| 5 | Any member can keep a counter from being read | **Fixed** where replicas are within 70 ms, and **open** beyond: [49](49-hidden-credits.md). What that costs the adds is **open** too: [92](92-open-pauses.md) |
+| 5 | Any member can keep a counter from being read | **Fixed** where replicas are within 70 ms and shards are alike, and **open** otherwise: [49](49-hidden-credits.md). What that costs the adds is **open** too: [92](92-open-pauses.md) |
 | 6 | The waiver can reverse a commit | **Fixed:** it is gone, with [the ties](37-ties.md) |
 | 7 | Three lost disks stop a shard | **No fix:** a commit may have just 4 voters. If three lose their disks and the fourth lies, no one can know of it, so going on could reverse it. It is beyond the faults allowed. Reloading from backups was **fixed:** [15](15-lost-shard.md) |
 | 8 | A transaction that only reads has no proof | **No promise:** B1 is about writes, and one who asks gets a proof |
@@ -62,7 +62,7 @@ The numbers are those of [the list](../../docs/promise-list.md#where-the-documen
 
 ## What the check from outside had found
 
-From [its page](../../docs/promises.md#what-it-has-found).
+From [its earlier runs](../promise-runs.md#what-it-had-found).
 
 | what | verdict |
 |---|---|
@@ -76,7 +76,7 @@ From [its page](../../docs/promises.md#what-it-has-found).
 | A restart ends a snapshot early | **Fixed:** [67](67-old-addresses.md), [101](101-copies-end-snapshots.md) |
 | Lost disks end a snapshot early | **Open:** [130](130-snapshot-held-by-too-few.md) |
 | Service came back 11 s after all connections had died silently | **Fixed:** [112](112-silent-connections.md) |
-| A call of 5.1 s with a quorum, on busy cores | **No promise:** through the gateway the check times a transaction's reads and its commit as one call, and each of those requests has 5 s. That seed was run again with each one timed. The longest of 600 took 4.5 s, and no call through the library took over 2.8 s of its 3. One sum was 6.5 s, so with `--timed` the check can still fail in this way |
+| A call of 5.1 s with a quorum, on busy cores | **No promise:** through the gateway the check timed a transaction's reads and its commit as one call, and each of those requests has 5 s. That seed was run again with each one timed. The longest of 600 took 4.5 s, and no call through the library took over 2.8 s of its 3. The check now times each request of a contended transaction |
 | Calls on keys of their own are refused beside a liar, where replicas wait for a core twice as long as they run | **Open:** [133](133-own-keys-on-four.md). A tenth to a fifth of them were, with no effect and within 5 s. Those that were looked at named two shards, and replicas had cast over a thousand votes for a full [window](../../docs/protocol/stalls.md#windows). At half the load on the same cores none was. That many were called conflicts was **fixed:** [109](109-short-wait-for-a-slot.md) |
 
 ## What the journal left open

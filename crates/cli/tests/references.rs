@@ -59,11 +59,11 @@ fn the_architecture_names_only_files_that_exist() {
 }
 
 #[test]
-fn the_page_on_safety_names_only_tests_that_exist() {
+fn the_pages_on_safety_and_evidence_name_only_tests_that_exist() {
     let sources = ["crates", "testkit"].into_iter().flat_map(|it| files(&root().join(it), "rs"));
     let source = String::from_iter(sources.map(|path| fs::read_to_string(path).unwrap()));
     let is_test = |name: &&String| name.contains('_') && !name.contains(['.', ' ']);
-    for name in quoted("docs/safety.md").iter().filter(is_test) {
+    for name in ["docs/safety.md", "docs/evidence.md"].map(quoted).concat().iter().filter(is_test) {
         assert!(source.contains(&format!("fn {name}")), "there is no test {name}");
     }
 }

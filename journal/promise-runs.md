@@ -1,0 +1,128 @@
+# Earlier runs of the check from outside
+
+[The check](../docs/promises.md) grew from 15 promises to 43. These are its runs before `c7f5eee`, oldest first. Most were of a version that
+committed on five votes.
+
+## What it had found
+
+No run showed a saved write lost, a forged or unserializable read, or an unauthorized write. Progress did fail:
+
+- On a machine so busy that replicas waited for a core 4 to 21 times as long as they ran, honest transactions ended as refused or unknown
+  although every shard had a quorum. Some were refused as `Throttled`, with 16 shards even before the first fault.
+- Clients shed calls at 100 a second, because they took waits for hot keys and outages for overload. [The journal](faults-at-scale.md) has the cure.
+- `--seed 2 --liar silent --faults kill-all,wipe` left hot keys unreadable and receipts unobtainable while the liars stayed. That was [a tie](bugs/37-ties.md).
+- With the hot keys saturated, by 400 calls a second on 2 shards, about one contended call in a thousand ended as unknown. Each was decided when asked about again.
+- Once, a contended call was refused with `NoQuorum` while its shard had 5 honest replicas, on which the same client saved just before and just after.
+- Once, beside liars and on an idle machine, a contended call committed and yet ended as unknown. We think that it was waiting for a seal to complete its proof, and [it no longer has to](protocol-review.md#a-commit-that-its-author-could-not-prove-in-time).
+- On 2 cores shared with 8 busy loops, where replicas waited 10 times as long as they ran, the run of `make test` fails "transactions end in seconds".
+  With 20 and with 48 loops it fails both promises on time, and still no other.
+- Beside liars, where replicas waited for a core nearly 5 times as long as they ran, a client with 25 calls a second shed 19 of them as `Overloaded` within half a second,
+  two on keys of their own. Other members saved in the same shard meanwhile. We think that its limit there had fallen to 1, and that attempts which waited for hot keys held the slot.
+  [They now give it up](unknown-outcomes.md#slots-and-hot-keys). That has been tried where replicas waited 1.7 times as long as they ran, and not 5.
+- On 2 cores, at `eefea63`, the run of `make test` had calls refused as `Overloaded` although every shard had a quorum: 1 without the rounds of reads, and 7 with them. While other runs shared those cores, 39
+  calls failed a promise on time. After one slow commit a client [kept nearly all of a call's time in reserve](unknown-outcomes.md#a-reserve-that-took-the-whole-call). With that mended, three runs on 2 cores of their own kept every promise. None has been made on shared cores.
+- A shard that stands still for just under a second is not excused, and [used to have a few calls refused](bugs/78-refused-after-a-stall.md).
+
+[Each of these has a verdict](bugs/verdicts.md#what-the-check-from-outside-had-found).
+
+## The runs
+
+An independent check repeated it on commit `0ccb9bf`, on 32 cores, the first three runs side by side. Each was made once, with every fault.
+After one more fix, another made the two runs on `cd59295`, once each and side by side, on a busy machine: the replicas waited for a core about
+as long as they ran. The first had every fault, and the one with `--liar` every fault but `lie`.
+"With a quorum" covers the calls of which progress was required; those that were not saved lost to a rival or to their own repeat. No call was excused.
+
+| commit | flags | calls | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|---|
+| `0ccb9bf` | `--shards 4 --seconds 120 --rate 200` | 28,077 | 15,629 of 17,305 | 1.4 s | 4.6 s | all 15 |
+| `0ccb9bf` | the same, and `--liar mixed` | 28,352 | 3,922 of 4,218 | 2.4 s | 3.9 s | all 15 |
+| `0ccb9bf` | the same, and `--liar equivocate --seed 540217` | 28,454 | 4,012 of 4,299 | 0.9 s | 3.8 s | all 15 |
+| `0ccb9bf` | `--shards 16 --rate 200` | 14,130 | 8,037 of 8,841 | 0.8 s | 4.0 s | all 15 |
+| `cd59295` | `--shards 4 --seconds 100 --rate 200` | 24,062 | 13,104 of 14,478 | 1.8 s | 3.8 s | all 15 |
+| `cd59295` | the same, and `--liar mixed --seed 731905` | 23,160 | 3,182 of 3,472 | 2.1 s | 3.9 s | all 15 |
+
+These runs have the doors, the feeds and the changes of the charter, and `--timed`. Each was made once, on a machine with 20 to 110 runnable threads
+for its 32 cores. The first three had no pause before a fault of the second act. In the third that let two faults meet, and 7 calls were refused just then.
+
+| commit | flags | calls | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|---|
+| `01d06f4` | `--shards 4 --seconds 120 --rate 200 --seed 11` | 37,294 | 20,553 of 23,217 | 2.7 s | 4.0 s | all 32 |
+| `01d06f4` | `--shards 4 --seconds 120 --rate 200 --seed 12 --liar mixed` | 37,371 | 7,999 of 9,178 | 2.7 s | 4.0 s | 31: the `NoQuorum` above |
+| `d78d333` | `--seconds 100 --rate 400 --seed 13 --faults kill` | 60,287 | 24,061 of 45,082 | 5.9 s | 3.4 s | 29: two on time broken, and one without evidence |
+| `d78d333` | `--shards 4 --rate 200 --seed 12 --liar mixed --faults split` | 10,668 | 5,789 of 6,689 | 3.0 s | 3.9 s | all 32 |
+| `d78d333` | `--shards 4 --seconds 120 --rate 200 --seed 14 --liar forge` | 36,823 | 8,639 of 9,440 | 1.9 s | 10.9 s | all 32 |
+| `26e79de` | `--shards 4 --seconds 120 --rate 200 --seed 15` | 38,703 | 21,116 of 23,818 | 2.7 s | 6.0 s | all 32 |
+| `26e79de` | `--seconds 120 --seed 16 --liar equivocate` | 21,826 | 4,726 of 5,090 | 1.5 s | 4.0 s | all 32 |
+| `e8baf4b` | `--shards 4 --seconds 120 --rate 200 --seed 17 --liar mixed` | 36,943 | 8,380 of 9,411 | 2.7 s | 4.0 s | all 32 |
+
+On `206373e`, `--shards 4 --seconds 120 --rate 200 --timed --liar mixed` with seeds 48611 and 90273, side by side on an idle machine, kept all 32 in both runs. So had the same runs on `a383ae3` and `7be7844`.
+
+Independent checks made these, once each and three at a time, with `--shards 4 --seconds 120 --rate 200 --timed`. A seed does not fix the timing, so that 305871 passed after the fix does not prove its cause.
+
+| commit | other flags | calls | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|---|
+| `8ed0f13` | `--liar mixed --seed 662093` | 39,725 | 9,492 of 10,474 | 2.4 s | 3.9 s | all 32 |
+| `8ed0f13` | `--liar stale --seed 918427` | 39,595 | 9,685 of 10,589 | 0.8 s | 3.6 s | all 32 |
+| `8ed0f13` | `--seed 305871` | 38,597 | 21,493 of 23,757 | 2.7 s | 3.8 s | 31: the commit that ended as unknown |
+| `137207f` | `--seed 305871` | 38,786 | 21,589 of 23,867 | 2.4 s | 3.9 s | all 32 |
+| `137207f` | `--liar mixed --seed 662943` | 40,415 | 9,612 of 10,618 | 2.5 s | 6.6 s | all 32 |
+| `137207f` | `--liar bad-signatures --seed 118457` | 40,490 | 9,636 of 10,628 | 2.6 s | 3.6 s | all 32 |
+
+These have the races and the silent liars too. Each was made once, with `--shards 4 --seconds 90 --rate 200 --timed`, two or three at a time. The first two were
+made just before `0e567e9`, on a machine with about 60 runnable threads.
+
+| commit | other flags | calls | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|---|
+| | `--liar mixed --seed 771203` | 38,608 | 8,763 of 10,772 | 2.7 s | 4.6 s | 36: the calls that were shed |
+| | `--liar silent --seed 418866` | 39,511 | 9,144 of 10,930 | 2.4 s | 4.1 s | all 37 |
+| `0e567e9` | `--seed 650391` | 39,277 | 19,982 of 22,109 | 1.8 s | 4.2 s | all 37 |
+| `0e567e9` | `--liar equivocate --seed 207754` | 40,343 | 11,305 of 12,288 | 1.9 s | 3.4 s | all 37 |
+| `af07075` | `--liar mixed --seed 935018` | 41,227 | 11,411 of 12,290 | 1.8 s | 4.6 s | all 37 |
+| `af07075` | `--liar forge --seed 144729` | 39,328 | 11,062 of 11,963 | 1.6 s | 3.8 s | all 37 |
+| `bbbaf15` | `--liar mixed --seed 935018` | 41,649 | 11,417 of 12,322 | 1.9 s | 4.0 s | all 37 |
+| `bbbaf15` | `--seed 650391` | 38,395 | 19,067 of 21,007 | 1.9 s | 3.9 s | all 37 |
+| `bbbaf15` | `--liar mixed --seed 771203` | 37,792 | 10,959 of 11,828 | 1.7 s | 3.6 s | all 37 |
+
+The last repeats the seed that shed calls, but on a machine with processors to spare. It does not show that to be mended.
+
+These have the rounds of reads and SIGTERM too. Each was made once, with `--shards 4 --seconds 90 --rate 200 --timed`, two or three at a time. No call was excused.
+
+| commit | other flags | calls | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|---|
+| `eefea63`, with the new checks | `--seed 482915` | 48,926 | 23,182 of 25,299 | 2.0 s | 3.9 s | all 42 |
+| the same | `--liar mixed --seed 736204` | 51,336 | 13,180 of 14,175 | 1.8 s | 3.7 s | all 42 |
+| `37afda5` | `--seed 259361` | 49,141 | 23,050 of 25,356 | 1.8 s | 3.8 s | all 42 |
+| `37afda5` | `--liar mixed --seed 804477` | 49,617 | 12,589 of 13,547 | 1.8 s | 4.1 s | all 42 |
+| `37afda5` | `--liar stale --seed 613052` | 49,806 | 12,563 of 13,549 | 1.8 s | 3.7 s | all 42 |
+| `4eded4a` | `--seed 370846` | 48,300 | 22,236 of 24,507 | 2.1 s | 3.8 s | all 42 |
+| `4eded4a` | `--liar mixed --seed 591728` | 51,248 | 12,913 of 13,894 | 1.8 s | 3.6 s | all 42 |
+| `4eded4a` | `--liar equivocate --seed 128593` | 50,140 | 12,772 of 13,682 | 1.8 s | 3.6 s | all 42 |
+
+We also planted three bugs in how replicas check a reader: versions not compared, undecided adds ignored, and every check cleared. Each broke "transactions are serializable" in both of its runs.
+The second broke the promise on counters, and the third the one on sealed records, but only on 2 cores: on an idle machine a commit reaches every replica too soon for those two to see.
+
+These have the commit on six votes, the unusual requests and the lost folders. Each was made once, where replicas waited for a core
+2 to 5 times as long as they ran.
+
+| commit | flags | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|
+| `3d9c21e` | `--shards 4 --seconds 60 --seed 7730 --timed --restart-in-rotation` | 10,589 of 11,611 | 2.4 s | 4.1 s | all 43 |
+| `3d9c21e` | `--liar forge --seed 880213 --restart-in-rotation` | 6,713 of 7,215 | 1.8 s | 4.0 s | all 39 |
+| `3d9c21e` | `--liar silent --seed 4417 --restart-in-rotation` | 6,364 of 6,883 | 1.8 s | 3.9 s | all 39 |
+| `0feccf9` | none | 9,636 of 10,984 | 2.6 s | 4.1 s | all 39 |
+| `0feccf9` | `--liar mixed --seed 52711 --restart-in-rotation` | 5,330 of 6,059 | 2.7 s | 4.4 s | 38: three calls were [refused](bugs/66-shed-after-outage.md) |
+
+At `e7d44ff`, where replicas waited half as long as they ran, two runs kept all 39: one with no flags (10,750 of 11,612 saved), and the last one
+above (6,757 of 7,279). No call with a quorum took over 1.9 s.
+
+These were made once each, with `--restart-in-rotation`. The third had 10 cores, and the others 5 each. In the first two, replicas waited for a core about 3 times as long as they ran.
+
+| commit | flags | saved with a quorum | longest of those calls | longest recovery | promises kept |
+|---|---|---|---|---|---|
+| `f1b7a4b` | `--shards 3 --rate 150 --timed --seed 734101` | 9,068 of 14,157 | 5.1 s | 5.0 s | all 43 |
+| `f1b7a4b` | `--liar mixed --seed 734102` | 4,909 of 5,842 | 2.7 s | 5.3 s | all 39 |
+| `f1b7a4b` | `--shards 3 --rate 150 --timed --liar equivocate --seed 734171` | 9,649 of 10,384 | 2.7 s | 4.9 s | all 43 |
+| `bbc9378` | `--shards 3 --rate 150 --timed --seed 734201` | 13,749 of 15,374 | 2.7 s | 5.0 s | all 43 |
+| `bbc9378` | `--liar mixed --seed 734202` | 6,529 of 7,033 | 2.7 s | 4.8 s | all 39 |
+
+With bugs 5, 7 and 8 put back, it broke the promises on batches, reused keys and feeds.
