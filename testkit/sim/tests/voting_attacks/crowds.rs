@@ -21,8 +21,8 @@ use crate::script::*;
 const CROWD: Range<u16> = 70..100;
 
 /// What the protocol document promises under any attack.
-const SEAL_AGE: Duration = ms(6_000);
-const WRITE_WITHIN: Duration = ms(5_000);
+const SEAL_AGE: Duration = ms(4_500);
+const WRITE_WITHIN: Duration = ms(2_000);
 
 fn with_a_crowd(shards: u16) -> World {
     let mut world = World::new(Setup { shards, members: CROWD.end, ..Setup::default() });
@@ -358,7 +358,7 @@ fn attack_42_readers_appeal_so_that_no_write_may_wait_for_them() {
         if tick >= 50 && tick % 10 == 5 {
             let victim = victim.get_or_insert_with(|| Victim::of(X, &world));
             victim.step(&mut world);
-            assert!(victim.slowest < ms(2_500), "{} writes were saved", victim.saved);
+            assert!(victim.slowest < WRITE_WITHIN, "{} writes were saved", victim.saved);
         }
     }
     let [appealed, displaced] =
