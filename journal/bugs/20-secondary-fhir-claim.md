@@ -97,3 +97,14 @@ in a `payment` came off the patient's share, $18 for $20: `interest_that_a_plan_
 **Found by a comparison with X12.** A `CO` with a reason such as 22, by which a plan says that the amount is not its own to cover, was a write-off: $0 was paid for $150.
 A response that says so of the whole Claim now counts for nothing. One that says so of a part is refused, which is the cost:
 `what_a_response_says_is_not_its_plans_to_cover_is_not_written_off`.
+
+**Found by a third model** (`drawn/balanced.rs`), whose plans use every kind of adjustment, of an item or of the whole Claim, and by a check of that last fix.
+
+- A write-off of the whole Claim that had come off the items' benefits was counted twice, so 57 of 10,000 claims were wrong, such as $0 for $1. Only a share may now come off them.
+- A response that turned the whole Claim away had $150 paid, whatever else it said: `priorpayerpaid`, a `discount`, or an item's write-off. So had one whose 22 was a code of the
+  plan's own. It must now say nothing else.
+- Such a reason on a `benefit` was passed over, and left $15 where $65 may be owed.
+- A response under the focal plan was passed over, and so was a `modifierExtension` on one of its items.
+
+All are now refused, which is the cost. The cases are `a_response_counts_for_nothing_only_if_it_says_nothing_but_that_the_claim_is_not_its_own` and the test after it.
+All three models were run once on 300,000 claims in each format.

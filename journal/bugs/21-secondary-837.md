@@ -50,3 +50,15 @@ claim away as not its own, with no `AMT*EAF`, left $0 for $150, or for the $20 t
 A check of that found a real bundle without `SVD06` taken for a packaged line if it also had an incentive, so that a line for $50 was left $70. It is rejected again:
 `a_bundle_without_svd06_does_not_pass_for_a_packaged_line`. A plan that turned away only one line left $15, where $65 may be owed. Such a claim is now rejected until an
 `AMT*EAF` says which, and that is the cost. What an `AMT*EAF` left of a line that was turned away in part was lost, $15 for $35. The test after that one has both.
+
+**Found by a third model,** which [bug 20](20-secondary-fhir-claim.md) describes. It had 274 of 10,000 claims wrong, though each balanced to the cent. With cases by hand, it showed:
+
+- What a plan had turned away for the whole claim, after ruling on its lines, was lost: $0 for $4.
+- What a second plan had taken off its lines' payments as `OA-23` still counted as paid: $0 for $10.
+- What a second plan had turned away of one line was paid on another, which it had put down to the first. That now goes to its own line.
+- A plan with adjustments and no `AMT*D` was passed over unless it came earlier, and so was a stray `CAS` on a claim with no other plan.
+- An `AMT*EAF` had an `OA-23` paid, though no earlier plan was shown: $150, after someone had paid $90.
+- A replacement that reported the insurer's own payment as another plan's was left $20 of $150.
+
+All but the third are now rejected, which is the cost. The tests are `no_figure_of_another_plan_is_passed_over`, the two after it, and
+`what_a_later_plan_has_turned_away_is_not_paid_on_a_line_that_was_settled`.

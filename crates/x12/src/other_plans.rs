@@ -90,10 +90,10 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
     let is_taken = |place: &usize| plans.iter().any(|plan| plan.place() == Some(*place));
     let place = place_of(&claim.responsibility).unwrap_or((0..).take_while(is_taken).count());
     let reports = reports(claim, run, &plans, place)?;
-    let Some(first) = reports.first() else { return Ok(None) };
-    if let Some(stray) = outside(run).find(|it| it.id() == "CAS" || it.is("AMT", "EAF")) {
+    if let Some(stray) = outside(run).find(|it| is_of_a_ruling(it)) {
         return Err(unexpected(stray, "it must be under its plan's SBR or SVD"));
     }
+    let Some(first) = reports.first() else { return Ok(None) };
     let (mut last, mut unpaid, mut shares) = (first.billed, first.billed, Vec::new());
     for report in &reports {
         report.check()?;
@@ -101,7 +101,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
         if report.only_passes_it_on() {
             continue;
         }
-        let is_earlier = report.plan.place().is_none_or(|it| it <= place);
+        let is_earlier = report.plan.place().is_none_or(|it| it < place);
         if is_earlier {
             last = left;
         }
@@ -115,7 +115,7 @@ pub(crate) fn remainder(claim: &Claim, run: &[Segment]) -> Result<Option<Remaind
             shares.push(report.by_line(left)?);
         }
     }
-    let why = "with several earlier plans, none may take a share of the whole claim off its lines' payments";
+    let why = "with several earlier plans, none may take an amount for the whole claim off its lines' payments";
     let remainder = Remainder::after(clamped(last.min(unpaid)), &shares);
     remainder.map(Some).ok_or_else(|| unexpected(&run[0], why))
 }
@@ -128,22 +128,30 @@ fn reports<'a>(
     place: usize,
 ) -> Result<Vec<Report<'a>>, Fault> {
     let unsaid = |at: &Segment| {
-        at.fault(Code::MissingSegment("AMT"), "each earlier plan must say what it has paid (AMT*D)")
+        at.fault(
+            Code::MissingSegment("AMT"),
+            "each plan that has ruled, or comes earlier, must say what it has paid (AMT*D)",
+        )
     };
     let mut reports = Vec::<Report>::new();
     for plan in plans {
         let last = reports.last().and_then(|it| it.plan.place());
         match Report::read(plan, claim, run)? {
-            Some(_) if last.is_some() && last == plan.place() => {
+            Some(_) if plan.place().is_some_and(|it| it == place || Some(it) == last) => {
                 return Err(plan.own[0].wrong(1, Wrong::Value, "another plan has this place"));
             }
             Some(report) => reports.push(report),
             None if plan.place().is_some_and(|it| it < place) => return Err(unsaid(&plan.own[0])),
+            None if plan.own.iter().any(is_of_a_ruling) => return Err(unsaid(&plan.own[0])),
             None => {}
         }
     }
-    let earlier = reports.iter().filter(|it| it.plan.place().is_none_or(|it| it <= place));
+    let earlier = reports.iter().filter(|it| it.plan.place().is_none_or(|it| it < place));
     if earlier.count() < place { Err(unsaid(&run[0])) } else { Ok(reports) }
+}
+
+fn is_of_a_ruling(segment: &Segment) -> bool {
+    segment.id() == "CAS" || segment.is("AMT", "EAF")
 }
 
 fn unexpected(segment: &Segment, why: &str) -> Fault {
@@ -479,6 +487,10 @@ impl<'a> Report<'a> {
             Err(self.refusal("a claim with a negative adjustment must balance"))
         } else if self.taken_off() > of_claim {
             Err(self.refusal("this plan's lines show more than it has paid, and no CAS says why"))
+        } else if self.taken_off() > 0 && self.own.declined > 0 {
+            Err(self.refusal(
+                "this plan's lines show a payment, of which it says that a part is not its own",
+            ))
         } else {
             Ok(())
         }
@@ -500,10 +512,18 @@ impl<'a> Report<'a> {
         let room: i64 = open.map(|it| (it.unpaid() - it.figures.adjusted()).max(0)).sum();
         // A plan that has paid nothing and gives no share may have passed the whole claim on.
         let most = all.share.map(|it| it + room).or((all.paid > 0).then_some(unpaid - explained));
-        if most.is_some_and(|most| left > most + all.declined) {
+        // What it puts down to earlier plans has been paid by someone else, if they have taken nothing off the bill.
+        let is_paid_elsewhere = before == self.billed && self.leaves_prior(left);
+        if is_paid_elsewhere || most.is_some_and(|most| left > most + all.declined) {
             return Err(self.refusal("this plan's AMT*EAF is more than its other figures leave"));
         }
         Ok(left)
+    }
+
+    /// Whether so much can be `left` only with some of what it puts down to earlier plans.
+    fn leaves_prior(&self, left: i64) -> bool {
+        let all = self.all();
+        left > self.unpaid() - all.adjusted() + all.declined
     }
 
     /// Its `AMT*EAF`, if its figures fit the bill without those that are for other plans, and with those that the
@@ -526,9 +546,10 @@ impl<'a> Report<'a> {
         }
         // What it leaves may include lines that it has only turned away, if the others cannot account for that.
         let leaves_more = left > self.unpaid() - self.all().adjusted();
+        let leaves_prior = self.leaves_prior(left);
         let of_line = |line: &Line| {
             let figures = line.figures;
-            let is_turned_away = leaves_more && figures.paid == 0 && figures.contractual == 0;
+            let is_turned_away = leaves_prior && figures.paid == 0 && figures.contractual == 0;
             let unexplained = clamped(if is_turned_away {
                 line.most()
             } else if leaves_more {

@@ -73,6 +73,10 @@ impl Left {
     fn places(&self) -> usize {
         self.lines.iter().map(|line| line.places.len()).sum()
     }
+
+    fn shows_more_than_paid(&self) -> bool {
+        self.lines.iter().map(|line| u64::from(line.paid)).sum::<u64>() > self.paid.into()
+    }
 }
 
 impl Budget {
@@ -125,14 +129,18 @@ impl Remainder {
     /// What is left after all the `plans`, of at most `cents`. `None` if there are several, and what one has
     /// paid on each line is in doubt.
     pub fn after(cents: u32, plans: &[Left]) -> Option<Remainder> {
-        if plans.len() > 1 && plans.iter().any(|it| it.taken_off > 0 && it.lines.len() > 1) {
+        let is_in_doubt = |(turn, plan): (usize, &Left)| {
+            plan.lines.len() > 1
+                && (plan.taken_off > 0 || (turn > 0 && plan.shows_more_than_paid()))
+        };
+        if plans.len() > 1 && plans.iter().enumerate().any(is_in_doubt) {
             return None;
         }
         let mut remainder = Remainder::of(u32::MAX);
         for plan in plans {
             for budget in &mut remainder.budgets {
                 for line in &plan.lines {
-                    let paid = line.paid.saturating_sub(plan.taken_off);
+                    let paid = line.paid.min(plan.paid);
                     line.places.iter().fold(paid, |rest, place| budget.spend(*place, rest));
                 }
             }

@@ -175,12 +175,17 @@ fn what_is_not_x12_is_refused() {
     }
 }
 
-/// Of a claim for $100 and $50, to the plan in this `place`, with these segments before and in its lines.
-fn left(place: &str, plans: &str, [first, second]: [&str; 2]) -> Option<(u32, Vec<u32>)> {
-    let text = format!(
+/// A claim for $100 and $50, to the plan in this `place`, with these segments before and in its lines.
+fn claim_with(place: &str, plans: &str, [first, second]: [&str; 2]) -> String {
+    format!(
         "NM1*85*2*H*****XX*1~SBR*{place}~NM1*IL*1*A*B****MI*1~NM1*PR*2*P*****PI*1~CLM*A*150***11:B:1~\
          {plans}LX*1~SV1*HC:1*100*UN*1~{first}LX*2~SV1*HC:2*50*UN*1~{second}"
-    );
+    )
+}
+
+/// The dollars that are left of that, and of each of its lines.
+fn left(place: &str, plans: &str, lines: [&str; 2]) -> Option<(u32, Vec<u32>)> {
+    let text = claim_with(place, plans, lines);
     let mut remainder = Claim::from_text(&text)?.remainder.expect("another plan has ruled");
     let lines = Vec::from_iter((0..2).map(|place| remainder.take(place, u32::MAX) / 100));
     Some((lines.iter().sum(), lines))
@@ -501,4 +506,38 @@ fn a_plan_that_says_that_part_of_the_claim_is_not_its_own_must_say_what_is_left(
         .each_ref()
         .map(|(place, plan, lines, _)| left(place, &format!("SBR*P~{plan}"), *lines));
     assert_eq!(found.map(|it| Some(it?.1)), cases.map(|(.., dollars)| dollars));
+}
+
+/// Each would be paid in full, though it shows that another plan has paid or written off a part.
+#[test]
+fn no_figure_of_another_plan_is_passed_over() {
+    let cases = [
+        ("P", "SBR*S~CAS*CO*45*40~CAS*PR*2*20~", ""),
+        ("P", "SBR*U~AMT*EAF*20~", ""),
+        ("P", "CAS*CO*45*40~AMT*EAF*20~", ""),
+        ("S", "SBR*P~CAS*CO*22*150~AMT*D*0~", "SVD*7*60~"),
+        // It says that an earlier plan has paid $90, and there is none.
+        ("S", "SBR*P~CAS*OA*23*90~AMT*D*0~AMT*EAF*150~", ""),
+        ("S", "SBR*P~AMT*D*0~", "SVD*7*0~CAS*OA*23*90~AMT*EAF*100~"),
+    ];
+    let priced = cases.iter().filter(|(place, plans, first)| {
+        Claim::from_text(&claim_with(place, plans, [first, ""])).is_some()
+    });
+    assert_eq!(Vec::from_iter(priced), [&("", "", ""); 0]);
+}
+
+/// As on a replacement that reports the insurer's own payment, which goes back when it is saved.
+#[test]
+fn a_plan_in_the_place_of_the_one_that_is_billed_is_not_taken_for_an_earlier_one() {
+    let own = "SBR*P~CAS*CO*45*40~CAS*PR*2*20~AMT*D*90~NM1*PR*2*P*****PI*1~";
+    assert_eq!(left("P", own, ["", ""]), None);
+}
+
+#[test]
+fn what_a_later_plan_takes_off_its_lines_payments_does_not_count_as_paid() {
+    let plans =
+        "SBR*P~AMT*D*90~NM1*PR*2*Q*****PI*7~SBR*S~CAS*OA*23*90~AMT*D*10~NM1*PR*2*R*****PI*8~";
+    let first = "SVD*7*60~CAS*CO*45*20~CAS*PR*2*20~SVD*8*70~CAS*CO*45*20~CAS*PR*2*10~";
+    let second = "SVD*7*30~CAS*CO*45*20~SVD*8*30~CAS*CO*45*20~";
+    assert_eq!(left("T", plans, [first, second]), None, "$10 is left");
 }

@@ -420,6 +420,19 @@ fn a_line_is_paid_what_the_plans_have_left_of_it_whether_or_not_they_show_a_writ
     assert_eq!(owed, cases.map(|(_, owed)| owed));
 }
 
+/// The first plan has left $150. The second has turned the visit away, and has put all of the scan down to the first.
+#[test]
+fn what_a_later_plan_has_turned_away_is_not_paid_on_a_line_that_was_settled() {
+    let desk = Desk::open();
+    let claim = "CLM*A*2000***11:B:1*Y*A*Y*Y~SBR*P*18*******CI~AMT*D*800~AMT*EAF*150~NM1*PR*2*ONE*****PI*1~\
+        SBR*S*18*******CI~AMT*D*0~AMT*EAF*150~NM1*PR*2*TWO*****PI*2~\
+        LX*1~SV1*HC:73721*1850*UN*1***1~SVD*2*0*HC:73721**1~CAS*OA*23*1850~\
+        LX*2~SV1*HC:99213*150*UN*1***1~SVD*2*0*HC:99213**1~CAS*OA*109*150";
+    let claim = desk.bill("x12", file("B1", &[claim]).replace("SBR*P*18*G", "SBR*T*18*G"));
+    desk.said(&format!("claim adjudicate {claim} --deny 2=CO-96"));
+    assert_eq!(desk.latest(&claim)["lines"][0]["insurer_owes_cents"], 0);
+}
+
 /// The first plan has bundled the visit into the scan as the guide says, and has left $200 of the two.
 #[test]
 fn a_bundle_is_paid_what_is_left_of_it_and_one_in_doubt_stops_no_other() {

@@ -73,7 +73,9 @@ pub enum Flaw {
         "entry {0} of the Bundle must be a Claim by itself, to be POSTed or PUT, or else hold no Claim"
     )]
     Misplaced(usize),
-    #[error("its `insurance` must have at most {PLANS} plans, of which exactly one is `focal`")]
+    #[error(
+        "its `insurance` must have at most {PLANS} plans, of which exactly one is `focal`, and that one has no `claimResponse`"
+    )]
     Focal,
     #[error(
         "it is to a secondary plan, so each earlier `insurance` needs a `claimResponse`, contained or in \

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ledgerline_x12::{Left, LeftOfLine, NOT_ITS_OWN, Remainder, bundles};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use serde_json::Value;
 
 use super::Flaw;
+use super::bill::value_in;
 use super::resource::{Concept, Money, Reference, Resource, cents};
-use super::response::GROUPS;
+use super::response::{GROUPS, REASONS};
 use crate::Cents;
 
 /// As many as X12 has places for. The insurer looks for the response of each, whenever it reads the claim.
@@ -56,7 +56,6 @@ pub(super) struct Response {
     #[serde(default)]
     total: Vec<Adjudication>,
     payment: Option<Payment>,
-    modifier_extension: Option<IgnoredAny>,
     /// Whether its plan comes after the focal one.
     #[serde(skip)]
     is_later: bool,
@@ -147,7 +146,7 @@ pub(super) fn remainder(
             shares.push(report.by_item(left));
         }
         let is_passed_over = response.is_later && report.paid() == 0 && left == 0;
-        doubt(!is_passed_over && response.declined() > 0, NOT_ALL_ITS_OWN)?;
+        doubt(!is_passed_over && report.leaves_a_part_open(left), NOT_ALL_ITS_OWN)?;
         let most = if is_passed_over { cents.map_or(unpaid, u64::from) } else { left };
         cents = Some(capped(most.min(unpaid)));
     }
@@ -168,6 +167,7 @@ fn earlier(plans: &[Insurance]) -> Result<Vec<(&Insurance, bool)>, Flaw> {
     let (focal, others): (Vec<_>, Vec<_>) =
         plans.into_iter().partition(|(_, plan)| plan.focal.unwrap_or(is_alone));
     let own = match focal[..] {
+        [(_, plan)] if plan.claim_response.is_some() => return Err(Flaw::Focal),
         [(sequence, _)] if is_few => sequence,
         [] if others.is_empty() => 1,
         _ => return Err(Flaw::Focal),
@@ -186,7 +186,18 @@ fn response_of(plan: &Insurance, contained: &[Value]) -> Option<Response> {
     let [found] = Vec::from_iter(contained.iter().filter(|it| it["id"] == id))[..] else {
         return None;
     };
-    Response::deserialize(found).ok().filter(|_| found["resourceType"] == "ClaimResponse")
+    let is_plain = found["resourceType"] == "ClaimResponse" && !is_modified(found);
+    Response::deserialize(found).ok().filter(|_| is_plain)
+}
+
+fn is_modified(value: &Value) -> bool {
+    match value {
+        Value::Array(values) => values.iter().any(is_modified),
+        Value::Object(fields) => {
+            fields.contains_key("modifierExtension") || fields.values().any(is_modified)
+        }
+        _ => false,
+    }
 }
 
 /// Of the entries that have an amount and a category that `is_wanted`, if there are any.
@@ -250,9 +261,7 @@ fn written_off(entries: &[Adjudication]) -> Option<u64> {
 
 /// As much of that as is for a reason that is [`NOT_ITS_OWN`], and so need not be a write-off.
 fn declined(entries: &[Adjudication]) -> Option<u64> {
-    let is_declined = |it: &Concept| NOT_ITS_OWN.iter().any(|code| it.has(code));
-    let all = entries.chunks(1).filter(|it| it[0].reason.as_ref().is_some_and(is_declined));
-    of_some(all, in_other_groups)
+    of_some(entries.chunks(1).filter(|it| it[0].may_decline()), in_other_groups)
 }
 
 fn submitted(entries: &[Adjudication]) -> Option<u64> {
@@ -302,6 +311,21 @@ fn is_understood(entries: &[Adjudication], paid: u64) -> bool {
 }
 
 impl Adjudication {
+    /// Whether its reason has a code that is [`NOT_ITS_OWN`], in whatever system.
+    fn may_decline(&self) -> bool {
+        self.reason.as_ref().is_some_and(|it| NOT_ITS_OWN.iter().any(|code| it.has(code)))
+    }
+
+    /// Whether it can be part of a response that only says that the Claim is not its plan's to cover.
+    fn only_declines(&self) -> bool {
+        let is_standard =
+            |name: String| NOT_ITS_OWN.contains(&value_in(REASONS, &name).unwrap_or(&name));
+        let alone = std::slice::from_ref(self);
+        sum(alone, |it| !it.has("submitted") && !it.has("noncovered")) <= Some(0)
+            || (in_other_groups(alone).is_some()
+                && self.reason.as_ref().is_none_or(|it| it.names().any(is_standard)))
+    }
+
     fn is_paid_share(&self) -> bool {
         self.reason.as_ref().is_some_and(|it| PAID_ALREADY.iter().any(|code| it.has(code)))
             && in_patients_group(std::slice::from_ref(self)) > Some(0)
@@ -372,7 +396,6 @@ impl Response {
         is(&self.status, "active")
             && is(&self.purpose, "claim")
             && is(&self.outcome, "complete")
-            && self.modifier_extension.is_none()
             && self.amounts().all(is_exact)
     }
 
@@ -516,6 +539,16 @@ impl Report<'_> {
         self.paid() == 0
             && response.declined() == self.billed()
             && response.lists().all(|it| stated(it).or(cost_sharing(it)).is_none())
+            && response.lists().flatten().all(Adjudication::only_declines)
+    }
+
+    /// Whether something is not its own, and may be owed beside what it has `left`.
+    fn leaves_a_part_open(&self, left: u64) -> bool {
+        let is_open = |entries: &[Adjudication]| {
+            named(entries).is_none()
+                && entries.iter().any(|it| it.may_decline() && !it.category.has("discount"))
+        };
+        self.response.declined() > 0 || (left < self.billed() && self.response.lists().any(is_open))
     }
 
     fn check(&self) -> Result<(), Flaw> {
@@ -557,13 +590,15 @@ impl Report<'_> {
             && response.payment.as_ref().is_some_and(Payment::is_adjusted);
         let is_said = response.lists().any(|it| benefit(it).or(stated(it)).is_some());
         doubt(is_adjusted && !is_said, "gives only a payment that is partial or adjusted")?;
-        let rest = response.shortfall().saturating_sub(self.taken_off());
-        let is_exact =
-            !is_adjusted && (rest == 0 || Some(rest) == written_off(&response.adjudication));
-        doubt(
-            self.taken_off() > 0 && !is_exact,
-            "does not say what has come off its items' benefits",
-        )
+        // A `payment` by itself may be less a fee or an offset.
+        let is_short = response.shortfall() > self.taken_off();
+        let is_in_doubt = match self.taken_off() {
+            0 => {
+                is_short && response.of_whole(benefit).or(response.of_whole(written_off)).is_some()
+            }
+            _ => is_short || is_adjusted,
+        };
+        doubt(is_in_doubt, "does not give its items' benefits as they were paid")
     }
 
     /// If it gives no share, it leaves all that it has neither paid nor written off.

@@ -12,7 +12,7 @@ const ADJUDICATION: &str = "http://terminology.hl7.org/CodeSystem/adjudication";
 const OUR_ADJUDICATION: &str = "urn:ledgerline:adjudication";
 const PAYMENT_TYPE: &str = "http://terminology.hl7.org/CodeSystem/ex-paymenttype";
 pub(super) const GROUPS: &str = "https://x12.org/codes/claim-adjustment-group-codes";
-const REASONS: &str = "https://x12.org/codes/claim-adjustment-reason-codes";
+pub(super) const REASONS: &str = "https://x12.org/codes/claim-adjustment-reason-codes";
 
 /// The system of identifiers that are keys in the ledger.
 pub(super) const KEYS: &str = "urn:ledgerline:key";

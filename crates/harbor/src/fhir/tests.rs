@@ -511,6 +511,48 @@ fn what_a_response_says_is_not_its_plans_to_cover_is_not_written_off() {
 }
 
 #[test]
+fn a_response_counts_for_nothing_only_if_it_says_nothing_but_that_the_claim_is_not_its_own() {
+    let because = |codings: Value, amounts: &[_]| {
+        let mut entries = entries(amounts);
+        entries[0]["reason"] = json!({ "coding": codings });
+        entries
+    };
+    let standard = |code| json!({ "system": response::REASONS, "code": code });
+    let (all, nothing) = (("CO", 150), ("benefit", 0));
+    let away = |beside| because(json!([standard("22")]), &[all, nothing, beside]);
+    let late = json!([{ "system": "urn:payer:reasons", "code": "22" }, standard("29")]);
+    let item = |sequence, entries| json!({ "itemSequence": sequence, "adjudication": entries });
+    let above_fee = item(1, because(json!([standard("45")]), &[("CO", 40), nothing]));
+    let ended = |amounts: &[_]| because(json!([standard("27")]), amounts);
+    let ruled = ruling(json!(1), &[("benefit", 60), ("CO", 25), ("PR", 15)]);
+    let cases = [
+        (json!({ "total": away(("noncovered", 150)) }), Some([100, 50])),
+        (json!({ "total": away(("priorpayerpaid", 90)) }), None),
+        (json!({ "total": away(("paidtopatient", 90)) }), None),
+        (json!({ "total": away(("discount", 40)) }), None),
+        (json!({ "total": away(nothing).as_array().unwrap()[..2], "item": [above_fee] }), None),
+        (json!({ "total": because(late, &[all, nothing]) }), None),
+        // The reason is not on an amount in one of X12's groups.
+        (json!({ "total": ended(&[nothing]) }), Some([100, 50])),
+        (json!({ "total": ended(&[nothing, ("eligible", 0)]) }), None),
+        (json!({ "item": [ruled, item(4, ended(&[nothing]))] }), None),
+        (json!({ "item": [ruled, item(4, ended(&[nothing, ("PR", 50)]))] }), Some([15, 50])),
+        (json!({ "item": [ruled, item(4, ended(&[("discount", 50), nothing]))] }), Some([15, 0])),
+    ];
+    assert_eq!(cases.each_ref().map(|it| left_after(&it.0)), cases.map(|it| it.1));
+}
+
+#[test]
+fn neither_a_response_under_the_focal_plan_nor_a_modifier_inside_one_is_passed_over() {
+    let mut item = ruling(json!(1), &[("benefit", 60), ("PR", 20)]);
+    let mut focal = after(json!({ "item": [item] }));
+    focal["insurance"] = json!([{ "focal": true, "claimResponse": { "reference": "#first" } }]);
+    item["modifierExtension"] = json!([{ "url": "urn:reversed", "valueBoolean": true }]);
+    let claims = [focal, after(json!({ "item": [item] }))];
+    assert_eq!(claims.map(|it| bill(&it).unwrap().refusal.is_some()), [true; 2]);
+}
+
+#[test]
 fn a_response_must_be_in_the_directorys_currency_even_if_its_claim_names_none() {
     let paid_in =
         |code| bill(&after(json!({ "payment": { "amount": { "value": 9, "currency": code } } })));

@@ -4,6 +4,7 @@
 //! of the line is what was left before less that payment, and at most that share. A document gives only some of
 //! these figures. So the model tries every history that has those, which small amounts make possible.
 
+mod balanced;
 mod recoded;
 
 use std::collections::BTreeSet;
@@ -236,6 +237,16 @@ fn secondary_claim(charges: &[Dollars], responses: Vec<Value>) -> (String, Optio
     let text = claim.to_string();
     let remainder = fhir::Resource::parse(text.as_bytes()).ok().and_then(|it| it.remainder);
     (text, remainder)
+}
+
+fn assert_none(mut wrong: Vec<String>) {
+    wrong.sort_by_key(String::len);
+    assert!(
+        wrong.is_empty(),
+        "{} are wrong, such as\n{}",
+        wrong.len(),
+        wrong[..wrong.len().min(5)].join("\n")
+    );
 }
 
 /// One claim, and what its plans have done.

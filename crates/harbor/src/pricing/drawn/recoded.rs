@@ -220,13 +220,7 @@ fn check(format: Format, is_spoilt: bool) {
             wrong.push(format!("{:?} is left of {:?}: {text}", case.left, case.bundles));
         }
     }
-    wrong.sort_by_key(String::len);
-    assert!(
-        wrong.is_empty(),
-        "{} are wrong, such as\n{}",
-        wrong.len(),
-        wrong[..wrong.len().min(5)].join("\n")
-    );
+    assert_none(wrong);
 }
 
 #[test]
