@@ -1,15 +1,25 @@
-# 134. An old key can be let go before all of its time has seals
+# 134. An old key could be let go before all of its time had seals
 
-**Open.** Nothing is lost or wrong, but the shard does not serve again. That breaks D28, and is a fourth way to [bug 85](85-lost-disks-in-a-rotation.md).
+Nothing was lost or wrong, but the shard did not serve again. That broke D28, and was a fourth way to [bug 85](85-lost-disks-in-a-rotation.md).
 
 **How it showed.** Seed 5012946 at c7f5eee, one of 60,000. No one lies. A shard loses power and two disks just before a key's time ends, and starts again 5 minutes later,
-while 15% of packets are lost. Three replicas then stay isolated, and three rejoining.
+while 15% of packets are lost. Three replicas then stay isolated, and three rejoining. It needs no power cut: a few seconds of lost reports will do.
 
 **Cause.** A run of empty epochs can be sealed out of order. The old key's last epoch was sealed before the one before it, and its peers
 turned it away on that seal. Only three of the old time's keys were left, so the missing seal could never be made, and no one could apply past it.
-The successor, and after it the two lost disks, wait for that.
+The successor, and after it the two lost disks, waited for that.
 
-**No fix has been tried.** Peers could keep the old key until they have *applied* its time. But which key may clear a disk, in `retire.rs`, is argued from the
-seal that a peer shows, so that argument would have to be made again.
+A gap just *after* the change did the same. A successor that had started on a seal from beyond it would not rejoin until it had applied that seal, and was itself the fourth
+that the gap needed.
 
-**Test.** `also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it`, in `rotating.rs`, is expected to fail. If the one report is not lost, the shard comes back.
+**Fix.** The last epoch of a key's time is in no run. Whoever signs it, or a later one, has applied all before, so such a seal now means what every rule took it
+to mean. A replica that is in doubt does the same, since it cannot tell whether a key's time ends. And a stale replica that is in a gap asks for its hand-overs at once: it has
+all the data.
+
+**Not done.** Peers could have kept the old key until they had *applied* its time. But which key may clear a disk is argued from the seal that a peer shows, and no
+answer proves what its sender has applied. That rule is unchanged.
+
+**Test.** `also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it`, and `an_old_key_stays_while_an_earlier_epoch_of_its_time_has_no_seal` with the four after it,
+in `testkit/sim/tests/recovery/rotating.rs`. Each of the three parts is a planted bug.
+
+**Cost.** Up to two more rounds of reports, when an outage spans a change of keys.

@@ -157,4 +157,4 @@ What had only been admitted or glimpsed has [a page of verdicts](verdicts.md). [
 - [131. A crowd could have an honest member pay for its reading](131-charged-for-others.md)
 - [132. Three members could keep another from the outcome of an old transaction](132-crowded-recalls.md)
 - [133. Four slow replicas refuse calls on a member's own keys](133-own-keys-on-four.md) (**open**)
-- [134. An old key can be let go before all of its time has seals](134-gap-in-an-old-keys-time.md) (**open**)
+- [134. An old key could be let go before all of its time had seals](134-gap-in-an-old-keys-time.md)

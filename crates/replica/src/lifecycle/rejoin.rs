@@ -192,7 +192,7 @@ fn list_held(
 }
 
 impl Lifecycle {
-    pub fn rejoin(&mut self, cx: &mut Context, txns: &Transactions) {
+    pub fn rejoin(&mut self, cx: &mut Context, txns: &Transactions, epochs: &Epochs) {
         let fence = cx.gate.hard_state().fence;
         let Some(rejoin) = &mut self.rejoin else { return };
         if rejoin.is_complete(cx) {
@@ -204,7 +204,9 @@ impl Lifecycle {
         }
         // During a long copy the seals usually pass the fence, and leave nothing to hand over. And a
         // successor must have the data before its position lets another seat's key be replaced.
-        if cx.ledger.applied() < cx.gate.resume_at() {
+        // In a gap it has all the data, and the missing seals may need its reports.
+        let applied = cx.ledger.applied();
+        if applied < cx.gate.resume_at() && !epochs.is_in_a_gap(cx, applied + 1) {
             return;
         }
         rejoin.call_the_roll(cx);

@@ -46,7 +46,8 @@ impl Lifecycle {
         if cx.now > last_sign + HEARD_FOR { old } else { Vec::new() }
     }
 
-    /// The first moment that we do not know to be sealed.
+    /// The first moment that we do not know to be sealed. There may be a gap before it, but never in the
+    /// time of a key that has ended by then: see `seal_rules::run_limit`.
     pub(super) fn unsealed(&self, cx: &Context) -> Timestamp {
         let shown = self.startup.as_ref().and_then(|startup| startup.seal.as_ref());
         cx.charter.end_of(cx.sealed().max(shown.map_or(Epoch(0), |seal| seal.report.epoch)))

@@ -122,7 +122,7 @@ impl<S: Store> Replica<S> {
             syncer.cancel_catch_up(cx);
         }
         syncer.catch_up(cx, txns, epochs);
-        lifecycle.rejoin(cx, txns);
+        lifecycle.rejoin(cx, txns, epochs);
         lifecycle.prove_change(cx, txns);
 
         self.vote();

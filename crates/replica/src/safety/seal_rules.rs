@@ -47,7 +47,20 @@ pub(crate) fn run_limit(gate: &Gate, charter: &Charter, first: Epoch) -> Epoch {
     // From a gap behind our fence, a longer run would vouch by its chain for fenced epochs.
     let is_fenced = gate.is_fenced(charter.end_of(first - 1));
     let last = if is_fenced { gate.hard_state().sealed } else { gate.hard_state().closed };
-    last.min(first + (RUN_EPOCHS - 1))
+    let last = last.min(first + (RUN_EPOCHS - 1));
+    let alone = (first.0..=last.0).map(Epoch).find(|it| may_end_a_keys_time(gate, charter, *it));
+    alone.map_or(last, |alone| first.max(alone - 1))
+}
+
+/// Such an epoch is in no run. A run can be sealed out of order, and an old key is let go on any seal of
+/// this epoch or a later one. So whoever signs one must have every seal that needs that key.
+fn may_end_a_keys_time(gate: &Gate, charter: &Charter, epoch: Epoch) -> bool {
+    ends_a_keys_time(charter, epoch) || gate.tenure.is_in_doubt(charter.end_of(epoch))
+}
+
+pub(crate) fn ends_a_keys_time(charter: &Charter, epoch: Epoch) -> bool {
+    let end = charter.end_of(epoch);
+    charter.at(end).rekeyed_at() == end
 }
 
 /// `first`, and then the reports that would follow it if nothing ever committed again.

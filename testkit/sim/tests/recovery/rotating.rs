@@ -2,7 +2,7 @@
 
 use ledgerline_commit::Done;
 use ledgerline_protocol::{
-    Decision, Draft, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement,
+    Decision, Draft, Epoch, Memory, Peer, Phase, Reason, ReplicaId, Request, Signed, Statement,
     Submission, Timestamp, Version, Write,
 };
 use ledgerline_replica::Event;
@@ -318,9 +318,8 @@ fn a_shard_survives_a_long_power_cut_across_a_rotation_that_damages_two_logs() {
     assert!(world.run_within(ms(60_000), all_serve), "bug 85: the shard has stopped for good");
 }
 
-/// The same, but the old key's time is sealed out of order, since its report of one epoch is lost for a while.
+/// The same, but the old key's report of one epoch is lost for a while, and those of later ones are not.
 #[test]
-#[should_panic(expected = "bug 134:")]
 fn also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it() {
     let (mut world, [one, other, rotated, ..], begins) = rotating();
     let delayed = world.charter().epoch_of(begins - ms(1)) - 1;
@@ -337,6 +336,98 @@ fn also_if_the_last_epoch_of_the_old_key_is_sealed_before_the_one_before_it() {
     world.run_for(ms(5_000));
     [loss, seals].into_iter().for_each(|rule| world.lift(rule));
     assert!(world.run_within(ms(60_000), all_serve), "bug 134: the shard has stopped for good");
+}
+
+fn drop_reports_on(world: &mut World, epoch: Epoch) -> Rule {
+    world.drop_if(
+        move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == epoch),
+    )
+}
+
+/// Two disks are lost, and then the rules that have kept an epoch from its seal are lifted.
+#[track_caller]
+fn assert_survives_two_lost_disks(mut world: World, rules: &[Rule]) {
+    let [one, other, ..] = cast();
+    for replica in [one, other] {
+        world.wipe(replica);
+        world.start(replica);
+    }
+    rules.iter().for_each(|rule| world.lift(*rule));
+    assert!(world.run_within(ms(60_000), all_serve), "the shard has stopped for good");
+    assert_eq!(value_at(&mut world, one, KEY).as_deref(), Some("saved"));
+    world.settle();
+}
+
+/// No one lies. The reports on one epoch near the change are lost, so a run of those after it could be sealed first.
+fn lose_two_disks_beside_a_gap(choose: fn(Epoch) -> Epoch) {
+    let (mut world, [_, _, rotated, ..], begins) = rotating();
+    save(&mut world, KEY, "saved");
+    let gap = choose(world.charter().epoch_of(begins));
+    let rules = [drop_reports_on(&mut world, gap), stop_hand_overs(&mut world)];
+    run_to(&mut world, begins + ms(10_000));
+    world.restart(rotated);
+    world.run_for(ms(2_000));
+    assert_survives_two_lost_disks(world, &rules);
+}
+
+#[test]
+fn an_old_key_stays_while_an_earlier_epoch_of_its_time_has_no_seal() {
+    lose_two_disks_beside_a_gap(|first| first - 2);
+}
+
+#[test]
+fn or_while_its_last_epoch_has_none() {
+    lose_two_disks_beside_a_gap(|first| first - 1);
+}
+
+/// Only three others can report, and the successor has started on a seal from beyond the gap.
+#[test]
+fn a_successor_rejoins_in_a_gap_of_its_own_time_and_fills_it() {
+    lose_two_disks_beside_a_gap(|first| first);
+    lose_two_disks_beside_a_gap(|first| first + 2);
+}
+
+/// They have the change's record, and so are in doubt, but cannot tell yet that a key's time ends.
+#[test]
+fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
+    // In one shard, a replica's own receipt would prove the change.
+    let mut world = World::new(Setup { shards: 2, ..Setup::default() });
+    save(&mut world, KEY, "saved");
+    let mut terms = world.next_terms(world.now() + ms(500));
+    World::replace_in(&mut terms, cast()[2]);
+    let begins = terms.begins();
+    let gap = world.charter().epoch_of(begins) - 2;
+    let (reports, finishers) = (drop_reports_on(&mut world, gap), stop_finishers(&mut world));
+    let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+    world.commit(&change);
+    run_to(&mut world, begins + ms(10_000));
+    assert_eq!(cast().map(|it| world.health(it).charter), [1; 6]);
+    world.lift(finishers);
+    world.run_until(|world| cast().iter().all(|it| world.health(*it).charter == 2));
+    world.run_for(ms(1_000));
+    assert_survives_two_lost_disks(world, &[reports]);
+}
+
+/// One replica is down, one report is lost, and the liar withholds its own on that epoch alone.
+#[test]
+fn a_liar_cannot_have_an_old_key_let_go_by_signing_only_the_end_of_a_run() {
+    let (mut world, [l, down, rotated, a, ..], begins) = rotating();
+    let gap = world.charter().epoch_of(begins) - 2;
+    let withheld = world.drop_if(move |it| {
+        let is_on_it = matches!(it.statement(), Some(Statement::Report(it)) if it.epoch == gap);
+        is_on_it && (it.is_from(l) || it.is_from(a))
+    });
+    let unshared = world.drop_if(move |it| {
+        (it.is_from(l) || it.is_from(a)) && matches!(it.peer(), Some(Peer::Seal(_)))
+    });
+    world.crash(down);
+    run_to(&mut world, begins + ms(10_000));
+    assert!(!world.is_seated(rotated), "bug 134: the old key has gone");
+    world.take_over(l);
+    [withheld, unshared].into_iter().for_each(|rule| world.lift(rule));
+    world.start(down);
+    await_successor(&mut world, Phase::Serving);
+    world.settle();
 }
 
 /// No one lies. The second key is rotated before the first one's successor has rejoined.
