@@ -14,7 +14,8 @@ that the gap needed.
 
 **Fix.** The last epoch of a key's time is in no run. Whoever signs it, or a later one, has applied all before, so such a seal now means what every rule took it
 to mean. A replica that is in doubt does the same, since it cannot tell whether a key's time ends. And a stale replica that is in a gap asks for its hand-overs at once: it has
-all the data.
+all the data. That alone brings the first case back, since the two lost disks can then rejoin and fill the gap. It is not enough if two more replicas
+[have yet to copy that time](135-one-copy-after-an-old-key.md), as `also_if_a_gap_keeps_the_third_from_the_end_of_that_keys_time` shows.
 
 **Not done.** Peers could have kept the old key until they had *applied* its time. But which key may clear a disk is argued from the seal that a peer shows, and no
 answer proves what its sender has applied. That rule is unchanged.

@@ -25,6 +25,7 @@ use super::wanted::Wanted;
 use crate::context::{Context, PAGES_AT_ONCE};
 use crate::epoch::{Epochs, SEALS_AHEAD, check_chain};
 use crate::io::{BySeat, Change, Event};
+use crate::safety::seal_rules::ends_a_keys_time;
 use crate::safety::sign_gate::TOLERATED_LAG_EPOCHS;
 use crate::state::{page_format, schema};
 use crate::txn::Transactions;
@@ -96,6 +97,8 @@ struct Replay {
 struct PageRequest {
     tag: Tag,
     query: PageQuery,
+    /// How many peers are asked at first, and must agree.
+    sources: usize,
     sent_at: Timestamp,
     asked_first: BySeat<bool>,
     /// Who has been asked for the page itself.
@@ -115,17 +118,33 @@ struct Overdue {
     answers: Tally<()>,
 }
 
-/// How many peers are asked about a page at first, and must agree on it. Where there are seals to hold
-/// it against, the second keeps a liar from wasting our time, and retired keys from forging the past.
-fn sources_of(selection: &Selection) -> usize {
-    if matches!(selection, Selection::Data { .. }) { VOUCH_SEALED } else { VOUCH }
+/// Where there are seals to hold a page against, the second source keeps a liar from wasting our time,
+/// and retired keys from forging the past.
+fn sources_of(cx: &Context, query: &PageQuery) -> usize {
+    match query.selection {
+        Selection::Data { .. } => VOUCH_SEALED,
+        _ if is_left_with_one_peer(cx, query.at) => 1,
+        _ => VOUCH,
+    }
+}
+
+/// Whether `at` ends an old key's time, and only one peer has it. Of the 4 that sealed it, that key is gone,
+/// and two may have lost their disks. Just one key has retired since our own seal, so none after it is forged.
+fn is_left_with_one_peer(cx: &Context, at: Epoch) -> bool {
+    let applied = cx.ledger.applied();
+    let retired = cx.charter.at(cx.charter.end_of(applied)).rekeyed_by(cx.charter.terms());
+    at <= cx.sealed()
+        && ends_a_keys_time(&cx.charter, at)
+        && cx.peers.applied_by(VOUCH) < Some(at)
+        && applied > Epoch(0)
+        && retired.filter(|it| it.shard == cx.me.shard).count() == 1
 }
 
 impl PageRequest {
     /// Whether enough peers have given the same digest as `seat`.
     fn is_seconded(&self, seat: Seat) -> bool {
         let Some(digest @ Some(_)) = self.answers.get(seat) else { return false };
-        self.answers.count(|other| other == digest) >= sources_of(&self.query.selection)
+        self.answers.count(|other| other == digest) >= self.sources
     }
 
     /// Whether `seat` was among the first to be asked, and has not given what it was asked for.
@@ -213,7 +232,9 @@ fn choose_snapshot(cx: &Context, epochs: &Epochs, failures: u32) -> Option<Epoch
     let sources = if can_follow { VOUCH + 1 } else { VOUCH };
     let reached = (sources..REPLICAS).filter_map(|count| cx.peers.applied_by(count));
     let usable: Vec<Epoch> = reached.filter(|epoch| *epoch >= least).collect();
-    usable.get((1 + failures as usize) % usable.len().max(1)).copied()
+    let is_last_resort = |at: &Epoch| *at >= least && !can_follow && is_left_with_one_peer(cx, *at);
+    let usable = usable.get((1 + failures as usize) % usable.len().max(1)).copied();
+    usable.or_else(|| cx.peers.applied_by(1).filter(is_last_resort))
 }
 
 fn next_selection(cx: &mut Context, replay: &mut Replay, at: Epoch) -> Option<Selection> {
@@ -449,20 +470,21 @@ impl Syncer {
 
     /// Asks the peers that are likely to answer soonest, which spreads the pages over all that are quick.
     fn request_page(&mut self, cx: &mut Context, replay: &Replay, query: PageQuery) -> PageRequest {
-        let tag = self.fresh_tag();
+        let (tag, sources) = (self.fresh_tag(), sources_of(cx, &query));
         let (mut asked_first, mut asked_in_full) = <(BySeat<bool>, BySeat<bool>)>::default();
         let has_it = |peer: &ReplicaId| cx.peers.applied(peer.seat) >= Some(query.at);
         let mut peers: Vec<ReplicaId> = cx.me.peers().filter(has_it).collect();
         let owed_by = |seat| replay.requests.iter().filter(|it| it.is_owed_by(seat)).count();
         peers.sort_by_key(|peer| self.catch_up.delays.expected(peer.seat, owed_by(peer.seat)));
         self.catch_up.delays.fade();
-        for (number, peer) in peers.into_iter().take(sources_of(&query.selection)).enumerate() {
+        for (number, peer) in peers.into_iter().take(sources).enumerate() {
             (asked_first[peer.seat], asked_in_full[peer.seat]) = (true, number == 0);
             cx.effects.tell(peer, Peer::WantPage { tag, query: query.clone(), full: number == 0 });
         }
         PageRequest {
             tag,
             query,
+            sources,
             sent_at: cx.now,
             asked_first,
             asked_in_full,
@@ -516,7 +538,7 @@ impl Syncer {
                     continue;
                 }
             }
-            let have_answered = request.answers.len() >= sources_of(&request.query.selection);
+            let have_answered = request.answers.len() >= request.sources;
             if request.is_over(is_late) {
                 if is_late && !has_failed {
                     let (tag, waited) = (request.tag, cx.now.since(request.sent_at));

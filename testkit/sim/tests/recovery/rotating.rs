@@ -365,6 +365,7 @@ fn lose_two_disks_beside_a_gap(choose: fn(Epoch) -> Epoch) {
     let gap = choose(world.charter().epoch_of(begins));
     let rules = [drop_reports_on(&mut world, gap), stop_hand_overs(&mut world)];
     run_to(&mut world, begins + ms(10_000));
+    assert_eq!(world.is_seated(rotated), world.charter().end_of(gap) > begins);
     world.restart(rotated);
     world.run_for(ms(2_000));
     assert_survives_two_lost_disks(world, &rules);
@@ -405,6 +406,7 @@ fn replicas_that_lack_the_link_leave_no_gap_in_the_old_keys_time_either() {
     world.lift(finishers);
     world.run_until(|world| cast().iter().all(|it| world.health(*it).charter == 2));
     world.run_for(ms(1_000));
+    assert!(!world.is_seated(cast()[2]), "the old key has gone");
     assert_survives_two_lost_disks(world, &[reports]);
 }
 
@@ -422,12 +424,38 @@ fn a_liar_cannot_have_an_old_key_let_go_by_signing_only_the_end_of_a_run() {
     });
     world.crash(down);
     run_to(&mut world, begins + ms(10_000));
-    assert!(!world.is_seated(rotated), "bug 134: the old key has gone");
+    assert!(!world.is_seated(rotated), "the old key has gone");
     world.take_over(l);
     [withheld, unshared].into_iter().for_each(|rule| world.lift(rule));
     world.start(down);
     await_successor(&mut world, Phase::Serving);
     world.settle();
+}
+
+/// No one lies. Two replicas have yet to copy a write when the other four report on the old key's time.
+fn lose_two_disks_while_two_are_copying(has_gap: bool) {
+    let (mut world, [_, _, rotated, _, behind @ ..]) = (with_a_sealed_record(), cast());
+    let begins = rotate(&mut world, rotated).unwrap();
+    let gap = world.charter().epoch_of(begins) - 2;
+    let mut rules = Vec::from_iter(has_gap.then(|| drop_reports_on(&mut world, gap)));
+    behind.iter().for_each(|replica| world.crash(*replica));
+    let header = save(&mut world, KEY, "saved");
+    world.run_until(|world| world.health(rotated).applied >= world.charter().epoch_of(header.ts()));
+    rules.push(drop_peer(&mut world, |peer| matches!(peer, Peer::Page { .. })));
+    behind.iter().for_each(|replica| world.start(*replica));
+    run_to(&mut world, begins + ms(10_000));
+    assert!(has_gap || world.is_seated(rotated));
+    assert_survives_two_lost_disks(world, &rules);
+}
+
+#[test]
+fn a_shard_survives_the_loss_of_two_of_the_three_disks_that_an_old_key_leaves_its_data_with() {
+    lose_two_disks_while_two_are_copying(false);
+}
+
+#[test]
+fn also_if_a_gap_keeps_the_third_from_the_end_of_that_keys_time() {
+    lose_two_disks_while_two_are_copying(true);
 }
 
 /// No one lies. The second key is rotated before the first one's successor has rejoined.

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use ledgerline_protocol::{
-    Digest, Draft, Message, Page, Peer, Phase, ReplicaId, Seal, Write, decode, encode,
+    Digest, Draft, Message, Page, Peer, Phase, ReplicaId, Seal, Statement, Write, decode, encode,
 };
 use ledgerline_replica::Event;
 use ledgerline_sim::{Fate, Setup, World, ms};
@@ -212,4 +212,46 @@ fn and_although_they_were_away_for_longer_than_the_retention_period() {
     let mut world = World::new(setup);
     world.run_for(ms(15_000));
     assert_four_go_on(world, 30_000);
+}
+
+/// The copier misses a write, and then some `changes` of keys. The seals stop so many epochs `after` the
+/// last old key's time. Only the liar's beacons reach it. Says whether it took a page from that one source.
+fn hears_out_a_lone_liar(changes: usize, after: u64) -> bool {
+    let mut world = with_a_sealed_record();
+    let [l, _, copier, _, rotated @ ..] = cast();
+    world.corrupt(l);
+    world.crash(copier);
+    save(&mut world, KEY, "new");
+    for (number, seat) in rotated.into_iter().take(changes).enumerate() {
+        let mut terms = world.next_terms(world.now() + ms(500));
+        World::replace_in(&mut terms, seat);
+        let last = world.charter().epoch_of(terms.begins()) - 1 + after;
+        if number + 1 == changes {
+            world.drop_if(
+                move |it| matches!(it.statement(), Some(Statement::Report(it)) if it.epoch > last),
+            );
+        }
+        let change = world.propose(terms).submission(AUTHOR, world.now() + ms(2));
+        assert_saved(&world.commit(&change));
+        world.run_for(ms(15_000));
+    }
+    world.drop_if(move |it| {
+        it.is_to(copier) && !it.is_from(l) && matches!(it.peer(), Some(Peer::Beacon(_)))
+    });
+    let alter = replace_bytes(b"\x03\0\0\0new", b"\x03\0\0\0bad");
+    let was_altered = offer_altered_pages(&mut world, alter);
+    world.drop_if(move |it| !it.is_from(l) && matches!(it.peer(), Some(Peer::Page { .. })));
+    world.start(copier);
+    world.run_for(ms(5_000));
+    assert_eq!(world.phase(copier), Some(Phase::CatchingUp));
+    assert_eq!(world.count(copier, Event::CaughtUp), 0);
+    world.settle();
+    was_altered.get()
+}
+
+#[test]
+fn a_lone_source_is_heard_only_at_the_end_of_one_keys_time_and_passes_no_altered_record() {
+    assert!(hears_out_a_lone_liar(1, 0));
+    assert!(!hears_out_a_lone_liar(1, 1));
+    assert!(!hears_out_a_lone_liar(2, 0));
 }
