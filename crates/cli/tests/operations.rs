@@ -11,6 +11,7 @@ use common::exchange::{Exchange, save, submit};
 use common::{TestCluster, eventually, replica};
 use ledgerline_cluster::Plan;
 use ledgerline_protocol::{Epoch, FeedQuery, KeyRange, Place, ReplicaId, ShardId, Target};
+use ledgerline_storage::DataFolder;
 use serde_json::{Value, json};
 
 const PATIENT: &str = "zebulon-marker";
@@ -62,6 +63,22 @@ fn metric(address: &str, name: &str) -> Option<f64> {
     let (_, text) = get(address, "/metrics");
     text.lines()
         .find_map(|line| line.strip_prefix("ledgerline_")?.strip_prefix(name)?.trim().parse().ok())
+}
+
+/// A pipe that no one writes to stands for files that take long to read.
+#[test]
+fn a_replica_answers_probes_while_it_checks_a_restored_store() {
+    let (mut cluster, watched) = (create(), replica(0, 0));
+    let folder = DataFolder::open(&cluster.data_dir(watched)).unwrap();
+    folder.keep_backup_key(&cluster.replica_key(watched).backup_key()).unwrap();
+    std::fs::create_dir_all(folder.store()).unwrap();
+    folder.take_inventory(&folder, &folder.store(), None).unwrap();
+    let mut mkfifo = std::process::Command::new("mkfifo");
+    assert!(mkfifo.arg(folder.store().join("999999.blob")).status().unwrap().success());
+
+    let address = start_watched(&mut cluster, watched);
+    assert_eq!((get(&address, "/healthz").0, get(&address, "/readyz").0), (200, 503));
+    assert!(folder.inventory().exists(), "the check is over");
 }
 
 #[test]

@@ -74,7 +74,6 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             "it has no vote log, and will rejoin as after a loss. A founder needs --found"
         );
     }
-    disk.vet_restored(&config.key)?;
     warm_heap_aside(&config.charter, disk.has_log());
     let lost_reads = Counter::default();
     let read_log = config.read_log.as_ref().map(|path| {
@@ -82,6 +81,8 @@ pub fn run(mut config: Config, intercept: impl Intercept) -> Result<(), ServerEr
             .map_err(|error| ServerError::ReadLog(path.clone(), error))
     });
     let (read_log, metrics) = (read_log.transpose()?, Metrics::serve(&config, lost_reads)?);
+    // After the monitor has started, since this may read a terabyte.
+    disk.vet_restored(&config.key)?;
     let mac_keys = Arc::new(MacKeys::new(config.charter.clone(), me, &config.key));
     let (stop, cadence) =
         (StopSignal::listen().map_err(ServerError::Signal)?, Cadence::new(LONGEST_TICK));
