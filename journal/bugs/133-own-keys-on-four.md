@@ -2,19 +2,56 @@
 
 **Open.** Nothing is lost or wrong: the call fails with no effect. But D2 promises that it is saved.
 
-**How it showed.** An independent check ran 8 clusters on 32 cores. Among 270,741 calls, 26 on keys of their own failed beside a quorum, most of them while only four replicas worked: one lied, and one was out or rejoining.
-Fifteen were told that the member had "used up its budget", and most of the rest that more was being asked than can be served. None of them was stored, and each ended within 3.2 s. When each cluster had 8 cores, none failed.
+**How it showed.** An independent check ran 8 clusters on 32 cores. Among 270,741 calls, 26 on keys of their own failed
+beside a quorum, most of them while only four replicas worked: one lied, and one was out or rejoining. Fifteen were told
+that the member had "used up its budget", and most of the rest that more was being asked than can be served. None of them
+was stored, and each ended within 3.2 s. When each cluster had 8 cores, none failed.
 
-**What is known of the cause.** In the simulator, slow links are enough. At a round trip of 56 to 176 ms, a member makes 25 calls a second that each write two shards. Beside a silent replica all 250 are saved.
-With one more out, 80 end as throttled after 3 s of attempts, and others as too late. With one attempt each, none failed if it wrote only one shard, or at 10 a second, or at a round trip of up to 84 ms.
-At 50 a second some failed beside five replicas too, and none beside six.
+**Cause.** The member's [window](../../docs/protocol/stalls.md#windows) for the *other* shard is full. All 15 named two
+shards. Replicas that logged each throttled vote showed the same for every one: 1,189 in the simulator, and 2,829 of the
+busiest member's on real processes, where the check's run was repeated on 3 cores. No other budget cast one.
 
-That points to the [window](../../docs/protocol/stalls.md#windows) for another shard. Its floor is 4 slots, and it grows only by commits, so slow decisions keep it small. Of four replicas, each must find the part a slot
-before [its wait ends](109-short-wait-for-a-slot.md).
+There are two parts to it.
 
-**What is not known.** That is inferred: no refusal was traced to a window, in the simulator or on real processes, where other budgets give the same error. For 10 of the 15, the check's record lists only one key.
-The test's member tries again at once and never sends less, as the client would, so its share of failures is not a client's. No test shows the refusals for overload.
+- **The budget is small where decisions are slow.** A transaction on *k* shards holds its slots for some time *H*, and
+  earns 1/*k* of a slot for a second. So once *H* is over 1/*k* s, a window carries at most 4 / (*H* − 1/*k*) a second,
+  however idle the shards are. In the test *H* is 0.7 s, and the window carries 15 of the 25 calls a second. On real
+  processes *H* was 0.2 to 0.6 s, but the member's other calls were contended: over half of its attempts aborted, and a
+  quarter of its commits were first heard of from a replica. Neither earns anything. To refuse the excess is what a window is for.
+- **Past the budget, far more than the excess is refused.** That is a defect. The line grows until its head is about to
+  give up. Each replica ends that wait by its own round trip, so a part gets its slots at some and an abort vote at others.
+  It aborts, and earns nothing. The window falls to its floor, and stays there for as long as the load lasts.
 
-**Fix.** None has been tried yet.
+| calls a second, for 40 s | saved by five replicas | by four |
+|---|---|---|
+| 15 | | all |
+| 17 | | 34% |
+| 20 | all | 25% |
+| 25 | 32% | 20% |
+| 25, on one shard | | all |
 
-**Test.** `calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five` is expected to fail.
+So four replicas only lower the threshold. The test's five are past it too, and get through because its load ends after 10 s.
+Its member tries again at once and never sends less. A real client does send less, but on the real processes the window
+stayed at its floor too, with about 60 parts in line.
+
+The refusals for overload are the client's own: the call stood in line for [its concurrency
+limit](../../docs/protocol/stalls.md#overload) until it was shed, or had too little time left. A throttled attempt lowers that limit in
+every shard that it names, so calls on one shard suffer too. But those cores were also truly overloaded, and the two were not told apart.
+
+**Failed attempts.** The figures are calls saved of the test's 250, where the code saves 143.
+
+| attempt | saved | why it was not kept |
+|---|---|---|
+| Credit lasts 16 round trips, if that is over a second | 250 | It gives a crowd as much. One that deserts its windows over links of 100 to 220 ms kept the newest seal 11.2 s old, against [7.4 s](138-seals-over-slow-links.md). And it changes nothing below 62 ms, where much of the real trouble was |
+| A floor of 8 for other shards | 250 | It only moves the threshold: at 50 a second, 43% are saved. [The sum](../../docs/protocol/stalls.md#the-sum) becomes 98,136, and a seal's age 5.5 s |
+| Any commit earns credit, whoever announces it | 193 | It fails still, and stallers earn by what finishers commit for them |
+| All waits that began in one second end together, so that replicas give up the same parts | 182 | It fails still, and lengthens waits that the bound on a key rests on |
+| The last two together | | Over 40 s they save 79% in place of 20%, at both of those prices |
+| The newest part in line goes first | 18 | Replicas then seat different parts from the start |
+
+The first three were also run once each on real processes. Calls failed in all of them, on a machine whose load varied too
+much to compare the counts. What a member may have under way is what a hostile one may desert, so the budget cannot grow
+unless clearing gets faster.
+
+**Test.** `calls_on_a_members_own_keys_are_saved_by_four_slow_replicas_as_by_five` is expected to fail. No test shows the
+refusals for overload.

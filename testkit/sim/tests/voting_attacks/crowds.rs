@@ -146,6 +146,38 @@ fn attack_41_a_crowd_earns_large_windows_and_deserts_them_as_an_epoch_closes() {
     world.settle();
 }
 
+/// For three seconds the crowd commits 3,000 reads a second, at a round trip of 100 ms. Then each of them
+/// deserts so many at each replica, twenty times over. Returns the oldest that the newest seal gets.
+fn seal_age_over_slow_links(deserted: u32) -> Duration {
+    let (mut world, reads) = (with_a_crowd(1), draft([(Y, Absent)], []));
+    world.set_weather(Weather { latency: ms(50), jitter: ms(0), ..Weather::default() });
+    let mut oldest = Duration::ZERO;
+    for tick in 0..1_200 {
+        for member in CROWD.map(MemberId).filter(|_| tick < 300) {
+            let prompt = world.build(member, &reads);
+            world.start_commit(&prompt);
+        }
+        if (320..340).contains(&tick) {
+            let ts = oldest_open(&world);
+            flood(&mut world, &seats(0), &reads, deserted, ts);
+        }
+        world.run_for(ms(10));
+        for health in seats(0).map(|replica| world.health(replica)) {
+            oldest = oldest.max(world.now().since(world.charter().end_of(health.applied)));
+        }
+    }
+    oldest
+}
+
+#[test]
+#[should_panic(expected = "bug 138:")]
+fn a_crowd_that_deserts_its_windows_over_slow_links_keeps_no_seal_beyond_the_sum() {
+    const SUM: Duration = ms(4_500);
+    assert!(seal_age_over_slow_links(0) <= SUM, "the links alone hold the seals back");
+    let age = seal_age_over_slow_links(6);
+    assert!(age <= SUM, "bug 138: the newest seal was {age:?} old");
+}
+
 #[test]
 fn attack_41_a_crowd_names_one_shard_in_the_headers_that_it_deserts_in_all_the_others() {
     const SHARDS: u16 = 4;
