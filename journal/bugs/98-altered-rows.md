@@ -107,7 +107,10 @@ In every simulation, a sound replica that finds a difference fails the run. None
 An add then hid a lost one. A copy now leaves out only what it could prune itself (`nor_after_a_full_copy_that_was_tempted_to_leave_out_its_expired_history`),
 so it may wait for a third peer to catch up. The check read the code for a false alarm, and found none. In one run with a patched server, four replicas in turn lost
 a seventh of their spilled writes, adds, transactions or older writes from RocksDB. Each restarted when it read them, and served within a second. All 3,498 calls
-were saved. No lasting test does that.
+were saved. `a_replica_that_has_lost_a_spilled_row_stops_and_has_it_again_at_its_next_start` has RocksDB lose one while a log is replayed. No lasting test has a server start again for that.
+
+**A second check** found that a full copy made the adds in a page of history before it had noted any of that page. So if a counter was lost after it had been copied, and its last add
+shared a page with the next, the loss was hidden. What the data has already is now noted first, at no cost: `a_full_copy_makes_no_add_to_a_counter_that_it_has_copied_and_lost`.
 
 **Cost.** No format has changed, and nothing is paid until transactions are spilled or the seals are 10 s late. This is the voting thread's time, on RocksDB with
 up to 16 million rows of random keys, or 4 million counters. The machine was very busy, so the times to find a row are rough. A shard's throughput was not measured.

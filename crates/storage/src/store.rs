@@ -472,4 +472,6 @@ fn unless_absent(result: io::Result<()>) -> Result<(), StoreError> {
 }
 
 #[cfg(test)]
+mod spill_tests;
+#[cfg(test)]
 mod tests;

@@ -472,3 +472,9 @@ pub struct DiskImage {
     pub(crate) log: MemoryLog,
     pub(crate) store: MemoryStore,
 }
+
+impl DiskImage {
+    pub fn log_records(&self) -> impl Iterator<Item = &[u8]> {
+        self.log.readable()
+    }
+}

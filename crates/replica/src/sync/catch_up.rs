@@ -327,6 +327,16 @@ fn is_as_sealed(cx: &Context, replay: &Replay, query: &PageQuery, page: &Page) -
     }
 }
 
+fn note_history(cx: &mut Context, page: &Page, is_due: impl Fn(Epoch) -> bool) {
+    for (place, row) in &page.rows {
+        if let Some(((epoch, 1..), row)) = schema::history_place(place).zip(row.as_ref())
+            && is_due(epoch)
+        {
+            cx.ledger.note_history(epoch, row);
+        }
+    }
+}
+
 fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Page) {
     let mut changes = Vec::new();
     match query.selection {
@@ -342,12 +352,11 @@ fn store_page(cx: &mut Context, replay: &mut Replay, query: PageQuery, page: Pag
             let after = replay.history.after(&page, cx.me.shard, query.at);
             replay.history = after.expect("the page is as sealed");
             replay.complete_at = (replay.history.epoch > query.at).then_some(query.at);
+            // A full copy's data already has the epochs through its base, and must show them before an add.
+            let base = cx.ledger.metadata().base;
+            note_history(cx, &page, |epoch| epoch <= base);
             changes = replay.wanted.replay(cx, &page, &replay.ranges);
-            for (place, row) in &page.rows {
-                if let Some(((epoch, 1..), row)) = schema::history_place(place).zip(row.as_ref()) {
-                    cx.ledger.note_history(epoch, row);
-                }
-            }
+            note_history(cx, &page, |epoch| epoch > base);
         }
     }
     if page.more {

@@ -838,3 +838,39 @@ fn a_replica_that_falls_behind_while_busy_seals_resume_is_soon_abreast_again() {
     }
     assert!(world.health(a).applied + 10 < world.health(a).closed, "they are still resuming");
 }
+
+/// The data comes with the first add. Its history then comes in one page with the second, from a later snapshot.
+#[test]
+fn a_full_copy_makes_no_add_to_a_counter_that_it_has_copied_and_lost() {
+    let (mut world, [_, r, a, ..]) = (with_a_sealed_record(), cast());
+    world.corrupt(r);
+    let sealable = ration_seals(&mut world);
+    world.run_for(ms(1_000));
+    let lost = pay(&mut world);
+    world.run_for(ms(3_000));
+    let last = pay(&mut world);
+    let [lost, last] = [lost, last].map(|it| world.charter().epoch_of(it));
+    sealable.set(lost);
+    world.run_until(|world| world.health(a).applied >= lost);
+
+    let is_of_history = |peer: &Peer| {
+        matches!(peer, Peer::WantPage { query, .. }
+            if matches!(query.selection, Selection::History { .. }))
+    };
+    let no_history = world.drop_if(move |it| it.is_from(r) && it.peer().is_some_and(is_of_history));
+    world.damage_store(r);
+    world.start(r);
+    world.run_until(|world| world.stored_row(r, ACCOUNTS[1]).is_some());
+    world.set_row(r, ACCOUNTS[1], None);
+    // Its cache has the row too. A clock that steps back restarts it, and loses no write.
+    world.set_clock(r, 2_000);
+    world.run_for(ms(10));
+    world.set_clock(r, 0);
+    sealable.set(last);
+    world.run_until(|world| world.health(a).applied >= last);
+    world.run_for(ms(500));
+    world.lift(no_history);
+    world.run_until(|world| world.is_running(r) && world.health(r).applied >= last);
+    let [ours, theirs] = [r, a].map(|it| world.stored_row(it, ACCOUNTS[1]));
+    assert_eq!(ours, theirs, "bug 98: an add has hidden the loss");
+}
