@@ -20,5 +20,9 @@ An independent check made one of them exact. What the stop had been for was left
 cleared its disk, forged a seal and had it empty its store. Its log has the time of the last charter that it went by, so it now hears no peer until its chain
 reaches that: `keys_that_it_has_seen_retired_neither_start_it_nor_have_it_empty_its_store`. Replaying the log reads nothing that a link changes.
 
+**A second check** cut `charter.toml` short at every byte, and flipped two bits of each, and no start stopped. But that charter needed all of its members. A file that ends after a founding member
+whom the rest can do without is a sound charter, and was refused for good as another one. A replica never writes a file with no link, so one that differs is now damage:
+`a_file_that_is_cut_short_among_the_founding_members_is_only_damaged`.
+
 **Cost.** Until it has the rest it answers no peer, and no longer proves a lost link from its own history. So if every replica loses the same link, one must be given it.
 One that has lost its log too [has not learned of the change](../../docs/threat-model.md#beyond-the-assumptions), like one with an empty disk.

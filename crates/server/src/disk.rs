@@ -12,6 +12,8 @@ use ledgerline_transport::{FileError, read_charter};
 
 use crate::{Config, ServerError};
 
+const DAMAGED: &str = "the chain of charters is damaged; asking peers for the rest";
+
 /// The longer of the chain that was `given` and the one that is kept in `data_dir`, and how many of its
 /// links need not be written again.
 pub(crate) fn longest_chain(
@@ -22,6 +24,11 @@ pub(crate) fn longest_chain(
     let kept = path.exists().then(|| unless_damaged(read_charter(&path)));
     let (begun, is_kept) = match kept.transpose().map_err(ServerError::KeptCharter)?.flatten() {
         Some(kept) if kept.extends(&given) => (Arc::new(kept), true),
+        // We never write one with no link, so it has been cut short.
+        Some(kept) if !given.extends(&kept) && links_of(&kept) == 0 => {
+            tracing::warn!(path = %path.display(), "{DAMAGED}");
+            (given, false)
+        }
         Some(kept) if !given.extends(&kept) => return Err(ServerError::OtherCharter(path)),
         // The files of the links that were given go unread, so they cannot be relied on afterwards.
         _ => (given, false),
@@ -56,7 +63,7 @@ fn unless_damaged(read: Result<Charter, FileError>) -> Result<Option<Charter>, F
             Err(FileError::Unreadable(path, error))
         }
         Err(damage) => {
-            tracing::warn!(%damage, "the chain of charters is damaged; asking peers for the rest");
+            tracing::warn!(%damage, "{DAMAGED}");
             Ok(None)
         }
     }
@@ -168,6 +175,7 @@ impl Disk {
 mod tests {
     use std::time::Duration;
 
+    use ledgerline_protocol::MemberTerms;
     use ledgerline_samples::{TS, amendment_at, charter, proposal, replica};
     use tempfile::TempDir;
 
@@ -228,6 +236,23 @@ mod tests {
                 assert_eq!(version_kept_in(&folder), Ok(5));
             }
         }
+    }
+
+    /// What is left is a sound charter, but not ours.
+    #[test]
+    fn a_file_that_is_cut_short_among_the_founding_members_is_only_damaged() {
+        let (folder, mut terms) = (tempfile::tempdir().unwrap(), charter().terms().clone());
+        let (name, key) = ("last".into(), SecretKey::from_seed([0xff; 32]).public());
+        terms.members.push(MemberTerms { name, key, ..terms.members[0].clone() });
+        let founding = Arc::new(Charter::new(terms).unwrap());
+        let (text, path) = (founding.to_toml(), DataFolder::charter_in(folder.path()));
+        fs::write(&path, &text[..text.rfind("[[members]]").unwrap()]).unwrap();
+        let (chain, kept) = longest_chain(folder.path(), founding.clone()).unwrap();
+        assert_eq!((chain.terms(), kept), (founding.terms(), 0));
+
+        fs::write(&path, amended(charter()).to_toml()).unwrap();
+        let refusal = longest_chain(folder.path(), founding).err();
+        assert!(matches!(refusal, Some(ServerError::OtherCharter(_))));
     }
 
     #[test]
