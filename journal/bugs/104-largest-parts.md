@@ -67,6 +67,11 @@ not vote, has no quorum and is not found to be down. Large parts that named it w
 **A third check** found the same way round between two shards. Attempts that named both waited in the quicker one's line, and went to the slower at its pace: 20 at once, in a test of
 the limit alone. They now wait again if the other is at twice its limit, so 2 go: `nor_is_a_long_line_of_bulky_ones_in_another_shard`.
 
+**What is left.** A fourth check found what that costs. If both shards have steady lines of their own, and are never free at the same moment, an attempt that names both
+goes from one line to the other until it is refused. `a_bulky_attempt_in_two_busy_shards_has_its_turn`, a test of the limit alone, is expected to fail. It takes a client whose own bulky
+attempts are slow enough to keep both limits low, and it was not run on real processes. The mend stays, since a refusal has no effect, and what it prevents left outcomes unknown.
+Two cures were thought through, and not built. To let it wait again only once brings back the 20 at once. To keep its slots in one shard while it waits for the other lets a slow shard fill a quick one.
+
 The slow test of a bulk load begins 3 s after the crowd does. On four cores of a busy machine the crowd can take longer than that to get going. The load then has up to 14 MB under way when
 the flood begins, and the test fails, with or without these fixes.
 

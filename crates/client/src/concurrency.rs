@@ -829,6 +829,25 @@ mod tests {
         }
     }
 
+    /// Each shard has a steady line of its own, and the two are never free at the same moment.
+    #[test]
+    #[should_panic(expected = "bug 104:")]
+    fn a_bulky_attempt_in_two_busy_shards_has_its_turn() {
+        let (mut state, now) = (State::new(2), Instant::now());
+        let both = [0, 1].map(|shard| Scope::Bulk(ShardId(shard), 16));
+        let mut sent = both.map(|scope| state.join(NEW, &[scope], now).unwrap());
+        let mut in_both = state.join(NEW, &both, now).unwrap_err();
+        for (shard, scope) in both.into_iter().enumerate().cycle().take(100) {
+            let mut later = state.join(NEW, &[scope], now).unwrap_err();
+            state.release(sent[shard], now);
+            if in_both.try_recv().is_ok() {
+                return;
+            }
+            sent[shard] = later.try_recv().unwrap();
+        }
+        panic!("bug 104: a hundred later attempts have gone before it");
+    }
+
     /// The limit after many round trips, with a caller that would use every slot.
     fn settles_at(shard: &mut Gate, round_trip_ms: impl Fn(u64) -> u64) -> u64 {
         for _ in 0..10_000 {
