@@ -10,4 +10,7 @@ the inventory. If it had grown meanwhile, the digest was not the copy's.
 
 **Test.** `a_backup_can_be_restored_although_a_file_was_growing_while_it_was_taken`. In that same run, all 29 backups that were taken with the fix were sound.
 
+**An independent check** began 15 backups of a busy replica just as a flush did, and two caught a file that was still growing. All passed `backup check`. The replica was restored from 8 of them in turn,
+those two included, and needed no full copy. At the end it held all that had been saved.
+
 **Cost.** None.

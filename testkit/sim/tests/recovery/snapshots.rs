@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use ledgerline_commit::{Breadth, Done, ReadError};
 use ledgerline_protocol::{
-    Address, Digest, Draft, Epoch, Key, KeyRange, MemberId, Phase, Query, Refusal, ReplicaId,
-    Reply, Request, ShardId, Target, Write,
+    Address, Decision, Digest, Draft, Epoch, Key, KeyRange, MemberId, Phase, Proposal, Query,
+    Refusal, ReplicaId, Reply, Request, ShardId, Target, Write, encode,
 };
-use ledgerline_replica::Event;
+use ledgerline_replica::{Event, Store};
 use ledgerline_sim::{Dice, Setup, World, ms, raw};
 
 use crate::script::*;
@@ -39,6 +39,31 @@ fn a_snapshot_outlives_the_restarts_that_the_runbook_allows_in_its_minute() {
 fn a_snapshot_outlives_a_quick_rolling_restart() {
     let done = read_after_restarts(6, 2_000);
     assert!(matches!(done, Done::Read(Ok(_))), "bug 67: it went with the processes: {done:?}");
+}
+
+/// The later copy has read the record as absent, and yet it replaces the row of the first.
+#[test]
+fn the_row_that_a_copy_of_a_change_to_the_charter_replaces_is_kept_like_any_other() {
+    let mut world = World::new(Setup::default());
+    let change = world.propose(world.next_terms(world.now() + ms(3_000)));
+    let between = world.charter().epoch_of(world.now()) + 1;
+    let turn = world.charter().end_of(between);
+    world.run_for((turn + ms(10)).since(world.now()));
+    let (first, copy) = (change.submission(AUTHOR, turn - ms(1)), change.submission(OTHER, turn));
+    let no_finishers = stop_finishers(&mut world);
+    world.prepare(&copy, cast());
+    assert_saved(&world.commit(&first));
+    world.lift(no_finishers);
+    world.run_until_sealed(turn);
+    assert_eq!(world.outcome(&copy.header), Some(Decision::Commit));
+
+    // No member may read the record, so this looks among the rows that are kept for a restart.
+    let (key, by) = (Proposal::key(2), (between + 1).0.to_be_bytes());
+    let kept = [b"u", b"v"].into_iter().find_map(|space| {
+        let name = [space, key.as_str().as_bytes(), &[0], &by].concat();
+        world.instance(cast()[1]).store().get(None, &name)
+    });
+    assert!(kept.is_some_and(|row| row[1..].starts_with(&encode(&first.header.stamp()))));
 }
 
 const RECORDS: [&str; 3] = ["rec/r0/g/x", "rec/r0/g/y", "rec/r0/g/z"];
