@@ -16,3 +16,6 @@ asked no one. That showed that the records held before the key was found taken o
 **Cost.** A denied call that read only sealed records asks four replicas of each shard, where it asked two or none.
 
 **An independent check** read the other ways to a denial (a function's own error, a batch, a key found taken by an earlier attempt), and found no twin.
+
+**A second check** had three members race for 204 such numbers, and two callers pay what was due up to a credit limit, on real processes beside a liar. No key was
+called taken, and no debit an overdraft.

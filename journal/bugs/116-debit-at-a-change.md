@@ -13,3 +13,5 @@ charter of the stamp, under which that round is not open. The records that it re
 
 **An independent check** read it for a retry without end, and found none: the conflict is bound by the call's deadline like any other, and the next attempt begins
 under the new charter.
+
+**A second check** made 3,350 debits of a cent on real processes, through eight changes that raised and lowered their limit. All were saved.

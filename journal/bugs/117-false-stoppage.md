@@ -12,3 +12,5 @@ nothing for 12 s", though it had sealed every second. Over HTTP that error ends 
 **Cost.** None.
 
 **An independent check** read the other callers of `stoppage`. Each takes the age from when it asked.
+
+**A second check** had four callers leave their feeds for 9 to 12 s at random moments, and froze two `watch` commands for 11 s at a time. None heard that seals had stopped.

@@ -13,3 +13,5 @@ and the replica would then have emptied its store and copied everything from its
 
 **An independent check** read what that can remove. It is only `unfinished` in the target, once that is locked and found to have no store and no log. A backup that is being taken
 there holds the same lock.
+
+**A second check** killed 21 restores part of the way, and restored an older backup into each folder. Each then passed `backup check`.

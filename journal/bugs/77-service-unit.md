@@ -37,3 +37,9 @@ It did not wait for a real time server, nor load the new consortium. No test of 
 **Found by a fourth check.** Keeping the mode alone broke two things. A charter that a service read through its group came back as root's, with the same narrow mode. And a full
 disk left a read-only charter's draft read-only, so that every later `fetch` failed. The owners are now kept too, and an old draft is removed:
 `it_keeps_its_owners_too_and_owes_nothing_to_a_draft_that_was_left`.
+
+**Found by a fifth check.** `export --out` still replaced a private file by one that all could read. Both it and the other commands put a plain file in the place of a link,
+which for root may be `/dev/stdout`, and reported success. And all writers of a file shared one draft's name: 14 of 150 fetches that ran side by side failed, and an
+operator's own `charter.toml.new` was deleted. Now each has its own draft, the export keeps the mode and the owners, and anything but a plain file is refused:
+`a_link_is_not_replaced_by_a_file` and `commands_that_replace_one_file_at_once_leave_each_others_drafts_alone`. The cost is that a charter cannot be fetched through a link,
+and a command that is killed can leave a hidden draft.

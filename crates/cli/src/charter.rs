@@ -13,11 +13,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail, ensure};
 use ledgerline_client::{Client, Error};
 use ledgerline_protocol::{
-    Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, limits,
+    Charter, CharterError, MemberId, Party, Proposal, Terms, Timestamp, Violation, limits,
 };
 use ledgerline_transport::{read_charter, read_key};
 
 pub use self::clauses::time;
+use crate::sealed::snapshot_after;
 use crate::shell::output::{say, write_file};
 use crate::shell::{Exit, Failure, patiently};
 
@@ -233,7 +234,7 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
         proposal.check(charter)?;
         guard_quorums(&client, charter, &proposal.terms, force).await?;
     }
-    let chain = match patiently(member.timeout, async || client.amend(proposal).await).await {
+    let chain = match patiently(member.timeout, async || amend(&client, proposal).await).await {
         Ok(chain) => chain,
         Err(error @ Error::Denied(_)) => return Err(error.into()),
         Err(error) => {
@@ -242,6 +243,20 @@ async fn submit(proposal: &Proposal, member: &Member, force: bool) -> anyhow::Re
         }
     };
     member.keep(&chain).map_err(|error| Failure::after_saving(&error, None).into())
+}
+
+/// When it is too late to submit a change, an earlier attempt may still be undecided. No replica that
+/// voted for that seals the change's first epoch without knowing, so the denial waits for those seals.
+async fn amend(client: &Client, proposal: &Proposal) -> Result<Arc<Charter>, Error> {
+    let result = client.amend(proposal).await;
+    let charter = client.charter();
+    let first = charter.epoch_of(proposal.terms.begins());
+    let is_late = first <= charter.epoch_of(client.now()) + charter.notice_epochs() + 1;
+    if is_late && matches!(result, Err(Error::Denied(Violation::Notice))) {
+        snapshot_after(client, charter.end_of(first).date()).await?;
+        return client.amend(proposal).await;
+    }
+    result
 }
 
 async fn guard_quorums(

@@ -63,6 +63,7 @@ fn a_key_that_is_given_in_place_of_another_file_is_not_printed() {
         "replica --charter KEY --key CHARTER --data never --log-format json",
         "charter sign KEY --key CHARTER",
         "charter propose KEY --in 0s --out never",
+        "dev --topology KEY --dir never",
     ] {
         let output = ledgerline(words.split(' ').map(|word| match word {
             "KEY" => key.as_path(),

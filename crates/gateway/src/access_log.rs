@@ -112,7 +112,7 @@ struct Line<'a> {
 impl AccessLog {
     /// Makes the file, for its owner's eyes, if there is none.
     pub fn open(path: &Path) -> Result<AccessLog, AccessLogError> {
-        append(path, if ends_in_half_a_line(path).unwrap_or(false) { b"\n" } else { b"" })?;
+        append(path, b"")?;
         let (rejections, prohibitions) = Default::default();
         Ok(AccessLog { path: path.into(), rejections, prohibitions })
     }
@@ -127,7 +127,7 @@ impl AccessLog {
     }
 }
 
-/// Whether a crash has left its last line unfinished.
+/// Whether its last line is unfinished: after a crash, or in a file that can only be appended to.
 fn ends_in_half_a_line(path: &Path) -> io::Result<bool> {
     let Some(last) = fs::metadata(path)?.len().checked_sub(1) else { return Ok(false) };
     let mut byte = [0];
@@ -141,6 +141,9 @@ fn append(path: &Path, bytes: &[u8]) -> Result<(), AccessLogError> {
         let _alone = APPENDING.lock().unwrap_or_else(PoisonError::into_inner);
         let length = file.metadata()?.len();
         // Half a line would spoil the one after it.
+        if ends_in_half_a_line(path).unwrap_or(false) {
+            file.write_all(b"\n")?;
+        }
         file.write_all(bytes).inspect_err(|_| drop(file.set_len(length)))
     };
     let file = File::options().append(true).create(true).mode(0o600).open(path);
@@ -169,6 +172,15 @@ mod tests {
         fs::write(&file, "{\"time").unwrap();
         AccessLog::open(file.path()).unwrap();
         AccessLog::open(file.path()).unwrap();
+        append(file.path(), b"{}\n").unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), "{\"time\n{}\n");
+    }
+
+    #[test]
+    fn nor_does_one_that_could_not_be_cut_off() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        AccessLog::open(file.path()).unwrap();
+        fs::write(&file, "{\"time").unwrap();
         append(file.path(), b"{}\n").unwrap();
         assert_eq!(fs::read_to_string(&file).unwrap(), "{\"time\n{}\n");
     }

@@ -41,12 +41,9 @@ impl FromStr for Database {
 
     fn from_str(text: &str) -> Result<Database, Error> {
         // As a file's name, or as a database's, a password would be shown to all. So neither may look
-        // like libpq's other notation, like a URL with a slip, or like the end of a password with a slash.
-        let path_has_at = |rest: &str| {
-            rest.chars().take_while(|it| *it != '?').skip_while(|it| *it != '/').any(|it| it == '@')
-        };
+        // like libpq's other notation, or like a URL with a slip.
         match text.split_once("://") {
-            Some(("postgres" | "postgresql", rest)) if !path_has_at(rest) => {
+            Some(("postgres" | "postgresql", rest)) if !has_a_slip(rest) => {
                 Ok(Database::Postgres(Box::new(parse_discreetly(text)?)))
             }
             None if !(text.contains('=') || text.contains(':') && text.contains('@')) => {
@@ -55,6 +52,15 @@ impl FromStr for Database {
             _ => Err(Error::UnknownDatabase),
         }
     }
+}
+
+/// Whether a password in the `rest` of a URL could pass for something else: one with a `/`, `?` or `#`
+/// in it, or a parameter that follows the wrong sign.
+fn has_a_slip(rest: &str) -> bool {
+    let (_, after_host) = rest.split_once(['/', '?', '#']).unwrap_or_default();
+    let (address, parameters) = rest.split_once('?').unwrap_or((rest, ""));
+    let after_user = address.rsplit('@').next().unwrap_or_default();
+    after_host.contains('@') || after_user.contains('=') || parameters.contains('?')
 }
 
 /// The driver warns of a parameter that it does not know, and of a bad line in `.pgpass`, and quotes them.
@@ -66,7 +72,7 @@ fn parse_discreetly(url: &str) -> Result<PgConnectOptions, sqlx::Error> {
         fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
             let mut words = Vec::new();
             event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
-                if ["message", "key", "path"].contains(&field.name()) {
+                if ["message", "path"].contains(&field.name()) {
                     words.push(format!("{value:?}"));
                 }
             });

@@ -45,7 +45,7 @@ pub enum Error {
     Database(sqlx::Error),
     #[error(
         "a database is the path of a SQLite file, or a URL that begins with postgres:// and has \
-         any / or @ in its names escaped"
+         any / ? # = or @ in its names and its password escaped"
     )]
     UnknownDatabase,
     #[error("its encoding must be UTF8, since other members may write any character")]

@@ -39,11 +39,7 @@ pub(crate) struct ReadLog {
 
 impl ReadLog {
     pub fn start(path: &Path, charter: Arc<Charter>, lost: Counter) -> io::Result<ReadLog> {
-        let mut file = open(path)?;
-        if ends_in_half_a_line(path).unwrap_or(false) {
-            // A full disk must not keep a replica from starting.
-            let _ = file.write_all(b"\n");
-        }
+        open(path)?;
         let charter = Arc::new(Mutex::new(charter));
         let log = ReadLog { path: path.to_owned(), charter, queue: Arc::default(), lost };
         let writer = log.clone();
@@ -133,7 +129,9 @@ fn time(now: Timestamp) -> String {
 fn append(path: &Path, text: &str) -> io::Result<()> {
     let mut file = open(path)?;
     let length = file.metadata()?.len();
-    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_data());
+    let ending = if ends_in_half_a_line(path).unwrap_or(false) { "\n" } else { "" };
+    let written =
+        file.write_all([ending, text].concat().as_bytes()).and_then(|()| file.sync_data());
     // Half a line would spoil the one after it.
     written.inspect_err(|_| drop(file.set_len(length)))
 }
@@ -204,14 +202,15 @@ mod tests {
     fn half_a_line_that_a_crash_has_left_does_not_spoil_the_next() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "{\"key").unwrap();
-        let start = || {
-            let charter = ledgerline_samples::charter().clone();
-            ReadLog::start(file.path(), charter, Counter::default()).unwrap();
-        };
-        start();
-        start();
-        append(file.path(), "{}\n").unwrap();
-        assert_eq!(fs::read_to_string(&file).unwrap(), "{\"key\n{}\n");
+        // The disk may have been full when it started.
+        let log = log_at(file.path().into());
+        for _ in 0..2 {
+            log.note(Timestamp(1), reads(1));
+            log.write().unwrap();
+        }
+        let text = fs::read_to_string(&file).unwrap();
+        let is_whole = |line| serde_json::from_str::<Value>(line).is_ok();
+        assert_eq!(Vec::from_iter(text.lines().map(is_whole)), [false, true, true]);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub fn sync(directory: &Path) -> io::Result<()> {
@@ -32,19 +32,9 @@ fn create_durably(directory: &Path) -> io::Result<()> {
 }
 
 /// Replaces a file, so that after a power loss it holds all of the old contents or all of the new.
-/// It keeps its mode, whatever the umask, and its owners as far as this user may give them.
 pub fn replace_file(directory: &Path, name: &str, contents: &[u8]) -> io::Result<()> {
     let draft = directory.join(format!("{name}.new"));
-    // One that was left behind may be read-only, or another user's.
-    let _ = fs::remove_file(&draft);
-    let mut file = File::create_new(&draft)?;
-    if let Ok(old) = fs::metadata(directory.join(name)) {
-        let _ = fchown(&file, Some(old.uid()), Some(old.gid()))
-            .or_else(|_| fchown(&file, None, Some(old.gid())));
-        if old.permissions() != file.metadata()?.permissions() {
-            file.set_permissions(old.permissions())?;
-        }
-    }
+    let mut file = File::create(&draft)?;
     file.write_all(contents)?;
     file.sync_all()?;
     fs::rename(draft, directory.join(name))?;

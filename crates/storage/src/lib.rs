@@ -14,7 +14,6 @@ mod store;
 #[cfg(feature = "store")]
 pub use backup::{Backup, BackupError, Transfer};
 pub use data_folder::{DataFolder, FolderError, Owner};
-pub use directory::replace_file;
 pub use log::{Condition, VoteLog};
 #[cfg(feature = "store")]
 pub use store::{DEFAULT_CACHE_BYTES, RocksStore};

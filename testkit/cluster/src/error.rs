@@ -13,7 +13,7 @@ pub enum ClusterError {
     #[error("a shard has 6 replicas, and shard {0} is given {1}")]
     Seats(usize, usize),
     #[error("{0} is not a topology: {1}")]
-    Topology(PathBuf, Box<toml::de::Error>),
+    Topology(PathBuf, String),
     #[error("there are not enough free ports on this machine")]
     NoPorts,
     #[error("{0} already holds a cluster")]

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use ledgerline_protocol::quorum::REPLICAS;
-use ledgerline_protocol::{TableTerms, Timing};
+use ledgerline_protocol::{CharterError, TableTerms, Timing};
 use serde::Deserialize;
 
 use crate::Plan;
@@ -38,7 +38,9 @@ impl Topology {
     pub fn read(path: impl AsRef<Path>) -> Result<Topology> {
         let path = path.as_ref();
         let text = fs::read_to_string(path).map_err(at(path))?;
-        toml::from_str(&text).map_err(|error| ClusterError::Topology(path.into(), error.into()))
+        toml::from_str(&text).map_err(|error| {
+            ClusterError::Topology(path.into(), CharterError::in_toml(&text, &error).to_string())
+        })
     }
 
     /// `ports` are in the order of the replicas' ids.

@@ -5,6 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -16,7 +17,7 @@ use serde_json::json;
 
 use super::Member;
 use super::output::{
-    Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json, sync_file,
+    Replaced, Stdout, ascii_json, count, progress_bar, reader_has_gone, say, say_json, sync_file,
 };
 use super::read::range_under;
 
@@ -58,10 +59,12 @@ pub async fn run(member: &Member, Arguments { prefixes, out }: Arguments) -> any
     let mut export = Export { member, prefixes, last: None, records: 0, is_one_moment: true };
     let Some(path) = out else { return export.write(Stdout).await };
 
+    let old = Replaced::at(&path).with_context(|| format!("cannot write {}", path.display()))?;
     let partial = export.partial_path(&path);
     let cannot_write = || format!("cannot write {}", partial.display());
-    let file = export.resume(&partial).with_context(cannot_write)?;
+    let file = export.resume(&partial, old.draft_mode()).with_context(cannot_write)?;
     export.write(&file).await?;
+    old.pass_on(&file).with_context(cannot_write)?;
     file.sync_all().and_then(|()| fs::rename(&partial, &path)).with_context(cannot_write)?;
     sync_file(&path).with_context(|| format!("cannot write {}", path.display()))?;
 
@@ -82,9 +85,10 @@ impl Export<'_> {
     }
 
     /// Opens the partial file, and cuts off whatever follows its last whole line.
-    fn resume(&mut self, partial: &Path) -> anyhow::Result<File> {
+    fn resume(&mut self, partial: &Path, mode: u32) -> anyhow::Result<File> {
         let mut options = File::options();
-        let mut file = options.read(true).write(true).create(true).truncate(false).open(partial)?;
+        options.read(true).write(true).create(true).truncate(false).mode(mode);
+        let mut file = options.open(partial)?;
         file.try_lock().context("another export is writing it")?;
         let (mut reader, mut line, mut whole) = (BufReader::new(&file), Vec::new(), 0);
         while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {

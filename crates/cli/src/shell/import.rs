@@ -19,7 +19,7 @@ use serde_json::json;
 
 use self::lines::{Line, Lines};
 use super::Member;
-use super::failure::Failure;
+use super::failure::{Exit, Failure};
 use super::member::may_pass;
 use super::output::{count, progress_bar, say, say_json};
 
@@ -30,6 +30,8 @@ pub const LINES: &str = r#"A line is a record, a total to add to a counter, a wr
   {"op": "delete", "key": "rec/r0/ward-3/bed-2"}
   {"writes": [{"op": "add", "key": "acct/m0/a", "amount": -5}, {"op": "add", "key": "acct/m1/a", "amount": 5}]}
 The ops are put, create, delete and add."#;
+
+const RESUME: &str = "Run the same command again: it resumes, and saves nothing twice.";
 
 const BATCH_LINES: usize = 500;
 
@@ -121,10 +123,14 @@ impl Import<'_> {
                 let skipped = self.skip(&mark)?;
                 self.saved_earlier += if unknown { 0 } else { skipped };
             }
+            // Whatever a later attempt met, the earlier one may commit.
+            Err(error) if unknown => {
+                let detail = format!("stopped at line {first}, which may be saved: {error}");
+                return Err(Failure::new(Exit::Unknown, detail).advise(RESUME).into());
+            }
             Err(error) if may_pass(&error) => {
                 let error = anyhow::Error::new(error).context(format!("stopped at line {first}"));
-                let advice = "Run the same command again: it resumes, and saves nothing twice.";
-                return Err(Failure::of(&error).unadvised().advise(advice).into());
+                return Err(Failure::of(&error).unadvised().advise(RESUME).into());
             }
             Err(Error::Denied(_) | Error::BrokenRule { .. } | Error::AlreadyExists { .. })
                 if size > 1 =>

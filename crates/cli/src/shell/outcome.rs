@@ -51,20 +51,23 @@ pub async fn receipt(member: &Member, arguments: Arguments) -> anyhow::Result<()
 }
 
 fn report(member: &Member, arguments: &Arguments, outcome: Outcome) -> anyhow::Result<()> {
-    if let (Some(name), Outcome::Committed(proof)) = (&arguments.keep, &outcome) {
-        keep_proof(member, name, proof)?;
-    }
-    if member.json {
-        say_json(&json::Outcome::new(member.charter(), outcome.clone()))?;
-    }
+    let tell = || {
+        if let (Some(name), Outcome::Committed(proof)) = (&arguments.keep, &outcome) {
+            keep_proof(member, name, proof)?;
+        }
+        if member.json {
+            say_json(&json::Outcome::new(member.charter(), outcome.clone()))?;
+        } else if let Outcome::Committed(proof) = &outcome {
+            say(words::proof(member.charter(), proof).join("\n"))?;
+        }
+        anyhow::Ok(())
+    };
+    let told = tell();
     let Outcome::Committed(proof) = outcome else {
         let aborted = Failure::new(Exit::Conflict, "it was aborted, and will never be saved");
         return Err(aborted.advise("It is safe to make the change again.").into());
     };
-    if !member.json {
-        say(words::proof(member.charter(), &proof).join("\n"))?;
-    }
-    Ok(())
+    told.map_err(|error| Failure::after_saving(&error, Some(&proof.header)).into())
 }
 
 impl Subject {

@@ -391,7 +391,12 @@ fn a_password_in_the_wrong_place_is_not_printed() {
     writeln!(passwords, "127.0.0.1:1:short:{PASSWORD}").unwrap();
     let mut wrong = Vec::new();
     for (database, warning) in [
-        ("postgres://office@127.0.0.1:1/db?sslpassword=SECRET", "sslpassword"),
+        ("postgres://office@127.0.0.1:1/db?sslpassword=SECRET", "unrecognized"),
+        ("postgres://office@127.0.0.1:1/db?password=a&SECRET", "unrecognized"),
+        ("postgres://office:?SECRET@127.0.0.1:1/db", "error"),
+        ("postgres://office:1?a/SECRET@127.0.0.1:1/db", "error"),
+        ("postgres://office@127.0.0.1:1/db&password=SECRET", "error"),
+        ("postgres://office@127.0.0.1:1/db?sslmode=require?password=SECRET", "error"),
         ("postgres://office@127.0.0.1:1/short", "Malformed line"),
         ("postgres://localhost:1/SECRET@127.0.0.1/db", "error"),
         ("postgres:/office:SECRET@127.0.0.1/db", "error"),

@@ -59,6 +59,7 @@ fn a_payment_that_is_saved_and_cannot_be_reported_does_not_pass_for_one_that_fai
         desk.said(&format!("outcome {}", error["header"].as_str().unwrap()));
     }
     desk.fails("put rec/r0/g/1 x --keep nowhere/x", 7, "it is saved, but");
+    desk.fails("outcome --record rec/r0/g/1 --keep nowhere/x", 7, "it is saved, but");
 }
 
 #[test]
@@ -71,10 +72,48 @@ fn nor_does_a_change_to_the_charter() {
     desk.write("proposal", proposal.to_toml());
     desk.write("charter", charter.to_toml());
     let flags = "--charter charter --key cluster/keys/m0.key";
-    fs::create_dir(desk.file("charter.new")).unwrap();
-    desk.fails(&format!("charter submit proposal {flags}"), 7, "it is saved, but");
-    fs::remove_dir(desk.file("charter.new")).unwrap();
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    let mut submit = desk.command(&format!("charter submit proposal {flags}"));
+    let output = submit.stdout(full).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(7) && said.contains("it is saved, but"), "{said}");
     assert!(desk.said(&format!("charter fetch {flags}")).starts_with("Version 2"));
+}
+
+#[test]
+fn a_change_is_not_denied_as_too_late_while_an_earlier_attempt_may_yet_commit() {
+    let desk = Desk::new(&Plan::new(2, 8));
+    let charter = desk.cluster.charter().clone();
+    let write_proposal = |desk: &Desk, name, from| {
+        let mut proposal = Proposal::new(charter.successor(from));
+        (0..charter.terms().threshold)
+            .for_each(|it| proposal.sign(desk.cluster.member_key(MemberId(it))));
+        desk.write(name, proposal.to_toml());
+        proposal
+    };
+    desk.write("charter", charter.to_toml());
+    let flags = "--charter charter --key cluster/keys/m0.key";
+    for from in [2, 1_000_000] {
+        write_proposal(&desk, "untimely", charter.epoch_of(now()) + from);
+        desk.fails(&format!("charter submit untimely {flags}"), 1, "too near, or too far off");
+    }
+
+    let mut author = Direct::connect(&desk.cluster, 0);
+    let lost = [0, 1, 2].map(|seat| replica(0, seat));
+    let from = charter.epoch_of(now()) + charter.notice_epochs() + 2;
+    let proposal = write_proposal(&desk, "proposal", from);
+    author.prepare(&proposal.submission(MemberId(0), now()), &Vec::from_iter(charter.shards()));
+    lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
+    std::thread::sleep(proposal.terms.begins().since(now()));
+    let submit = format!("charter submit proposal {flags}");
+    let in_doubt = desk.run(&format!("{submit} --timeout 3s"));
+    lost.iter().for_each(|replica| desk.cluster.resume(*replica).unwrap());
+
+    // On a busy machine its votes may have come too late.
+    let settled = desk.run(&submit);
+    let is_saved = desk.said(&format!("charter fetch {flags}")).starts_with("Version 2");
+    assert_eq!(settled.status.code(), Some((!is_saved).into()), "{settled:?}");
+    assert!(!is_saved || matches!(in_doubt.status.code(), Some(0 | 7)), "{in_doubt:?}");
 }
 
 #[test]
@@ -166,6 +205,22 @@ fn an_unknown_outcome_is_learnt_later_and_an_outage_changes_nothing() {
     desk.fails("status", 6, "No replica answered");
     desk.write("beds", r#"{"op": "delete", "key": "rec/r0/g/1"}"#);
     desk.fails("import beds --timeout 1s", 6, "Run the same command again");
+}
+
+#[test]
+fn an_import_that_was_sent_is_in_doubt_although_its_next_attempt_finds_no_quorum() {
+    let desk = Desk::new(&Plan::new(2, 8));
+    let (mut names, lost) = (0.., [0, 1, 2].map(|seat| replica(0, seat)));
+    desk.write("beds", r#"{"op": "delete", "key": "rec/r0/g/1"}"#);
+    eventually("a batch is sent without a quorum", || {
+        desk.cluster.wait_until_sealed();
+        lost.iter().for_each(|replica| desk.cluster.pause(*replica).unwrap());
+        let output =
+            desk.run(&format!("import beds --name {} --timeout 6s", names.next().unwrap()));
+        lost.iter().for_each(|replica| desk.cluster.resume(*replica).unwrap());
+        assert!(matches!(output.status.code(), Some(6 | 7)), "{output:?}");
+        output.status.code() == Some(7)
+    });
 }
 
 #[test]

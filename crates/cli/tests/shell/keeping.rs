@@ -1,7 +1,7 @@
 //! The files that a member keeps: proofs, exports, keys and a feed's cursor.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::process::{Command, Output};
 
 use ledgerline_cluster::Plan;
@@ -73,9 +73,11 @@ fn a_file_that_is_replaced_can_be_read_by_just_those_who_could_before() {
     let desk = Desk::new(&Plan::default());
     fs::copy(desk.cluster.charter_path(), desk.file("charter.toml")).unwrap();
     desk.write("it.parts", "");
+    desk.write("copy", "");
     for (umask, words, file, mode) in [
         ("077", "charter fetch", "charter.toml", 0o644),
         ("022", "put rec/r0/g/1 x --keep it", "it.parts", 0o600),
+        ("022", "export rec/r0/g --out copy", "copy", 0o640),
     ] {
         fs::set_permissions(desk.file(file), Permissions::from_mode(mode)).unwrap();
         let flags = "--charter charter.toml --key cluster/keys/m0.key --timeout 120s";
@@ -99,6 +101,29 @@ fn it_keeps_its_owners_too_and_owes_nothing_to_a_draft_that_was_left() {
     fs::hard_link(desk.file("draft"), desk.file("charter.toml.new")).unwrap();
     desk.said("charter fetch --charter charter.toml --key cluster/keys/m0.key");
     assert_eq!((owners(), fs::read(desk.file("draft")).unwrap() == b"left"), (before, true));
+}
+
+/// As root, `--out /dev/stdout` would put a plain file in the place of that link, for every program.
+#[test]
+fn a_link_is_not_replaced_by_a_file() {
+    let desk = Desk::new(&Plan::default());
+    fs::copy(desk.cluster.charter_path(), desk.file("charter.toml")).unwrap();
+    symlink("charter.toml", desk.file("link")).unwrap();
+    for words in ["export rec/r0/g --out link", "charter fetch --charter link"] {
+        desk.fails(&format!("{words} --key cluster/keys/m0.key"), 1, "name a plain file");
+        assert!(desk.file("link").is_symlink(), "{words}");
+    }
+}
+
+/// With one name for all drafts, a command could remove another's, or put it in place while it was empty.
+#[test]
+fn commands_that_replace_one_file_at_once_leave_each_others_drafts_alone() {
+    let desk = Desk::new(&Plan::default());
+    fs::copy(desk.cluster.charter_path(), desk.file("charter.toml")).unwrap();
+    desk.write("charter.toml.new", "another's");
+    let fetch = || desk.said("charter fetch --charter charter.toml --key cluster/keys/m0.key");
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(fetch))));
+    assert_eq!(fs::read_to_string(desk.file("charter.toml.new")).unwrap(), "another's");
 }
 
 fn compile_disk(desk: &Desk, source: &str) {
