@@ -17,7 +17,7 @@ lines, a directory, a cursor or a proof was not printed, though an error about J
 
 **Cost.** An `@` in the name of a mirror's PostgreSQL database must be escaped, and a SQLite file's path cannot have both a `:` and an `@`.
 
-**Found by a second check,** which gave nine forms of a secret to fourteen commands. `dev --topology` still quoted a key's file. The mirror printed a password that began with `?`,
+**Found by a second check,** which gave nine forms of a secret to fourteen commands. `dev --topology` still quoted a key's file, and a key in quotes that stood for its file's name was printed. The mirror printed a password that began with `?`,
 the end of one with a `&`, and one whose parameter followed the wrong sign. Such URLs are now refused, and the warning about an unknown parameter no longer names it.
-So an `@` or a `?` in a parameter must be escaped too. The same tests have these cases. A secret that someone has put in quotes, or made the name of a setting, can still be quoted
+So an `@` or a `?` in a parameter must be escaped too. The same tests have these cases. A secret in a file that has it in quotes, or as the name of a setting, can still be quoted
 as a value of the wrong type or an unknown name. No file of secrets that Ledgerline writes or reads has that form.

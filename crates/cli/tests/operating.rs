@@ -93,6 +93,7 @@ fn nor_is_a_secret_of_another_form_or_a_key_in_place_of_its_files_name() {
         ),
         (String::new(), "status --charter CHARTER"),
         (String::new(), "gateway --charter CHARTER"),
+        (String::new(), &format!("status --charter CHARTER --key \"{key}\"")),
         (String::new(), "status --help"),
         (String::new(), "gateway --help"),
     ] {

@@ -47,7 +47,9 @@ pub fn write_key(path: impl AsRef<Path>, key: &SecretKey) -> io::Result<()> {
 }
 
 fn read(path: &Path) -> Result<String, FileError> {
-    fs::read_to_string(path).map_err(|error| match path.to_str().and_then(SecretKey::from_hex) {
+    // Some programs keep the quotes around a value in a file of variables.
+    let name = path.to_str().map(|name| name.trim_matches(['"', '\'']));
+    fs::read_to_string(path).map_err(|error| match name.and_then(SecretKey::from_hex) {
         Some(_) => FileError::KeyAsName,
         None => FileError::Unreadable(path.into(), error),
     })
